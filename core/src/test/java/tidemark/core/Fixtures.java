@@ -66,13 +66,13 @@ public final class Fixtures {
   }
 
   /** {@code slices} gives the channels of each table, by its id. */
-  public static Capture.Subject subject(int channels, Map<Integer, List<Integer>> slices) {
+  public static Capture.Input subject(int channels, Map<Integer, List<Integer>> slices) {
     List<Table> tables = slices.keySet().stream().sorted().map(Fixtures::table).toList();
-    return new Capture.Subject(
+    return new Capture.Input(
         Catalog.of(tables),
         new RoutingPlan(Lsn.ZERO, channels, 1, slices),
         TRUNCATES,
-        (commit, catalog, revisions) -> {});
+        (commit, catalog, schemaChanges) -> {});
   }
 
   public static Tuple row(String... columns) {

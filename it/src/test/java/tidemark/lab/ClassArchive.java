@@ -22,7 +22,7 @@ public final class ClassArchive implements TestExecutionListener {
   /** For fewer, making the archive costs more than it saves. */
   private static final int LEAST_TEST_CLASSES = 10;
 
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   @Override
   public void testPlanExecutionStarted(TestPlan plan) {
@@ -51,7 +51,7 @@ public final class ClassArchive implements TestExecutionListener {
             "-cp",
             Jvm.jars());
     ChildProcess dumper = ChildProcess.start(untilTheEnd, "dump", dump);
-    if (dumper.awaitExit(PATIENCE) == 0) {
+    if (dumper.awaitExit(TIMEOUT) == 0) {
       System.setProperty(Jvm.ARCHIVE, archive.toString());
     } else {
       System.err.println("The tests go on without an archive of classes:\n" + dumper.logTail());

@@ -18,7 +18,7 @@ import tidemark.node.Json;
 /** A {@code tidemark} command in a process of its own, with a temporary folder to itself. */
 public record LabRun(Scratch scratch, Path temporary, ChildProcess process)
     implements AutoCloseable {
-  public static final Duration PATIENCE = Duration.ofMinutes(5);
+  public static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   public static LabRun of(String commandLine) throws IOException {
     Scratch scratch = Scratch.create("test");
@@ -31,7 +31,7 @@ public record LabRun(Scratch scratch, Path temporary, ChildProcess process)
 
   /** Waits for a good end that leaves no file behind, and reads the last line. */
   public JsonNode json() {
-    assertThat(process.awaitExit(PATIENCE)).as(process::log).isZero();
+    assertThat(process.awaitExit(TIMEOUT)).as(process::log).isZero();
     assertThat(temporary).isEmptyDirectory();
     List<String> lines = process.log().lines().toList();
     return Json.read(lines.get(lines.size() - 1), JsonNode.class);

@@ -26,8 +26,8 @@ final class BarrierRun {
       if (change.kind() != Change.Kind.BARRIER || barriers.size() == LONGEST) {
         return false;
       }
-      String revision = change.row().columns() > 0 ? change.row().text(0) : "";
-      barriers.add(new StagedChanges.Barrier(change.barrier(), commit, revision));
+      String encodedChange = change.row().columns() > 0 ? change.row().text(0) : "";
+      barriers.add(new StagedChanges.Barrier(change.barrier(), commit, encodedChange));
     }
     return true;
   }

@@ -9,10 +9,10 @@ import tidemark.core.log.TimedLsn;
  * @param applied the commit of the last part that is wholly in the replica
  * @param ordinal how many changes of the next part are there too. With {@code applied} it is the
  *     channel's <em>position</em>, which holds whatever frames the changes come in.
- * @param reach the resolved LSN: no part is left to apply at or below it. A channel with nothing to
- *     write advances it without storing it.
+ * @param resolved the resolved LSN: no part is left to apply at or below it. A channel with nothing
+ *     to write advances it without storing it.
  */
-public record ChannelProgress(TimedLsn applied, long ordinal, TimedLsn reach, Cursor cursor) {
+public record ChannelProgress(TimedLsn applied, long ordinal, TimedLsn resolved, Cursor cursor) {
   /** A channel that holds the source's state at {@code copied}, and has read no frame. */
   public static ChannelProgress start(TimedLsn copied, QueueOffset queueStart) {
     return new ChannelProgress(copied, 0, copied, Cursor.start(queueStart));

@@ -43,7 +43,7 @@ public interface StagedChanges {
   }
 
   /** How far the workers of a copy have got with a barrier. */
-  enum Meeting {
+  enum BarrierState {
     GATHERING,
     COMPLETE,
     OVER
@@ -57,7 +57,7 @@ public interface StagedChanges {
     return -Integer.toUnsignedLong(table);
   }
 
-  Meeting meeting(long barrier);
+  BarrierState barrierState(long barrier);
 
   /** The stream's first chunk with a number above {@code after}. */
   Optional<Staged> nextChunk(int channel, long stream, long after);
@@ -100,7 +100,7 @@ public interface StagedChanges {
   record Arrive(int channel, long barrier, int runLength) implements Step {}
 
   /** A barrier, with the schema change that is made at it. */
-  record Barrier(long name, Lsn commit, String revision) {}
+  record Barrier(long name, Lsn commit, String encodedChange) {}
 
   /**
    * Makes the first schema changes of the run and releases their barriers, unless another channel

@@ -44,7 +44,7 @@ public final class Worker {
   // The progress so far. ChannelProgress and its Cursor say what each field means.
   private TimedLsn applied;
   private long ordinal;
-  private TimedLsn reach;
+  private TimedLsn resolved;
   private long passed;
   private long attempt;
 
@@ -66,7 +66,7 @@ public final class Worker {
   private long room;
 
   /** What the current batch may take. */
-  private ApplyLimit cleared = ApplyLimit.NONE;
+  private ApplyLimit currentLimit = ApplyLimit.NONE;
 
   /**
    * The barrier at which this worker has reported that it waits, and the barriers directly after
@@ -79,7 +79,7 @@ public final class Worker {
     pendingFrames = new PendingFrames(channel, recovered.cursor());
     applied = recovered.applied();
     ordinal = recovered.ordinal();
-    reach = recovered.reach();
+    resolved = recovered.resolved();
     passed = recovered.cursor().passed();
     attempt = recovered.cursor().attempt();
   }
@@ -115,9 +115,9 @@ public final class Worker {
    * Advances the resolved LSN as far as possible without writing. All earlier batches must have
    * committed.
    */
-  public ResolvedLsn coast(ApplyLimit applyLimit) {
-    reach = reach.max(reachUnder(applyLimit));
-    return new ResolvedLsn(reach, applied.lsn());
+  public ResolvedLsn advanceWithoutWriting(ApplyLimit applyLimit) {
+    resolved = resolved.max(resolvedUnder(applyLimit));
+    return new ResolvedLsn(resolved, applied.lsn());
   }
 
   /**
@@ -130,14 +130,14 @@ public final class Worker {
     mayFillAhead = false;
     passedBarrier = false;
     room = maxBytes;
-    cleared = applyLimit;
+    currentLimit = applyLimit;
     while (!pendingFrames.isEmpty() && room > 0 && step(batch, staged)) {
       // Each step finishes one item or one frame.
     }
-    reach = reach.max(reachUnder(applyLimit));
+    resolved = resolved.max(resolvedUnder(applyLimit));
     ChannelProgress.Cursor cursor =
         new ChannelProgress.Cursor(pendingFrames.frame(), pendingFrames.item(), passed, attempt);
-    return new ChannelProgress(applied, ordinal, reach, cursor);
+    return new ChannelProgress(applied, ordinal, resolved, cursor);
   }
 
   /**
@@ -151,7 +151,7 @@ public final class Worker {
   }
 
   /** How far this channel is known to have nothing left to apply, within the gate. */
-  private TimedLsn reachUnder(ApplyLimit applyLimit) {
+  private TimedLsn resolvedUnder(ApplyLimit applyLimit) {
     // Require an exact match: if the worker is past the reported end, the queues may have been
     // rolled back.
     DurableWatermark watermark = applyLimit.tail();
@@ -161,7 +161,9 @@ public final class Worker {
       return applyLimit.gate();
     }
     TimedLsn known =
-        nextPart().map(part -> part.commit().justBefore()).orElse(pendingFrames.frame().mark());
+        nextPart()
+            .map(part -> part.commit().justBefore())
+            .orElse(pendingFrames.frame().watermark());
     return known.max(applied).min(applyLimit.gate());
   }
 
@@ -189,7 +191,7 @@ public final class Worker {
       return true;
     }
     if (next.get() instanceof FrameItem.Part part) {
-      if (!mayPass(part, cleared) || !applyPart(part, batch, staged)) {
+      if (!mayPass(part, currentLimit) || !applyPart(part, batch, staged)) {
         return false;
       }
     } else if (next.get() instanceof FrameItem.Chunk chunk) {
@@ -241,7 +243,7 @@ public final class Worker {
     }
     Change replay = part.changes().get(0);
     XidSnapshot snapshot = XidSnapshot.of(replay);
-    return !batch.catalog().isCopying(replay.table(), replay.token())
+    return !batch.catalog().isResyncing(replay.table(), replay.token())
         || applyChunks(
             StagedChanges.deferredStream(replay.table()),
             chunk -> chunk.unseenBy(snapshot),
@@ -287,7 +289,7 @@ public final class Worker {
       Change change = changes.get((int) (ordinal - passed));
       if (change.kind() == Change.Kind.BARRIER) {
         List<Change> rest = changes.subList((int) (ordinal - passed), changes.size());
-        if (!meet(rest, origin, commit, batch, staged)) {
+        if (!passBarrier(rest, origin, commit, batch, staged)) {
           return false;
         }
       } else if (passedBarrier) {
@@ -344,25 +346,25 @@ public final class Worker {
    *
    * @param rest the barrier, and the changes after it in the same list
    */
-  private boolean meet(
+  private boolean passBarrier(
       List<Change> rest, Origin origin, Lsn commit, Batch batch, StagedChanges staged) {
     Change barrier = rest.get(0);
-    StagedChanges.Meeting meeting = staged.meeting(barrier.barrier());
-    if (meeting == StagedChanges.Meeting.OVER) {
+    StagedChanges.BarrierState barrierState = staged.barrierState(barrier.barrier());
+    if (barrierState == StagedChanges.BarrierState.OVER) {
       ordinal++;
       arrivedAt = List.of();
       passedBarrier = true;
     } else if (arrivedAt.isEmpty()) {
       BarrierRun run = new BarrierRun();
       if (run.add(rest, commit) && origin == Origin.PART) {
-        pendingFrames.lookAhead(item -> run.add(item, cleared));
+        pendingFrames.lookAhead(item -> run.add(item, currentLimit));
       }
       arrivedAt = run.barriers();
       batch.add(new StagedChanges.Arrive(channel, barrier.barrier(), arrivedAt.size()));
-    } else if (meeting == StagedChanges.Meeting.COMPLETE && barrier.row().columns() > 0) {
+    } else if (barrierState == StagedChanges.BarrierState.COMPLETE && barrier.row().columns() > 0) {
       batch.add(new StagedChanges.Revise(arrivedAt));
     }
-    return meeting == StagedChanges.Meeting.OVER;
+    return barrierState == StagedChanges.BarrierState.OVER;
   }
 
   private void changeStage(Batch batch, StagedChanges.Step step) {

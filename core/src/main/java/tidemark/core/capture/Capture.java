@@ -23,7 +23,7 @@ public final class Capture {
    * Capture's settings, including the size limit of every buffer.
    *
    * @param heldBytes how much open transactions may hold before the largest is sent ahead in chunks
-   * @param cutBytes how much the senders may hold before frames are flushed automatically
+   * @param flushBytes how much the senders may hold before frames are flushed automatically
    * @param unacknowledgedBytes how much may wait in memory for the queues' acknowledgement before
    *     reading pauses
    * @param queueCapBytes how much unapplied data the queues may hold before reading pauses
@@ -32,7 +32,7 @@ public final class Capture {
    */
   public record Settings(
       long heldBytes,
-      long cutBytes,
+      long flushBytes,
       long unacknowledgedBytes,
       long queueCapBytes,
       boolean manifests) {}
@@ -41,15 +41,18 @@ public final class Capture {
    * What is read, and how it is split.
    *
    * @param catalog as it was where this attempt begins to read
-   * @param archive makes each new catalog durable, by its commit LSN, for the attempts to come
+   * @param history makes each new catalog durable, by its commit LSN, for the attempts to come
    */
-  public record Subject(
-      Catalog catalog, RoutingPlan plan, SourceMessage.Codec notices, CatalogArchive archive) {}
+  public record Input(
+      Catalog catalog,
+      RoutingPlan plan,
+      SourceMessage.Codec messageCodec,
+      CatalogHistory history) {}
 
   /** Takes each new catalog, with the schema changes that lead to it from the one before. */
   @FunctionalInterface
-  public interface CatalogArchive {
-    void add(Lsn commit, Catalog catalog, List<SchemaChange> revisions);
+  public interface CatalogHistory {
+    void add(Lsn commit, Catalog catalog, List<SchemaChange> schemaChanges);
   }
 
   /**
@@ -57,7 +60,7 @@ public final class Capture {
    *
    * @param ends the end of each of the capture partition's queues, in the partition's order
    */
-  public record Recovered(long attempt, List<QueueOffset> ends, ChannelWatermarks marks) {}
+  public record Recovered(long attempt, List<QueueOffset> ends, ChannelWatermarks watermarks) {}
 
   /** Why reading has to pause. */
   public enum Throttle {
@@ -87,7 +90,7 @@ public final class Capture {
   private final ChannelWatermarks watermarks;
   private final FrameSenders senders;
   private final CapturedSchema schema;
-  private final SchemaMessageHandler notices;
+  private final SchemaMessageHandler schemaMessages;
   private final OpenTransactions open;
 
   /** The WAL has been read, and split, up to here. Always a place where reading can resume. */
@@ -99,7 +102,7 @@ public final class Capture {
   private int nextHeartbeat;
   private long unacknowledgedBytes;
   private long framesSent;
-  private long parkedBytes;
+  private long spilledBytes;
   private long queuedBytes;
   private long appliedBytes;
   private Optional<Problem> obstacle = Optional.empty();
@@ -108,7 +111,7 @@ public final class Capture {
    * {@code queues} receives each frame. The caller must call {@link #acknowledged} once it is
    * durable.
    */
-  public Capture(Settings settings, Subject subject, Recovered recovered, Consumer<Frame> queues) {
+  public Capture(Settings settings, Input subject, Recovered recovered, Consumer<Frame> queues) {
     this.settings = settings;
     this.queues =
         frame -> {
@@ -116,20 +119,22 @@ public final class Capture {
           framesSent++;
           queues.accept(frame);
         };
-    watermarks = recovered.marks();
-    partition = watermarks.share();
+    watermarks = recovered.watermarks();
+    partition = watermarks.partition();
     read = watermarks.lowest();
     senders = new FrameSenders(partition, recovered.attempt(), recovered.ends(), read);
     schema = new CapturedSchema(subject);
-    notices = new SchemaMessageHandler(subject, schema);
-    open = new OpenTransactions(new ChangeSplitter(schema, notices), senders, settings.heldBytes());
+    schemaMessages = new SchemaMessageHandler(subject, schema);
+    open =
+        new OpenTransactions(
+            new ChangeSplitter(schema, schemaMessages), senders, settings.heldBytes());
     for (int channel : partition.channels()) {
       FrameSender sender = senders.of(channel);
       queuedBytes += sender.durable().bytes();
-      readBefore = readBefore.max(sender.durable().mark());
+      readBefore = readBefore.max(sender.durable().watermark());
       if (sender.durable().frames() > 0) {
         // Tells the worker at once to drop what the last attempt left unfinished.
-        sender.cut(read, this.queues);
+        sender.flush(read, this.queues);
       }
     }
   }
@@ -147,8 +152,8 @@ public final class Capture {
     } else if (event instanceof WalEvent.Keepalive keepalive) {
       read = read.max(new TimedLsn(keepalive.lsn(), read.micros()));
     }
-    if (senders.openBytes() >= settings.cutBytes()) {
-      cut(false);
+    if (senders.openBytes() >= settings.flushBytes()) {
+      flush(false);
     }
   }
 
@@ -161,7 +166,7 @@ public final class Capture {
     }
     obstacle = transaction.flatMap(Transaction::obstacle);
     if (obstacle.isEmpty()) {
-      transaction.ifPresent(committed -> notices.complete(committed, event.commit()));
+      transaction.ifPresent(committed -> schemaMessages.complete(committed, event.commit()));
       transaction.ifPresent(committed -> schema.commit(committed, event.commit().lsn()));
       // Commit times can go backward, but a maximum skew given as a time needs them monotonic.
       read = new TimedLsn(event.commit().lsn(), Math.max(read.micros(), event.commit().micros()));
@@ -177,17 +182,17 @@ public final class Capture {
    *     accept writes. The channels take turns, so that a thousand idle ones cost no more than a
    *     few.
    */
-  public void cut(boolean heartbeats) {
+  public void flush(boolean heartbeats) {
     boolean vouching = settings.manifests() && !senders.of(partition.manifests()).isCongested();
-    senders.cut(
+    senders.flush(
         read,
         channel ->
             (heartbeats && isNextToBeat(channel))
                 || !vouching
-                || watermarks.owesBeyond(channel, senders.of(channel).sent().mark()),
+                || watermarks.awaitsFrameBeyond(channel, senders.of(channel).sent().watermark()),
         queues);
     if (vouching) {
-      senders.cutManifest(read, queues);
+      senders.flushManifest(read, queues);
     }
     if (heartbeats) {
       nextHeartbeat = (nextHeartbeat + HEARTBEATS) % partition.size();
@@ -219,12 +224,12 @@ public final class Capture {
    * Records how many unacknowledged bytes have been spilled out of memory. They still count toward
    * the queue cap.
    */
-  public void parked(long bytes) {
-    parkedBytes = bytes;
+  public void spilled(long bytes) {
+    spilledBytes = bytes;
   }
 
   public Optional<Throttle> throttle() {
-    if (unacknowledgedBytes - parkedBytes > settings.unacknowledgedBytes()) {
+    if (unacknowledgedBytes - spilledBytes > settings.unacknowledgedBytes()) {
       return Optional.of(Throttle.QUEUES_NOT_ANSWERING);
     }
     // What an earlier attempt queued above the gate drains only once the other channels have their
@@ -279,17 +284,17 @@ public final class Capture {
     return read;
   }
 
-  public TimedLsn lowestMark() {
+  public TimedLsn lowestWatermark() {
     return watermarks.lowest();
   }
 
-  public CapturePartition share() {
+  public CapturePartition partition() {
     return partition;
   }
 
-  /** See {@link ChannelWatermarks#vouched}. */
-  public TimedLsn vouched() {
-    return watermarks.vouched();
+  /** See {@link ChannelWatermarks#defaultWatermark}. */
+  public TimedLsn defaultWatermark() {
+    return watermarks.defaultWatermark();
   }
 
   public DurableWatermark tail(int channel) {

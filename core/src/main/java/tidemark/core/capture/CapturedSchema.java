@@ -9,11 +9,11 @@ import tidemark.core.schema.Catalog;
 
 /** The catalog as of the last commit that has been read, and the rows of tables being resynced. */
 final class CapturedSchema {
-  private final Capture.Subject subject;
+  private final Capture.Input subject;
   private final Map<SourceMessage.Piece, ResyncPiece> offered = new HashMap<>();
   private Router committed;
 
-  CapturedSchema(Capture.Subject subject) {
+  CapturedSchema(Capture.Input subject) {
     this.subject = subject;
     committed = new Router(subject.catalog(), subject.plan());
   }
@@ -31,7 +31,7 @@ final class CapturedSchema {
     UncommittedSchemaChanges schemaChanges = transaction.draft();
     Router revised = schemaChanges.over(committed);
     if (!schemaChanges.isEmpty() && !revised.catalog().equals(committed.catalog())) {
-      subject.archive().add(commit, revised.catalog(), schemaChanges.revisions());
+      subject.history().add(commit, revised.catalog(), schemaChanges.schemaChanges());
       committed = revised;
     }
   }

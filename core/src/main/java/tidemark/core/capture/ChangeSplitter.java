@@ -16,11 +16,11 @@ import tidemark.core.source.WalEvent;
  */
 final class ChangeSplitter {
   private final CapturedSchema schema;
-  private final SchemaMessageHandler notices;
+  private final SchemaMessageHandler schemaMessages;
 
-  ChangeSplitter(CapturedSchema schema, SchemaMessageHandler notices) {
+  ChangeSplitter(CapturedSchema schema, SchemaMessageHandler schemaMessages) {
     this.schema = schema;
-    this.notices = notices;
+    this.schemaMessages = schemaMessages;
   }
 
   void split(WalEvent.Content event, Transaction into) {
@@ -31,9 +31,9 @@ final class ChangeSplitter {
     } else if (event instanceof WalEvent.Undecodable undecodable) {
       drop(undecodable.table(), event, undecodable.cause(), into);
     } else if (event instanceof WalEvent.Truncate truncate) {
-      notices.truncate(truncate, into);
-    } else if (event instanceof WalEvent.Notice notice) {
-      notices.notice(notice, into);
+      schemaMessages.truncate(truncate, into);
+    } else if (event instanceof WalEvent.LogicalMessage logicalMessage) {
+      schemaMessages.logicalMessage(logicalMessage, into);
     } else if (event instanceof WalEvent.Relation relation) {
       if (!fits(relation, schema.routerOf(into))) {
         dropMisfit(relation.table(), event, into);

@@ -22,14 +22,14 @@ public final class ChannelWatermarks {
   /**
    * Further debts are merged into the last one. That can only hold a watermark back, which is safe.
    */
-  private static final int MAX_DEBTS = 64;
+  private static final int MAX_AWAITED_FRAMES = 64;
 
-  private record Debt(TimedLsn from, TimedLsn to) {}
+  private record AwaitedFrame(TimedLsn from, TimedLsn to) {}
 
   private final CapturePartition partition;
   private final List<TimedLsn> own;
-  private final List<Deque<Debt>> debts = new ArrayList<>();
-  private TimedLsn vouched;
+  private final List<Deque<AwaitedFrame>> awaitedFrames = new ArrayList<>();
+  private TimedLsn defaultWatermark;
 
   /**
    * Starts from what the queues hold; the caller then replays the manifests that are left.
@@ -41,25 +41,25 @@ public final class ChannelWatermarks {
   public ChannelWatermarks(CapturePartition partition, List<TimedLsn> own, TimedLsn firstManifest) {
     this.partition = partition;
     this.own = new ArrayList<>(own);
-    own.forEach(mark -> debts.add(new ArrayDeque<>()));
-    vouched = firstManifest;
+    own.forEach(watermark -> awaitedFrames.add(new ArrayDeque<>()));
+    defaultWatermark = firstManifest;
   }
 
-  public CapturePartition share() {
+  public CapturePartition partition() {
     return partition;
   }
 
   /** Counts a frame that is durable. Each queue's frames must come in order. */
   public void durable(Frame frame) {
     if (frame.queue() == partition.manifests()) {
-      vouch(frame);
+      applyManifest(frame);
       return;
     }
     int index = partition.indexOf(frame.queue());
-    own.set(index, frame.mark());
-    Deque<Debt> owed = debts.get(index);
-    while (!owed.isEmpty() && frame.mark().covers(owed.getFirst().to())) {
-      owed.removeFirst();
+    own.set(index, frame.watermark());
+    Deque<AwaitedFrame> awaited = awaitedFrames.get(index);
+    while (!awaited.isEmpty() && frame.watermark().covers(awaited.getFirst().to())) {
+      awaited.removeFirst();
     }
   }
 
@@ -76,37 +76,38 @@ public final class ChannelWatermarks {
   }
 
   /** The watermark of the manifests. Any channel that owes no frame has at least this watermark. */
-  public TimedLsn vouched() {
-    return vouched;
+  public TimedLsn defaultWatermark() {
+    return defaultWatermark;
   }
 
   private TimedLsn at(int index) {
-    Debt first = debts.get(index).peekFirst();
-    return own.get(index).max(first == null ? vouched : first.from());
+    AwaitedFrame first = awaitedFrames.get(index).peekFirst();
+    return own.get(index).max(first == null ? defaultWatermark : first.from());
   }
 
   /** Whether the channel would still owe a frame after one with this watermark. */
-  boolean owesBeyond(int channel, TimedLsn mark) {
-    Debt last = debts.get(partition.indexOf(channel)).peekLast();
-    return last != null && !mark.covers(last.to());
+  boolean awaitsFrameBeyond(int channel, TimedLsn watermark) {
+    AwaitedFrame last = awaitedFrames.get(partition.indexOf(channel)).peekLast();
+    return last != null && !watermark.covers(last.to());
   }
 
-  private void vouch(Frame frame) {
-    Invariant.check(frame.start().mark().equals(vouched), "manifests form a chain");
+  private void applyManifest(Frame frame) {
+    Invariant.check(frame.start().watermark().equals(defaultWatermark), "manifests form a chain");
     ByteReader body = new ByteReader("a manifest", frame.body());
     if (!(FrameItem.read(body) instanceof FrameItem.Manifest manifest)
         || manifest.channels().length() > own.size()) {
       throw body.corrupt("it is not a list of channels");
     }
-    manifest.channels().stream().forEach(index -> owe(index, frame.mark()));
-    vouched = frame.mark();
+    manifest.channels().stream().forEach(index -> awaitFrame(index, frame.watermark()));
+    defaultWatermark = frame.watermark();
   }
 
-  private void owe(int index, TimedLsn to) {
+  private void awaitFrame(int index, TimedLsn to) {
     if (!own.get(index).covers(to)) {
-      Deque<Debt> owed = debts.get(index);
-      TimedLsn from = owed.size() < MAX_DEBTS ? vouched : owed.removeLast().from();
-      owed.addLast(new Debt(from, to));
+      Deque<AwaitedFrame> awaited = awaitedFrames.get(index);
+      TimedLsn from =
+          awaited.size() < MAX_AWAITED_FRAMES ? defaultWatermark : awaited.removeLast().from();
+      awaited.addLast(new AwaitedFrame(from, to));
     }
   }
 }

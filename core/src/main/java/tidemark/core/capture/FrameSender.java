@@ -42,7 +42,7 @@ final class FrameSender {
 
   /** Whether earlier frames hold this channel's part of the commit, if it has one. */
   boolean hasSent(TimedLsn commit) {
-    return sent.mark().covers(commit);
+    return sent.watermark().covers(commit);
   }
 
   boolean isCongested() {
@@ -50,13 +50,13 @@ final class FrameSender {
   }
 
   /** Frames the open items, which must be all of this channel's parts up to {@code read}. */
-  void cut(TimedLsn read, Consumer<Frame> queues) {
+  void flush(TimedLsn read, Consumer<Frame> queues) {
     int from = 0;
     do {
       int to = Math.min(open.size(), from + Frame.MAX_BODY_BYTES);
       boolean continues = to < open.size();
-      TimedLsn mark = continues ? sent.mark() : sent.mark().max(read);
-      Frame frame = new Frame(queue, attempt, sent, mark, continues, open.slice(from, to));
+      TimedLsn watermark = continues ? sent.watermark() : sent.watermark().max(read);
+      Frame frame = new Frame(queue, attempt, sent, watermark, continues, open.slice(from, to));
       sent = frame.end();
       queues.accept(frame);
       from = to;

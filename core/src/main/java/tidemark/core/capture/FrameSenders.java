@@ -63,21 +63,21 @@ final class FrameSenders {
    * Frames all open items. A channel without any gets a heartbeat if {@code wantsHeartbeat} says so
    * and its watermark would advance.
    */
-  void cut(TimedLsn read, IntPredicate wantsHeartbeat, Consumer<Frame> queues) {
+  void flush(TimedLsn read, IntPredicate wantsHeartbeat, Consumer<Frame> queues) {
     for (int index = 0; index < channels.size(); index++) {
       FrameSender sender = channels.get(index);
       if (sender.hasItems()
           || (canTell(sender, read) && wantsHeartbeat.test(partition.queue(index)))) {
-        sender.cut(read, queues);
+        sender.flush(read, queues);
       }
     }
     openBytes = 0;
   }
 
-  void cutManifest(TimedLsn read, Consumer<Frame> queues) {
+  void flushManifest(TimedLsn read, Consumer<Frame> queues) {
     if (canTell(manifests, read)) {
       manifests.add(new FrameItem.Manifest(named));
-      manifests.cut(read, queues);
+      manifests.flush(read, queues);
       named.clear();
     }
   }

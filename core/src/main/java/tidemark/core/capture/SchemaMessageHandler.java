@@ -16,10 +16,10 @@ import tidemark.core.source.WalEvent;
 final class SchemaMessageHandler {
   private static final Tuple NOTHING = Tuple.of(List.of());
 
-  private final Capture.Subject subject;
+  private final Capture.Input subject;
   private final CapturedSchema schema;
 
-  SchemaMessageHandler(Capture.Subject subject, CapturedSchema schema) {
+  SchemaMessageHandler(Capture.Input subject, CapturedSchema schema) {
     this.schema = schema;
     this.subject = subject;
   }
@@ -56,9 +56,9 @@ final class SchemaMessageHandler {
         into);
   }
 
-  void notice(WalEvent.Notice event, Transaction into) {
+  void logicalMessage(WalEvent.LogicalMessage event, Transaction into) {
     int savepoint = event.savepoint();
-    SourceMessage message = subject.notices().read(event.body());
+    SourceMessage message = subject.messageCodec().read(event.body());
     if (message instanceof SourceMessage.Obstacle obstacle) {
       into.obstruct(
           savepoint,
@@ -84,7 +84,7 @@ final class SchemaMessageHandler {
    */
   private void load(SourceMessage.Piece piece, Transaction into) {
     ResyncPiece load = schema.offered().remove(piece);
-    if (!schema.catalog().isCopying(piece.table(), piece.token())) {
+    if (!schema.catalog().isResyncing(piece.table(), piece.token())) {
       return;
     }
     Router.Route route = schema.routerOf(into).route(piece.table()).orElseThrow();
@@ -110,7 +110,7 @@ final class SchemaMessageHandler {
 
   /** The first channel of each shard carries the schema change. The others only have to wait. */
   private void raise(SchemaChange schemaChange, int savepoint, long name, Transaction into) {
-    Tuple text = Tuple.of(List.of(Optional.of(subject.notices().write(schemaChange))));
+    Tuple text = Tuple.of(List.of(Optional.of(subject.messageCodec().write(schemaChange))));
     for (int channel = 0; channel < subject.plan().channels(); channel++) {
       Tuple carried = channel < subject.plan().shards() ? text : NOTHING;
       into.add(channel, new Change(Change.Kind.BARRIER, 0, savepoint, name, carried));
@@ -122,7 +122,7 @@ final class SchemaMessageHandler {
    * A barrier's id is the position of the last byte of its logical message. The next byte could be
    * the first of a TRUNCATE, whose barrier would then have the same id.
    */
-  private static long nameOf(WalEvent.Notice event) {
+  private static long nameOf(WalEvent.LogicalMessage event) {
     return event.at().bits() - 1;
   }
 }

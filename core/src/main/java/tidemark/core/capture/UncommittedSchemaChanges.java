@@ -9,7 +9,7 @@ import tidemark.core.schema.Catalog;
 
 /** The schema changes that an open transaction has made, which only its own changes see so far. */
 final class UncommittedSchemaChanges {
-  private record Made(int savepoint, SchemaChange revision) {}
+  private record Made(int savepoint, SchemaChange schemaChange) {}
 
   /** The first {@code count} schema changes, applied to {@code base}. */
   private record Applied(Router base, int count, Router result) {}
@@ -37,16 +37,16 @@ final class UncommittedSchemaChanges {
     if (known.count() < made.size()) {
       Catalog catalog = known.result().catalog();
       for (Made next : made.subList(known.count(), made.size())) {
-        catalog = next.revision().applyTo(catalog).catalog();
+        catalog = next.schemaChange().applyTo(catalog).catalog();
       }
-      known = new Applied(base, made.size(), known.result().revised(catalog));
+      known = new Applied(base, made.size(), known.result().withCatalog(catalog));
       applied = Optional.of(known);
     }
     return known.result();
   }
 
-  List<SchemaChange> revisions() {
-    return made.stream().map(Made::revision).toList();
+  List<SchemaChange> schemaChanges() {
+    return made.stream().map(Made::schemaChange).toList();
   }
 
   boolean isEmpty() {

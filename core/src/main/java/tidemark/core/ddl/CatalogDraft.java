@@ -80,8 +80,8 @@ final class CatalogDraft {
   }
 
   /** Closes the relation, but one that is already waiting for a resync keeps its first reason. */
-  void requireCopy(int relation, Cause cause) {
-    if (isAwaitingCopy(relation)) {
+  void requireResync(int relation, Cause cause) {
+    if (isAwaitingResync(relation)) {
       emptied.add(relation);
     } else {
       close(relation, cause, "");
@@ -100,7 +100,7 @@ final class CatalogDraft {
     for (Table table : relations.values()) {
       if (!partitioned.contains(table.id())
           && !Collections.disjoint(ObjectKind.printedBy(table, nested), kinds)) {
-        requireCopy(table.id(), Cause.NAMES_CHANGED);
+        requireResync(table.id(), Cause.NAMES_CHANGED);
       }
     }
     kinds.forEach(names::remove);
@@ -114,7 +114,7 @@ final class CatalogDraft {
     transactions.subList(0, Math.max(0, transactions.size() - TRANSACTIONS_KEPT)).clear();
   }
 
-  boolean isAwaitingCopy(int relation) {
+  boolean isAwaitingResync(int relation) {
     return closed.containsKey(relation) && closed.get(relation).token() == Catalog.STALE;
   }
 
@@ -124,8 +124,8 @@ final class CatalogDraft {
     closed.computeIfPresent(table, (id, closure) -> closure.withToken(Catalog.STALE));
   }
 
-  void beginCopy(int table, long token) {
-    requireCopy(table, closed.containsKey(table) ? closed.get(table).cause() : Cause.REQUESTED);
+  void beginResync(int table, long token) {
+    requireResync(table, closed.containsKey(table) ? closed.get(table).cause() : Cause.REQUESTED);
     closed.put(table, closed.get(table).withToken(token));
   }
 

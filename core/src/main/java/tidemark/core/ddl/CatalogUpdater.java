@@ -61,7 +61,7 @@ final class CatalogUpdater {
       types.closeUsersOfBrokenTypes(accepted);
       closeIfRenamesWereMissed();
       resolveNameClashes();
-      ddl.tokens().forEach(this::beginCopy);
+      ddl.tokens().forEach(this::beginResync);
     }
     return draft.finish();
   }
@@ -100,7 +100,7 @@ final class CatalogUpdater {
       Set<ObjectKind> added = ObjectKind.printedBy(draft.relations.get(id), nested);
       previous.table(id).ifPresent(old -> added.removeAll(ObjectKind.printedBy(old, nested)));
       if (!added.isEmpty() && !draft.partitioned.contains(id)) {
-        draft.requireCopy(id, Cause.NAMES_CHANGED);
+        draft.requireResync(id, Cause.NAMES_CHANGED);
       }
     }
   }
@@ -133,7 +133,7 @@ final class CatalogUpdater {
           .filter(draft.tracked::containsKey)
           .filter(parent -> state.kind() == Kind.INVISIBLE || missedChangeTo(parent))
           .filter(parent -> ddl.isFromTrigger())
-          .forEach(parent -> draft.requireCopy(parent, Cause.CONCURRENT_DDL));
+          .forEach(parent -> draft.requireResync(parent, Cause.CONCURRENT_DDL));
       return;
     } else if (!ddl.isFromTrigger() && ddl.snapshot().missesAny(draft.droppers)) {
       return; // The described relation may be one that has been dropped since.
@@ -142,7 +142,7 @@ final class CatalogUpdater {
         state.has(Flag.EMPTY) && state.has(Flag.CURRENT) && !state.has(Flag.HAS_CHILDREN);
     accept(state, List.of(ddl.snapshot().transaction()), Optional.empty());
     if (!isNew && ddl.origin() != SchemaChange.Origin.FIRST_SNAPSHOT) {
-      draft.requireCopy(state.id(), Cause.NOT_COPIED);
+      draft.requireResync(state.id(), Cause.NOT_COPIED);
     }
     checkUsable(state);
   }
@@ -164,7 +164,7 @@ final class CatalogUpdater {
     if (lost.isPresent() && state.has(Flag.EMPTY)) {
       draft.truncate(id);
     } else if (lost.isPresent()) {
-      draft.requireCopy(id, lost.get());
+      draft.requireResync(id, lost.get());
     } else if (draft.closed.containsKey(id) && !before.hasShapeOf(after)) {
       draft.truncate(id); // The rows of a resync that is under way have the old columns.
     }
@@ -224,7 +224,7 @@ final class CatalogUpdater {
             union(known.parents(), state.parents()),
             known.storage(),
             union(known.changedBy(), List.of(ddl.snapshot().transaction()))));
-    draft.requireCopy(state.id(), Cause.CONCURRENT_DDL);
+    draft.requireResync(state.id(), Cause.CONCURRENT_DDL);
   }
 
   private void accept(RelationState state, List<Long> changedBy, Optional<Table> before) {
@@ -272,13 +272,13 @@ final class CatalogUpdater {
     } else if (wasUnsupported) {
       draft.close(id, Cause.NOT_COPIED, "");
     } else if (!draft.schemas.containsKey(state.schemaId())) {
-      draft.requireCopy(id, Cause.UNSEEN_DDL);
+      draft.requireResync(id, Cause.UNSEEN_DDL);
     } else if (state.kind() == Kind.TABLE && state.storage().publishedAs() == 0) {
-      draft.requireCopy(id, Cause.UNPUBLISHED);
+      draft.requireResync(id, Cause.UNPUBLISHED);
     }
   }
 
-  private void beginCopy(int relation, long token) {
+  private void beginResync(int relation, long token) {
     if (!accepted.contains(relation) || !types.areKnownFor(relation)) {
       return;
     }
@@ -289,7 +289,7 @@ final class CatalogUpdater {
       // A partitioned table has no rows, and its partitions came with this message.
       draft.closed.remove(relation);
     } else if (draft.tracked.get(relation).storage().publishedAs() != 0) {
-      draft.beginCopy(relation, token);
+      draft.beginResync(relation, token);
     }
   }
 
@@ -311,7 +311,7 @@ final class CatalogUpdater {
       if (owners.putIfAbsent(List.of(relation.schema(), relation.name()), relation.id()) != null) {
         draft.relations.put(
             relation.id(), relation.named(relation.schema(), "tidemark_unnamed_" + relation.oid()));
-        draft.requireCopy(relation.id(), Cause.CONCURRENT_DDL);
+        draft.requireResync(relation.id(), Cause.CONCURRENT_DDL);
       }
     }
   }

@@ -92,7 +92,7 @@ public sealed interface SchemaChange extends SourceMessage {
     }
 
     /** This description, with a token that begins the resync of a relation. */
-    public Ddl beginningCopy(int relation, long token) {
+    public Ddl beginningResync(int relation, long token) {
       return with("the copying of a table", relations, Map.of(relation, token));
     }
 
@@ -105,7 +105,7 @@ public sealed interface SchemaChange extends SourceMessage {
     }
 
     /** Only the relations that would change the catalog. Empty if nothing at all would. */
-    public Optional<Ddl> newsFor(Catalog catalog) {
+    public Optional<Ddl> changesTo(Catalog catalog) {
       Catalog after = applyTo(catalog).catalog();
       if (after.equals(catalog)) {
         return Optional.empty();
@@ -232,7 +232,7 @@ public sealed interface SchemaChange extends SourceMessage {
         draft.tracked.put(
             table, new TrackedRelation(known.schemaId(), known.parents(), storage, changedBy));
       } else {
-        draft.requireCopy(table, ClosureReason.Cause.UNPUBLISHED);
+        draft.requireResync(table, ClosureReason.Cause.UNPUBLISHED);
       }
       return draft.finish();
     }
@@ -245,7 +245,7 @@ public sealed interface SchemaChange extends SourceMessage {
     @Override
     public Outcome applyTo(Catalog catalog) {
       CatalogDraft draft = new CatalogDraft(catalog);
-      if (catalog.isCopying(table, token)) {
+      if (catalog.isResyncing(table, token)) {
         draft.closed.remove(table);
       }
       return draft.finish();

@@ -25,7 +25,7 @@ import tidemark.core.schema.Table;
  */
 public final class SchemaChangeGroup {
   /** One schema change of the group, with the catalog that it leads to. */
-  public record Member(SchemaChange revision, Lsn commit, SchemaChange.Outcome outcome) {}
+  public record Member(SchemaChange schemaChange, Lsn commit, SchemaChange.Outcome outcome) {}
 
   private final List<Member> members = new ArrayList<>();
   private Catalog catalog;

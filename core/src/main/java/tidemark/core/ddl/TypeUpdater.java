@@ -199,7 +199,7 @@ final class TypeUpdater {
         stripped.add(id);
       }
       if (unknown || usedBroken) {
-        draft.requireCopy(id, Cause.TYPE_CHANGED);
+        draft.requireResync(id, Cause.TYPE_CHANGED);
       }
     }
   }

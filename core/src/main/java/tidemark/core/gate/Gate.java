@@ -24,10 +24,10 @@ public final class Gate {
   /**
    * Raises the channel's watermark: the frames reported so far hold all its parts up to this LSN.
    */
-  public void vouch(int channel, TimedLsn mark) {
+  public void raiseWatermark(int channel, TimedLsn watermark) {
     DurableWatermark known = tails[channel];
-    if (!known.mark().covers(mark)) {
-      tails[channel] = new DurableWatermark(known.frames(), known.bytes(), mark);
+    if (!known.watermark().covers(watermark)) {
+      tails[channel] = new DurableWatermark(known.frames(), known.bytes(), watermark);
       laggard = -1;
     }
   }
@@ -37,7 +37,7 @@ public final class Gate {
   }
 
   public TimedLsn position() {
-    return tails[laggard()].mark();
+    return tails[laggard()].watermark();
   }
 
   /** The channel that the others wait for; the lowest-numbered one in a tie. */
@@ -45,7 +45,7 @@ public final class Gate {
     if (laggard < 0) {
       laggard = 0;
       for (int channel = 1; channel < tails.length; channel++) {
-        if (!tails[channel].mark().covers(tails[laggard].mark())) {
+        if (!tails[channel].watermark().covers(tails[laggard].watermark())) {
           laggard = channel;
         }
       }

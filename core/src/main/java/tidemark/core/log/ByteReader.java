@@ -115,8 +115,10 @@ public final class ByteReader {
     return from;
   }
 
-  /** Checks that only the checksum of {@link ByteWriter#sealed} is left, and that it matches. */
-  public void expectSeal() {
+  /**
+   * Checks that only the checksum of {@link ByteWriter#withChecksum} is left, and that it matches.
+   */
+  public void expectChecksum() {
     if (ByteWriter.checksum(bytes, position) != int32()) {
       throw corrupt("its checksum does not match");
     }
@@ -131,7 +133,7 @@ public final class ByteReader {
     int version = int8();
     if (!format.reads(version)) {
       skip(remaining() - Integer.BYTES);
-      expectSeal();
+      expectChecksum();
       throw new VersionException(format.refusal(what, version).orElseThrow());
     }
     return version;

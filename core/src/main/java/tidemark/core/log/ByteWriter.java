@@ -112,7 +112,7 @@ public final class ByteWriter {
   }
 
   /** All that was written, followed by its checksum. */
-  public byte[] sealed() {
+  public byte[] withChecksum() {
     return int32(checksum(bytes, size)).toArray();
   }
 

@@ -5,7 +5,7 @@ package tidemark.core.log;
  * {@code bytes} in all, are durable and hold every part up to {@code mark}. With a manifest's help,
  * the watermark can be higher than that of the last frame.
  */
-public record DurableWatermark(long frames, long bytes, TimedLsn mark) {
+public record DurableWatermark(long frames, long bytes, TimedLsn watermark) {
   public static final DurableWatermark UNKNOWN = new DurableWatermark(0, 0, TimedLsn.ZERO);
 
   /**
@@ -14,11 +14,13 @@ public record DurableWatermark(long frames, long bytes, TimedLsn mark) {
    */
   public DurableWatermark merge(DurableWatermark other) {
     return new DurableWatermark(
-        Math.max(frames, other.frames), Math.max(bytes, other.bytes), mark.max(other.mark));
+        Math.max(frames, other.frames),
+        Math.max(bytes, other.bytes),
+        watermark.max(other.watermark));
   }
 
   public void writeTo(ByteWriter out) {
-    mark.writeTo(out.varint(frames).varint(bytes));
+    watermark.writeTo(out.varint(frames).varint(bytes));
   }
 
   public static DurableWatermark read(ByteReader in) {

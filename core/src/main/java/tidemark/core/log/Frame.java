@@ -14,7 +14,12 @@ import tidemark.core.ProblemException;
  *     frame
  */
 public record Frame(
-    int queue, long attempt, QueueOffset start, TimedLsn mark, boolean continues, byte[] body) {
+    int queue,
+    long attempt,
+    QueueOffset start,
+    TimedLsn watermark,
+    boolean continues,
+    byte[] body) {
   public static final int MAX_BODY_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 70;
 
@@ -23,7 +28,7 @@ public record Frame(
   }
 
   public QueueOffset end() {
-    return new QueueOffset(start.frames() + 1, start.bytes() + sizeBytes(), mark);
+    return new QueueOffset(start.frames() + 1, start.bytes() + sizeBytes(), watermark);
   }
 
   /**
@@ -43,8 +48,8 @@ public record Frame(
     ByteWriter out = new ByteWriter(sizeBytes());
     start.writeTo(
         out.int8(VersionedFormat.FRAME.written()).flag(continues).int32(queue).int64(attempt));
-    mark.writeTo(out);
-    return out.int32(body.length).bytes(body, 0, body.length).sealed();
+    watermark.writeTo(out);
+    return out.int32(body.length).bytes(body, 0, body.length).withChecksum();
   }
 
   public static Frame decode(byte[] bytes) {
@@ -59,7 +64,7 @@ public record Frame(
             TimedLsn.read(in),
             continues,
             in.bytes(in.int32()));
-    in.expectSeal();
+    in.expectChecksum();
     return frame;
   }
 }

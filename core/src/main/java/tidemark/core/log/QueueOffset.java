@@ -5,16 +5,16 @@ package tidemark.core.log;
  *
  * @param frames how many frames lie before it, which is also the index of the next one
  * @param bytes their total size
- * @param mark the watermark of the last of them
+ * @param watermark the watermark of the last of them
  */
-public record QueueOffset(long frames, long bytes, TimedLsn mark) {
+public record QueueOffset(long frames, long bytes, TimedLsn watermark) {
   /** The start of a queue that follows the WAL from {@code mark} on. */
-  public static QueueOffset start(TimedLsn mark) {
-    return new QueueOffset(0, 0, mark);
+  public static QueueOffset start(TimedLsn watermark) {
+    return new QueueOffset(0, 0, watermark);
   }
 
   public void writeTo(ByteWriter out) {
-    mark.writeTo(out.int64(frames).int64(bytes));
+    watermark.writeTo(out.int64(frames).int64(bytes));
   }
 
   public static QueueOffset read(ByteReader in) {

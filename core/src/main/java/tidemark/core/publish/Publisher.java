@@ -36,7 +36,7 @@ public final class Publisher {
   }
 
   public TimedLsn hint(int channel) {
-    return hints[channel].moment();
+    return hints[channel].timedLsn();
   }
 
   /** Whether publishing now should move the consistent LSN, or its time. */
@@ -49,7 +49,7 @@ public final class Publisher {
   }
 
   public TimedLsn lowestHint() {
-    return Arrays.stream(hints).map(ResolvedLsn::moment).reduce(TimedLsn.MAX, TimedLsn::floor);
+    return Arrays.stream(hints).map(ResolvedLsn::timedLsn).reduce(TimedLsn.MAX, TimedLsn::floor);
   }
 
   /**

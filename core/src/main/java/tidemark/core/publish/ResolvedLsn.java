@@ -13,11 +13,11 @@ import tidemark.core.log.TimedLsn;
  * late. A crash of the replica can undo the second half, so the replica checks that as it
  * publishes. A channel therefore writes nothing for as long as it has no part.
  */
-public record ResolvedLsn(TimedLsn moment, Lsn applied) {
+public record ResolvedLsn(TimedLsn timedLsn, Lsn applied) {
   public static final ResolvedLsn NONE = new ResolvedLsn(TimedLsn.ZERO, Lsn.ZERO);
 
   public void writeTo(ByteWriter out) {
-    moment.writeTo(out);
+    timedLsn.writeTo(out);
     out.int64(applied.bits());
   }
 

@@ -40,7 +40,7 @@ public final class Router {
   }
 
   /** The router for a later catalog. It takes over the routes of the unchanged tables. */
-  public Router revised(Catalog later) {
+  public Router withCatalog(Catalog later) {
     return new Router(later, plan, routes);
   }
 

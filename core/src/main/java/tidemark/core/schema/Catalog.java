@@ -57,7 +57,7 @@ public record Catalog(
     return !closed.isEmpty() && closed.containsKey(table) && closed.get(table).token() == STALE;
   }
 
-  public boolean isCopying(int table, long token) {
+  public boolean isResyncing(int table, long token) {
     return token != STALE && closed.containsKey(table) && closed.get(table).token() == token;
   }
 
@@ -66,7 +66,7 @@ public record Catalog(
     return new Catalog(tables, parents, types, closures, incompleteSince, source);
   }
 
-  public boolean isCopyingAny() {
+  public boolean isResyncingAny() {
     return closed.values().stream().anyMatch(closure -> closure.token() != STALE);
   }
 

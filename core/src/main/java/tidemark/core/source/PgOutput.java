@@ -64,7 +64,7 @@ public final class PgOutput {
    * An alternative to {@link #decode} for a caller that follows only the streamed transactions. It
    * reads no row, and nothing at all of a transaction that is sent at its commit.
    */
-  public Optional<StreamedMessageInfo> glance(byte[] message) {
+  public Optional<StreamedMessageInfo> peekStreamed(byte[] message) {
     int tag = tagOf(message);
     if (state != State.IN_STREAM && tag != 'S' && tag != 'c' && tag != 'A') {
       return Optional.empty();
@@ -78,8 +78,8 @@ public final class PgOutput {
       return Optional.of(new StreamedMessageInfo.Commit(commit.xid()));
     } else if (event instanceof WalEvent.Abort abort) {
       return Optional.of(new StreamedMessageInfo.Abort(abort.context()));
-    } else if (event instanceof WalEvent.Notice notice) {
-      return Optional.of(new StreamedMessageInfo.Message(notice));
+    } else if (event instanceof WalEvent.LogicalMessage logicalMessage) {
+      return Optional.of(new StreamedMessageInfo.Message(logicalMessage));
     }
     return tag == 'S' ? Optional.of(new StreamedMessageInfo.Block(xid)) : Optional.empty();
   }
@@ -186,7 +186,7 @@ public final class PgOutput {
       }
       case 'O', 'Y' -> in.skip(in.remaining()); // Origins and type names: the catalog has those.
       case 'M' -> {
-        return notice(in);
+        return logicalMessage(in);
       }
       default -> {
         WalEvent change = change(tag, at, in);
@@ -261,14 +261,14 @@ public final class PgOutput {
     return transcoder.name(in.cStringBytes());
   }
 
-  private Optional<WalEvent> notice(ByteReader in) {
+  private Optional<WalEvent> logicalMessage(ByteReader in) {
     int subXid = state == State.IN_STREAM ? in.int32() : xid;
     boolean transactional = in.flag();
     Lsn at = lsn(in);
     String prefix = in.cString();
     String content = new String(in.bytes(in.int32()), UTF_8);
     return transactional && state != State.BETWEEN
-        ? Optional.of(new WalEvent.Notice(context(xid, subXid, in), at, prefix, content))
+        ? Optional.of(new WalEvent.LogicalMessage(context(xid, subXid, in), at, prefix, content))
         : Optional.empty();
   }
 

@@ -27,15 +27,16 @@ public record RowTranscoder(SourceEncoding encoding, long largestChangeBytes) {
    * Call this only after the signature check, since a logical message is signed in its original
    * encoding.
    */
-  public WalEvent convertNotice(WalEvent event) {
+  public WalEvent convertLogicalMessage(WalEvent event) {
     if (encoding instanceof SourceEncoding.Utf8
-        || !(event instanceof WalEvent.Notice notice)
-        || !notice.body().startsWith(UNCONVERTED)) {
+        || !(event instanceof WalEvent.LogicalMessage logicalMessage)
+        || !logicalMessage.body().startsWith(UNCONVERTED)) {
       return event;
     }
-    byte[] body = HexFormat.of().parseHex(notice.body().substring(UNCONVERTED.length()));
-    String content = notice.savepoint() + " " + encoding.decodeJson(body);
-    return new WalEvent.Notice(notice.context(), notice.at(), notice.prefix(), content);
+    byte[] body = HexFormat.of().parseHex(logicalMessage.body().substring(UNCONVERTED.length()));
+    String content = logicalMessage.savepoint() + " " + encoding.decodeJson(body);
+    return new WalEvent.LogicalMessage(
+        logicalMessage.context(), logicalMessage.at(), logicalMessage.prefix(), content);
   }
 
   /** No change comes out longer than this many times its message. */

@@ -1,6 +1,6 @@
 package tidemark.core.source;
 
-/** What a message does to a streamed transaction, as {@link PgOutput#glance} tells it. */
+/** What a message does to a streamed transaction, as {@link PgOutput#peekStreamed} tells it. */
 public sealed interface StreamedMessageInfo {
   /** A block of the transaction's changes begins. */
   record Block(int xid) implements StreamedMessageInfo {}
@@ -9,7 +9,7 @@ public sealed interface StreamedMessageInfo {
   record Change(WalEvent.Context context) implements StreamedMessageInfo {}
 
   /** Anyone can write one, so it counts only if it is signed. */
-  record Message(WalEvent.Notice notice) implements StreamedMessageInfo {}
+  record Message(WalEvent.LogicalMessage logicalMessage) implements StreamedMessageInfo {}
 
   record Commit(int xid) implements StreamedMessageInfo {}
 

@@ -63,7 +63,7 @@ public sealed interface WalEvent {
   record Attribute(String name, int typeOid, int typeModifier) {}
 
   /** A transactional {@code pg_logical_emit_message}. Only a signed one may be given to capture. */
-  record Notice(Context context, Lsn at, String prefix, String content) implements Content {
+  record LogicalMessage(Context context, Lsn at, String prefix, String content) implements Content {
     /**
      * The savepoint in which the message was written. The text begins with it, because PostgreSQL
      * streams a message under the top-level transaction's id and would not report its rollback.

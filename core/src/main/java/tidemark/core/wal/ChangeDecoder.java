@@ -118,7 +118,8 @@ final class ChangeDecoder {
         transaction.writes().addUnpublished(file);
       }
       if (transactions.memory().incomplete > 2L * largestRowBytes) {
-        throw record.doubt(Reason.TOO_LARGE, "adds to more large values than the decoder may hold");
+        throw record.undecodable(
+            Reason.TOO_LARGE, "adds to more large values than the decoder may hold");
       }
     } catch (UndecodableWalException doubt) {
       transaction.addDoubt(record.xid(), doubt);
@@ -188,7 +189,8 @@ final class ChangeDecoder {
       transaction.add(insert(record, offset + 2, length, table, transaction));
       offset += 2 + length;
       if (transaction.changeBytes() > limit) {
-        throw record.doubt(Reason.TOO_LARGE, "has rows with more text than the decoder may hold");
+        throw record.undecodable(
+            Reason.TOO_LARGE, "has rows with more text than the decoder may hold");
       }
     }
     if (offset != record.blockLength()) {
@@ -218,7 +220,7 @@ final class ChangeDecoder {
   private void printOld(
       WalRecord record, int offset, boolean wholeRow, TableLayout table, ByteWriter message) {
     if (wholeRow != table.hasFullIdentity()) {
-      throw record.doubt(Reason.MALFORMED_ROW, "has another replica identity than its table");
+      throw record.undecodable(Reason.MALFORMED_ROW, "has another replica identity than its table");
     }
     int length = record.mainLength() - offset;
     message.int8(wholeRow ? 'O' : 'K');

@@ -217,20 +217,21 @@ final class WalRecord {
     if (count < 0 || count > limit - offset) {
       throw malformed("is shorter than its contents require");
     } else if (count > heldLength - offset) {
-      throw doubt(Reason.TOO_LARGE, "takes " + length + " bytes, more than the decoder may hold");
+      throw undecodable(
+          Reason.TOO_LARGE, "takes " + length + " bytes, more than the decoder may hold");
     }
     return base + (int) offset;
   }
 
   UndecodableWalException malformed(String predicate) {
-    return doubt(Reason.MALFORMED_WAL, predicate);
+    return undecodable(Reason.MALFORMED_WAL, predicate);
   }
 
   UndecodableWalException unsupported(String predicate) {
-    return doubt(Reason.UNSUPPORTED_RECORD, predicate);
+    return undecodable(Reason.UNSUPPORTED_RECORD, predicate);
   }
 
-  UndecodableWalException doubt(Reason reason, String predicate) {
+  UndecodableWalException undecodable(Reason reason, String predicate) {
     return new UndecodableWalException(
         reason, "The WAL record at " + new Lsn(start) + " " + predicate + ".");
   }

@@ -104,8 +104,8 @@ class ReplayTest {
     }
 
     @Override
-    public Meeting meeting(long barrier) {
-      return Meeting.GATHERING;
+    public BarrierState barrierState(long barrier) {
+      return BarrierState.GATHERING;
     }
 
     @Override

@@ -40,8 +40,8 @@ class WorkerTest {
         }
 
         @Override
-        public Meeting meeting(long barrier) {
-          return Meeting.GATHERING;
+        public BarrierState barrierState(long barrier) {
+          return BarrierState.GATHERING;
         }
 
         @Override
@@ -64,7 +64,7 @@ class WorkerTest {
 
     assertThat(writes()).containsExactly("inserted [1, a, x] from 10");
     assertThat(progress.applied()).isEqualTo(at(10));
-    assertThat(progress.reach()).isEqualTo(at(20));
+    assertThat(progress.resolved()).isEqualTo(at(20));
   }
 
   @Test
@@ -157,7 +157,8 @@ class WorkerTest {
     ApplyLimit regrown =
         new ApplyLimit(at(90), TimedLsn.MAX, new DurableWatermark(1, 5000, at(90)));
 
-    assertThat(worker.fill(batch, regrown, NOTHING_STAGED, BATCH_BYTES).reach()).isEqualTo(at(20));
+    assertThat(worker.fill(batch, regrown, NOTHING_STAGED, BATCH_BYTES).resolved())
+        .isEqualTo(at(20));
   }
 
   @Test
@@ -197,7 +198,7 @@ class WorkerTest {
 
   private ChannelProgress fill(long gate) {
     QueueOffset end = worker.received();
-    DurableWatermark watermark = new DurableWatermark(end.frames(), end.bytes(), end.mark());
+    DurableWatermark watermark = new DurableWatermark(end.frames(), end.bytes(), end.watermark());
     return worker.fill(
         batch, new ApplyLimit(at(gate), TimedLsn.MAX, watermark), NOTHING_STAGED, BATCH_BYTES);
   }

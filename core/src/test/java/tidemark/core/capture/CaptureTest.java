@@ -81,7 +81,9 @@ class CaptureTest {
   private static Capture recover(QueueOffset first, QueueOffset second) {
     ChannelWatermarks watermarks =
         new ChannelWatermarks(
-            CapturePartition.whole(2), List.of(first.mark(), second.mark()), EMPTY.mark());
+            CapturePartition.whole(2),
+            List.of(first.watermark(), second.watermark()),
+            EMPTY.watermark());
     return new Capture(
         new Capture.Settings(1 << 20, 1 << 20, 1 << 20, CAP_BYTES, false),
         Fixtures.subject(2, Map.of(7, List.of(0, 1))),

@@ -80,9 +80,9 @@ class ChannelWatermarksTest {
     assertThatThrownBy(() -> manifest(0, 100, 5)).isInstanceOf(CorruptException.class);
   }
 
-  private void frame(int channel, long mark) {
+  private void frame(int channel, long watermark) {
     watermarks.durable(
-        new Frame(channel, 1, QueueOffset.start(at(0)), at(mark), false, new byte[0]));
+        new Frame(channel, 1, QueueOffset.start(at(0)), at(watermark), false, new byte[0]));
   }
 
   private void manifest(long from, long to, int... named) {

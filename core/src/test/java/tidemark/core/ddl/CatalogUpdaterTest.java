@@ -148,10 +148,10 @@ class CatalogUpdaterTest {
       new Relation(MIDDLE).publishedAs(0)
     };
     start(relations);
-    assertThat(ddl(Origin.COMPARISON, now(), relations).newsFor(catalog)).isEmpty();
+    assertThat(ddl(Origin.COMPARISON, now(), relations).changesTo(catalog)).isEmpty();
     assertThat(
             ddl(Origin.COMPARISON, now(), relations[0], relations[1].named("other"))
-                .newsFor(catalog)
+                .changesTo(catalog)
                 .orElseThrow()
                 .examined())
         .containsExactly(LEAF);

@@ -102,8 +102,8 @@ final class ApplyNode extends Node {
   private ResolvedLsn reach(Channel own) {
     ChannelProgress stored = own.claim.row().progress();
     return own.answerDue.isEmpty() && !cluster.isStalled(own.claim.channel())
-        ? own.worker.coast(clearance(own))
-        : new ResolvedLsn(stored.reach(), stored.applied().lsn());
+        ? own.worker.advanceWithoutWriting(clearance(own))
+        : new ResolvedLsn(stored.resolved(), stored.applied().lsn());
   }
 
   private boolean isReady(Channel own) {

@@ -67,10 +67,10 @@ final class CaptureNode extends Node {
   }
 
   private void recover() {
-    List<TimedLsn> own = ends.subList(0, channels).stream().map(QueueOffset::mark).toList();
+    List<TimedLsn> own = ends.subList(0, channels).stream().map(QueueOffset::watermark).toList();
     ChannelWatermarks watermarks =
         new ChannelWatermarks(
-            CapturePartition.whole(channels), own, queues.manifests().begin().mark());
+            CapturePartition.whole(channels), own, queues.manifests().begin().watermark());
     queues.manifests().untrimmed().forEach(watermarks::durable);
     world.reachIf(queues.manifests().begin().frames() > 0, Rare.MANIFESTS_TRIMMED_BEFORE_RECOVERY);
     world.reachIf(
@@ -91,7 +91,7 @@ final class CaptureNode extends Node {
     capture = new Capture(settings, cluster.scenario().subject(), recovered, this::append);
     every(TICK_MILLIS, this::tick);
     every(4 * TICK_MILLIS, this::resend);
-    every(25 * TICK_MILLIS, () -> meter.step(() -> capture.cut(true)));
+    every(25 * TICK_MILLIS, () -> meter.step(() -> capture.flush(true)));
   }
 
   private void tick() {
@@ -103,14 +103,14 @@ final class CaptureNode extends Node {
       meter.checkMayRead(capture.read());
       decoder.decode(message.get()).ifPresent(this::accept);
     }
-    meter.step(() -> capture.cut(false));
+    meter.step(() -> capture.flush(false));
     List<DurableWatermark> tails = IntStream.range(0, channels).mapToObj(capture::tail).toList();
     GateNode gate = cluster.gate();
     tell(gate, () -> gate.report(tails));
-    cluster.recoveredGate().announced(capture.lowestMark());
-    cluster.source().release(walRelease.advance(capture.lowestMark().lsn(), consistent));
+    cluster.recoveredGate().announced(capture.lowestWatermark());
+    cluster.source().release(walRelease.advance(capture.lowestWatermark().lsn(), consistent));
     if (world.percent(20)) {
-      queues.manifests().trimThrough(capture.lowestMark());
+      queues.manifests().trimThrough(capture.lowestWatermark());
     }
   }
 
@@ -170,7 +170,8 @@ final class CaptureNode extends Node {
       capture.acknowledged(waiting.removeFirst());
     }
     world.reachIf(
-        queue == channels && !queues.of(0).durableEnd().mark().covers(capture.tail(0).mark()),
+        queue == channels
+            && !queues.of(0).durableEnd().watermark().covers(capture.tail(0).watermark()),
         Rare.MANIFEST_VOUCHED);
   }
 

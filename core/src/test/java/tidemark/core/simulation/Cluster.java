@@ -70,7 +70,7 @@ final class Cluster {
     Capture.Settings settings =
         new Capture.Settings(
             drawn.heldBytes(),
-            drawn.cutBytes(),
+            drawn.flushBytes(),
             drawn.unacknowledgedBytes(),
             drawn.queueCapBytes(),
             manifests);
@@ -96,7 +96,7 @@ final class Cluster {
   long completeThrough() {
     long complete = Long.MAX_VALUE;
     for (int channel = 0; channel < scenario.channels(); channel++) {
-      TimedLsn mark = queues.of(channel).durableEnd().mark();
+      TimedLsn mark = queues.of(channel).durableEnd().watermark();
       complete = Math.min(complete, history.completeThrough(channel, mark.lsn()));
     }
     return Math.max(complete, completeBeforeLoss);

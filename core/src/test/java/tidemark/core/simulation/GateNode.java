@@ -59,7 +59,8 @@ final class GateNode extends Node {
 
   private ApplyLimit clearance(int channel) {
     DurableWatermark watermark = gate.tail(channel);
-    TimedLsn position = cluster.sabotage() == Sabotage.NO_GATE ? watermark.mark() : gate.position();
+    TimedLsn position =
+        cluster.sabotage() == Sabotage.NO_GATE ? watermark.watermark() : gate.position();
     TimedLsn limit = cluster.scenario().skew().limit(publisher.consistent());
     world.reachIf(
         !limit.covers(position) && !publisher.consistent().equals(TimedLsn.ZERO),

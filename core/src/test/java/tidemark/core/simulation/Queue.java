@@ -105,7 +105,7 @@ final class Queue {
   }
 
   void trimThrough(TimedLsn mark) {
-    while (trimmed < synced && mark.covers(frames.get(trimmed).mark())) {
+    while (trimmed < synced && mark.covers(frames.get(trimmed).watermark())) {
       trimmed++;
     }
   }

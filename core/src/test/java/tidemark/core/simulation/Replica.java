@@ -68,7 +68,7 @@ final class Replica {
     if (row.generation() != queues.generation()) {
       world.reachIf(old.ordinal() > 0, Rare.PART_RESUMED_MIDWAY_FROM_NEW_QUEUE);
       ChannelProgress.Cursor start = ChannelProgress.Cursor.start(queues.of(channel).start());
-      resumed = new ChannelProgress(old.applied(), old.ordinal(), old.reach(), start);
+      resumed = new ChannelProgress(old.applied(), old.ordinal(), old.resolved(), start);
     }
     disk.begin();
     disk.put(progress, channel, new ProgressRow(row.epoch() + 1, 0, queues.generation(), resumed));
@@ -107,7 +107,7 @@ final class Replica {
     List<QueueOffset> cursors = new ArrayList<>();
     for (int channel = 0; channel < progress.size(); channel++) {
       ProgressRow row = progress.get(channel);
-      highest = highest.max(row.progress().reach().lsn());
+      highest = highest.max(row.progress().resolved().lsn());
       boolean current = row.generation() == queues.generation();
       cursors.add(current ? row.progress().cursor().frame() : queues.of(channel).start());
     }

@@ -16,7 +16,7 @@ import tidemark.core.gate.MaxSkew;
  * @param faultMillis how long the source writes and faults happen
  */
 record Scenario(
-    Capture.Subject subject,
+    Capture.Input subject,
     Capture.Settings capture,
     boolean switchesManifests,
     boolean redundantQueues,

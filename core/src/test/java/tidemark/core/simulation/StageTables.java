@@ -56,14 +56,14 @@ final class StageTables implements StagedChanges {
   }
 
   @Override
-  public Meeting meeting(long barrier) {
+  public BarrierState barrierState(long barrier) {
     if (ended.getOrDefault(EVERYONE, List.of()).contains(barrier)) {
-      return Meeting.OVER;
+      return BarrierState.OVER;
     }
     boolean complete =
         arrivals.values().stream().filter(each -> each.barrier() == barrier).count() >= quorum;
     world.reachIf(!complete, Rare.BARRIER_WAITED);
-    return complete ? Meeting.COMPLETE : Meeting.GATHERING;
+    return complete ? BarrierState.COMPLETE : BarrierState.GATHERING;
   }
 
   void make(Step step) {
@@ -85,7 +85,7 @@ final class StageTables implements StagedChanges {
     } else if (step instanceof Arrive arrive) {
       disk.put(arrivals, arrive.channel(), arrive);
     } else if (step instanceof Revise revise) {
-      revise(revise);
+      applySchemaChange(revise);
     } else if (step instanceof HandOver over) {
       RowId row = RowId.of(over.table().id(), over.key());
       DurableOnce.require(!handovers.containsKey(over.handover()), row, "is handed over twice");
@@ -94,8 +94,8 @@ final class StageTables implements StagedChanges {
     }
   }
 
-  private void revise(Revise step) {
-    if (meeting(step.run().get(0).name()) != Meeting.COMPLETE) {
+  private void applySchemaChange(Revise step) {
+    if (barrierState(step.run().get(0).name()) != BarrierState.COMPLETE) {
       return;
     }
     int common = arrivals.values().stream().mapToInt(Arrive::runLength).min().orElseThrow();
@@ -103,7 +103,8 @@ final class StageTables implements StagedChanges {
     world.reachIf(
         !run.get(0).commit().equals(run.get(common - 1).commit()), Rare.MEETING_SPANNED_COMMITS);
     for (Barrier barrier : run) {
-      if (Fixtures.TRUNCATES.read(barrier.revision()) instanceof SchemaChange.Truncate truncate) {
+      if (Fixtures.TRUNCATES.read(barrier.encodedChange())
+          instanceof SchemaChange.Truncate truncate) {
         world.reach(Rare.TABLE_TRUNCATED);
         truncate.tables().forEach(table -> rows.truncate(table, barrier.commit()));
       }

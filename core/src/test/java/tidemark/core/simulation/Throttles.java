@@ -80,7 +80,7 @@ final class Throttles implements Promise {
       burst = 0;
       call.run();
       long headers = HEADER_BYTES * (cluster.scenario().channels() + 3L);
-      require(burst, settings.cutBytes() + largestItem(cluster) + headers, "bytes were held");
+      require(burst, settings.flushBytes() + largestItem(cluster) + headers, "bytes were held");
     }
 
     void sent(Frame frame) {
@@ -99,7 +99,7 @@ final class Throttles implements Promise {
       boolean again = false;
       for (QueueOffset end : recovered.subList(0, cluster.scenario().channels())) {
         unapplied += end.bytes();
-        again |= !read.covers(end.mark());
+        again |= !read.covers(end.watermark());
       }
       if (again) {
         // Parts above the gate can drain only once the log has been read up to them again.

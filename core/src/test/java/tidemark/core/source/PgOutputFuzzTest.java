@@ -35,7 +35,7 @@ import tidemark.core.routing.Router;
  * is then one that says exactly what the damaged bytes say.
  */
 class PgOutputFuzzTest {
-  private static final Capture.Subject SUBJECT = Fixtures.subject(2, Map.of(7, List.of(0, 1)));
+  private static final Capture.Input SUBJECT = Fixtures.subject(2, Map.of(7, List.of(0, 1)));
   private static final OptionalInt WHOLE = OptionalInt.empty();
   private static final List<byte[]> SESSION =
       List.of(
@@ -44,7 +44,7 @@ class PgOutputFuzzTest {
           Wire.insert(7, row("1", "one", NULL)).at(110, WHOLE),
           Wire.update(7, row("1", "two", KEPT)).at(120, WHOLE),
           Wire.update(7, row("1", NULL, NULL), row("22", "three", KEPT)).at(130, WHOLE),
-          Wire.notice("tidemark", "0 7").at(140, WHOLE),
+          Wire.logicalMessage("tidemark", "0 7").at(140, WHOLE),
           Wire.commit(150, 190, 1_800_000_000_000_000L),
           Wire.keepalive(200),
           Wire.streamStart(701, true),

@@ -69,7 +69,7 @@ public final class Wire {
     return new Content('T', new ByteWriter(9).int32(1).int8(0).int32(table).toArray());
   }
 
-  public static Content notice(String prefix, String content) {
+  public static Content logicalMessage(String prefix, String content) {
     byte[] text = content.getBytes(UTF_8);
     ByteWriter out = cString(new ByteWriter(64).flag(true).int64(0), prefix);
     return new Content('M', out.int32(text.length).bytes(text, 0, text.length).toArray());

@@ -30,7 +30,7 @@ class CommandLineTest {
   private static final String SECRET = "hunter2";
   private static final String TABLE =
       "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)";
-  private static final String FOOTPRINT =
+  private static final String OBJECTS_SCHEMA =
       """
       SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark'
       UNION ALL SELECT pubname FROM pg_publication UNION ALL SELECT evtname FROM pg_event_trigger
@@ -62,8 +62,8 @@ class CommandLineTest {
               "public.precious");
       assertThat(said.lines().filter(line -> line.startsWith("ERROR: "))).hasSize(6);
       assertThat(said.lines().filter(line -> line.startsWith("HINT: "))).hasSize(6);
-      assertThat(source.rows(FOOTPRINT)).isEmpty();
-      assertThat(replica.rows(FOOTPRINT)).isEmpty();
+      assertThat(source.rows(OBJECTS_SCHEMA)).isEmpty();
+      assertThat(replica.rows(OBJECTS_SCHEMA)).isEmpty();
     }
   }
 
@@ -136,7 +136,7 @@ class CommandLineTest {
     Database database = Servers.newDatabase();
     assertThat(refused("run", "--source", database.uri(), "--replica", database.uri()))
         .contains("same database");
-    assertThat(database.rows(FOOTPRINT)).isEmpty();
+    assertThat(database.rows(OBJECTS_SCHEMA)).isEmpty();
   }
 
   @SideBySide
@@ -189,13 +189,13 @@ class CommandLineTest {
       assertThat(outcome(cluster.command("status"), 1))
           .contains(cluster.consistentLsn().orElseThrow().toString(), "not running");
       assertThat(outcome(cluster.command("destroy"), 1)).contains("nothing was removed");
-      assertThat(replication.source().rows(FOOTPRINT)).isNotEmpty();
+      assertThat(replication.source().rows(OBJECTS_SCHEMA)).isNotEmpty();
 
       String elsewhere = "--replica=" + Servers.newDatabase().uri();
       assertThat(outcome(cluster.command("run", "--config=" + cluster.configFile(), elsewhere), 2))
           .contains("tidemark destroy");
       outcome(cluster.command("destroy", "--yes"), 0);
-      assertThat(replication.source().rows(FOOTPRINT)).isEmpty();
+      assertThat(replication.source().rows(OBJECTS_SCHEMA)).isEmpty();
       assertThat(cluster.dataFolder("run")).isEmptyDirectory();
       assertThat(replication.replica().rows("TABLE t")).containsExactly("1");
       assertThat(outcome(cluster.command("status"), 2)).contains("found no replicator");

@@ -3,7 +3,7 @@ package tidemark.it.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Commands.finish;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -27,7 +27,7 @@ import tidemark.node.Json;
 
 /** What is too new to be read is refused in words, and is left as it was. */
 class OtherReleasesTest {
-  private static final byte[] FROM_THE_FUTURE = new ByteWriter(8).int8(99).int8('?').sealed();
+  private static final byte[] FROM_THE_FUTURE = new ByteWriter(8).int8(99).int8('?').withChecksum();
   private static final String NEWER = "is from a newer release of Tidemark";
 
   @Test
@@ -83,7 +83,7 @@ class OtherReleasesTest {
     replication.run().stop();
 
     try (ServerSocket gate = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      gate.setSoTimeout((int) PATIENCE.toMillis());
+      gate.setSoTimeout((int) TIMEOUT.toMillis());
       ChildProcess status = replication.cluster().command("status");
       try (Socket socket = gate.accept()) {
         receive(socket);
@@ -111,7 +111,7 @@ class OtherReleasesTest {
   }
 
   private static byte[] receive(Socket socket) throws IOException {
-    socket.setSoTimeout((int) PATIENCE.toMillis());
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
     DataInputStream in = new DataInputStream(socket.getInputStream());
     return in.readNBytes(in.readInt());
   }

@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static tidemark.it.commands.Tables.withTables;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Commands.json;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
@@ -164,12 +164,12 @@ class PauseAndWaitTest {
           assertThat(status.path("state").asText()).isEqualTo("paused");
           assertThat(status.get("channels").findValuesAsText("mark"))
               .isNotEmpty()
-              .allMatch(mark -> Lsn.parse(mark).covers(later));
+              .allMatch(watermark -> Lsn.parse(watermark).covers(later));
         });
-    cluster.awaitReadable(PATIENCE);
+    cluster.awaitReadable(TIMEOUT);
     await()
         .during(A_WHILE)
-        .atMost(PATIENCE)
+        .atMost(TIMEOUT)
         .failFast(() -> cluster.consistentLsn().filter(lsn -> !lsn.equals(at)).isPresent())
         .until(() -> cluster.consistentLsn().equals(Optional.of(at)));
   }

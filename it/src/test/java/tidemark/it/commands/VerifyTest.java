@@ -8,7 +8,7 @@ import static tidemark.it.commands.Verifications.tamper;
 import static tidemark.it.commands.Verifications.verify;
 import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Copies.currentTable;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -219,11 +219,11 @@ class VerifyTest {
       String rounds = "SELECT pg_stat_get_vacuum_count('tidemark.consistent'::regclass)";
       long before = Long.parseLong(replica.value(rounds));
       eventually(() -> assertThat(Long.parseLong(replica.value(rounds))).isGreaterThan(before + 1));
-      assertThat(waiting.takeAt(lsn, PATIENCE).begin()).contains("SNAPSHOT");
+      assertThat(waiting.takeAt(lsn, TIMEOUT).begin()).contains("SNAPSHOT");
 
       String collected = "SELECT collected > %d FROM tidemark_data.shard".formatted(lsn.bits());
       eventually(() -> assertThat(replica.value(collected)).isEqualTo("t"));
-      assertThatThrownBy(() -> new PastSnapshot(new Session(second)).takeAt(lsn, PATIENCE))
+      assertThatThrownBy(() -> new PastSnapshot(new Session(second)).takeAt(lsn, TIMEOUT))
           .hasMessageContaining("no longer has its rows");
     }
   }

@@ -2,7 +2,7 @@ package tidemark.it.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Copies.currentTable;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 
 import java.io.IOException;
@@ -106,7 +106,7 @@ final class DecodingTraps {
     slow.execute("BEGIN; " + tally("open while idle"));
     source.execute("INSERT INTO left_out VALUES (1)");
     Lsn flushed = Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()"));
-    replication.cluster().awaitLsn(flushed, PATIENCE);
+    replication.cluster().awaitLsn(flushed, TIMEOUT);
     slow.execute("COMMIT");
     assertSame();
   }

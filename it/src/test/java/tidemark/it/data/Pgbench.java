@@ -1,7 +1,7 @@
 package tidemark.it.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -94,7 +94,7 @@ final class Pgbench implements AutoCloseable {
   /** Reads until it has seen many different states. One read with unequal sums fails it. */
   void audit(Database replica) {
     int enough = statesSeen + STATES_PER_AUDIT;
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
     while (statesSeen < enough) {
       clients.forEach(client -> client.getNow(null));
       assertThat(deadline - System.nanoTime()).as("the replica moves on").isPositive();

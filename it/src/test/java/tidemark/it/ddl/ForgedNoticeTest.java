@@ -30,7 +30,7 @@ class ForgedNoticeTest {
     try (Replication replication = Replication.of(SCHEMA)) {
       replication.catchUp();
       Database source = replication.source();
-      String footprint = source.value("SELECT min(pubname) FROM pg_publication");
+      String objectsSchema = source.value("SELECT min(pubname) FROM pg_publication");
       source.execute("CREATE ROLE developer", "GRANT CREATE ON SCHEMA public TO developer");
       for (String probe :
           List.of(
@@ -38,13 +38,13 @@ class ForgedNoticeTest {
               "TABLE %s.signing_secret",
               "SELECT %s.secret()",
               "SELECT %s.announce('Close', '{}')")) {
-        assertThat(refusal(source, "SET ROLE developer; " + probe.formatted(footprint)))
+        assertThat(refusal(source, "SET ROLE developer; " + probe.formatted(objectsSchema)))
             .isEqualTo("42501");
       }
       assertThat(
               source.rows(
                   "SELECT FROM pg_class WHERE relnamespace = '%s'::regnamespace AND relkind NOT IN ('m', 'i', 'c')"
-                      .formatted(footprint)))
+                      .formatted(objectsSchema)))
           .as("a table or sequence that the user cannot read would make their pg_dump fail")
           .isEmpty();
       try (Connection connection = source.connect();
@@ -58,13 +58,13 @@ class ForgedNoticeTest {
       replication.assertSameAfter(
           "SET ROLE developer; CREATE TABLE own (k int); INSERT INTO own VALUES (1); UPDATE own SET k = 2",
           "SELECT pg_logical_emit_message(true, '%s', '0 Obstacle {\"detail\": \"forged\"}')"
-              .formatted(footprint),
-          "SELECT pg_logical_emit_message(true, '%s_unsigned', '')".formatted(footprint),
+              .formatted(objectsSchema),
+          "SELECT pg_logical_emit_message(true, '%s_unsigned', '')".formatted(objectsSchema),
           "SELECT pg_logical_emit_message(false, 'other', '\\xff00'::bytea)");
 
       // Without its secret, the trigger cannot report that the table has another name.
       source.execute(
-          "REFRESH MATERIALIZED VIEW %s.signing_secret WITH NO DATA".formatted(footprint),
+          "REFRESH MATERIALIZED VIEW %s.signing_secret WITH NO DATA".formatted(objectsSchema),
           "ALTER TABLE own RENAME TO renamed; UPDATE renamed SET k = 3");
       replication.assertStoppedBecause("signing_secret is gone", "tidemark resync --all");
       assertThat(replication.replica().rows("TABLE own")).containsExactly("2");
@@ -77,8 +77,8 @@ class ForgedNoticeTest {
     try (Replication replication = Replication.of(SCHEMA)) {
       replication.catchUp();
       Database source = replication.source();
-      String footprint = source.value("SELECT min(pubname) FROM pg_publication");
-      String secret = source.value("SELECT %s.secret()".formatted(footprint));
+      String objectsSchema = source.value("SELECT min(pubname) FROM pg_publication");
+      String secret = source.value("SELECT %s.secret()".formatted(objectsSchema));
       source.execute("CREATE ROLE backup BYPASSRLS IN ROLE pg_read_all_data, pg_write_all_data");
       // Roles belong to a server, and the replica may be in the same one.
       for (Database database : List.of(source, replication.replica())) {
@@ -90,7 +90,7 @@ class ForgedNoticeTest {
               "TABLE %s.signing_secret",
               "DELETE FROM %s.signing_secret",
               "UPDATE pg_proc SET proacl = NULL")) {
-        assertThat(refusal(source, "SET ROLE backup; " + probe.formatted(footprint)))
+        assertThat(refusal(source, "SET ROLE backup; " + probe.formatted(objectsSchema)))
             .isEqualTo("42501");
       }
 
@@ -102,10 +102,10 @@ class ForgedNoticeTest {
               SELECT string_agg(encode(data, 'escape'), '') FROM pg_logical_slot_get_binary_changes(
                 'spy', NULL, NULL, 'proto_version', '1', 'messages', 'true', 'publication_names', '%s')
               """
-                  .formatted(footprint));
+                  .formatted(objectsSchema));
       source.execute("SELECT pg_drop_replication_slot('spy')");
       assertThat(log).doesNotContain(secret);
-      Matcher seen = Pattern.compile(footprint + "_\\w+").matcher(log);
+      Matcher seen = Pattern.compile(objectsSchema + "_\\w+").matcher(log);
       assertThat(seen.find()).isTrue();
       replication.assertSameAfter(
           "SELECT pg_logical_emit_message(true, '%s', '0 Obstacle {\"detail\": \"forged\"}')"

@@ -33,7 +33,7 @@ import tidemark.lab.rig.Site;
 @StartsEarly
 class SchemaChangeTest {
 
-  private static final List<String> MEDDLING =
+  private static final List<String> INTERFERENCE =
       List.of(
           "ALTER TABLE t%d ADD IF NOT EXISTS c%d int DEFAULT %d",
           "ALTER TABLE t%d DROP IF EXISTS c%d",
@@ -177,7 +177,7 @@ class SchemaChangeTest {
             IntStream.range(0, 4)
                 .mapToObj(
                     session ->
-                        CompletableFuture.supplyAsync(() -> meddle(source, session), sessions))
+                        CompletableFuture.supplyAsync(() -> interfere(source, session), sessions))
                 .toList();
         sessions.shutdown();
         assertThat(committed.stream().mapToInt(CompletableFuture::join).sum()).isGreaterThan(10);
@@ -188,7 +188,7 @@ class SchemaChangeTest {
   }
 
   /** Returns how many of its transactions committed. The others ran into another session's. */
-  private static int meddle(Database source, int session) {
+  private static int interfere(Database source, int session) {
     Random random = new Random(Long.getLong("revisions.seed", 1) * 10 + session);
     int committed = 0;
     for (int round = 0; round < Integer.getInteger("revisions.commands", 20); round++) {
@@ -200,8 +200,8 @@ class SchemaChangeTest {
       for (int i = 0; i < 2; i++) {
         script
             .append(
-                MEDDLING
-                    .get(random.nextInt(MEDDLING.size()))
+                INTERFERENCE
+                    .get(random.nextInt(INTERFERENCE.size()))
                     .formatted(random.nextInt(3), random.nextInt(3), random.nextInt(1000)))
             .append("; INSERT INTO t%d DEFAULT VALUES;".formatted(random.nextInt(3)));
       }

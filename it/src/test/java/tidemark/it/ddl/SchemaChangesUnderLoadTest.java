@@ -31,7 +31,7 @@ import tidemark.lab.rig.Wait;
 @StartsEarly
 class SchemaChangesUnderLoadTest {
 
-  private static final List<String> REVISIONS =
+  private static final List<String> SCHEMA_CHANGES =
       List.of(
           "UPDATE total SET entered = 1; TRUNCATE entries; INSERT INTO entries (amount) VALUES (1)",
           "UPDATE total SET entered = entered + 9000; INSERT INTO entries (amount, pad) SELECT 1, repeat('x', 1000) FROM generate_series(1, 9000)",
@@ -63,8 +63,8 @@ class SchemaChangesUnderLoadTest {
         replication.catchUp();
         try (Books books = new Books(replication)) {
           for (int round = 0; round < Integer.getInteger("revisions.rounds", 2); round++) {
-            for (String revision : REVISIONS) {
-              source.execute("BEGIN; " + revision + "; COMMIT");
+            for (String encodedChange : SCHEMA_CHANGES) {
+              source.execute("BEGIN; " + encodedChange + "; COMMIT");
               if (round > 0 && random.nextBoolean()) {
                 Wait.sleep(Duration.ofMillis(random.nextInt(400)));
                 replication.run().kill();
@@ -103,12 +103,12 @@ class SchemaChangesUnderLoadTest {
         replication.catchUp();
         try (Books books = new Books(replication)) {
           replication.run().kill();
-          for (String revision : REVISIONS) {
+          for (String encodedChange : SCHEMA_CHANGES) {
             books.handOverRegardless(MOST_UNSEEN * 2 / 3);
             // One of them has the accounts copied again, which would hide a handover that went
             // wrong.
             if (revised) {
-              source.execute("BEGIN; " + revision + "; COMMIT");
+              source.execute("BEGIN; " + encodedChange + "; COMMIT");
             }
           }
           for (long kill = 1; kill <= 5; kill++) {
@@ -142,10 +142,10 @@ class SchemaChangesUnderLoadTest {
               source, site, cluster -> cluster.set("apply.skew", '"' + skew + '"'))) {
         replication.catchUp();
         try (Books books = new Books(replication, fronts, RETRYABLE + "|08...|57P0[23]")) {
-          for (String revision : REVISIONS) {
+          for (String encodedChange : SCHEMA_CHANGES) {
             awaitFollowing(replication.cluster());
             Postgres victim = site.servers().get(random.nextInt(site.servers().size())).postgres();
-            source.execute("BEGIN; " + revision + "; COMMIT");
+            source.execute("BEGIN; " + encodedChange + "; COMMIT");
             Wait.sleep(Duration.ofMillis(random.nextInt(200)));
             victim.kill();
             if (copies > 1) {

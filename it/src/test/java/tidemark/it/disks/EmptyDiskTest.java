@@ -42,7 +42,7 @@ class EmptyDiskTest {
       run.node("queue1").stop();
       try (Census census = new Census(run.config())) {
         await()
-            .atMost(LoadedCluster.PATIENCE)
+            .atMost(LoadedCluster.TIMEOUT)
             .until(() -> census.everyLedgerIsOn("queue2", "queue3", "queue4"));
       }
       run.kill("queue2", "queue3");

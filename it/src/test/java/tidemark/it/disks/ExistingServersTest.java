@@ -31,7 +31,7 @@ class ExistingServersTest {
         ZooKeeper zooKeeper =
             ZooKeeperClient.newBuilder().connectString(stock.plainAddress()).build()) {
       await()
-          .atMost(LoadedCluster.PATIENCE)
+          .atMost(LoadedCluster.TIMEOUT)
           .until(() -> census.ledgers().stream().anyMatch(each -> each.getEnsembleSize() == 3));
       Map<String, byte[]> label =
           Map.of("tidemark.attempt", "1".getBytes(UTF_8), "tidemark.owner", "shop".getBytes(UTF_8));
@@ -47,7 +47,7 @@ class ExistingServersTest {
 
       run.kill("capture1", "gate1");
       ChildProcess destroy = run.cluster.command("destroy", "--yes");
-      assertThat(destroy.awaitExit(LoadedCluster.PATIENCE)).as(destroy::log).isZero();
+      assertThat(destroy.awaitExit(LoadedCluster.TIMEOUT)).as(destroy::log).isZero();
       assertThat(zooKeeper.exists("/apps/bank/tidemark", false)).isNull();
       assertThat(census.ledgers())
           .extracting(LedgerMetadata::getLedgerId)

@@ -76,7 +76,7 @@ class FullDiskTest {
 
   private static void assertIntact(Census census, Written written) throws Exception {
     await()
-        .atMost(LoadedCluster.PATIENCE)
+        .atMost(LoadedCluster.TIMEOUT)
         .ignoreExceptionsInstanceOf(BKException.BKNotEnoughBookiesException.class)
         .until(() -> takesEntries(census));
     try (LedgerHandle ledger =

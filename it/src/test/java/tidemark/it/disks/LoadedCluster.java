@@ -28,7 +28,7 @@ import tidemark.node.base.task.Scope;
 
 /** A cluster under a light load, with the checker reading, and the means to swap its disks. */
 final class LoadedCluster implements AutoCloseable {
-  static final Duration PATIENCE = Duration.ofSeconds(90);
+  static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final int CHANNELS = 4;
 
   private final Scope scope = new Scope();
@@ -54,7 +54,7 @@ final class LoadedCluster implements AutoCloseable {
           scope.own(
               wanted.shape(shape).channels(CHANNELS).jvmOption("-XX:TieredStopAtLevel=1").start());
       checker = scope.own(Checker.start(replica.uri(), source.truth(), workload.readers()));
-      cluster.awaitReadable(PATIENCE);
+      cluster.awaitReadable(TIMEOUT);
       source.startLoad();
       awaitReplicated(100);
     } catch (RuntimeException e) {
@@ -103,7 +103,7 @@ final class LoadedCluster implements AutoCloseable {
   /** Waits until this many more transactions have committed and can be read on the replica. */
   void awaitReplicated(int transactions) {
     awaitCommitted(transactions);
-    cluster.awaitLsn(source.end(), PATIENCE);
+    cluster.awaitLsn(source.end(), TIMEOUT);
   }
 
   /** Waits until this many more are in the queues, and no longer in the source's log. */
@@ -115,7 +115,7 @@ final class LoadedCluster implements AutoCloseable {
 
   private void awaitCommitted(int transactions) {
     long goal = source.counts().committed() + transactions;
-    await().atMost(PATIENCE).until(() -> source.counts().committed() >= goal);
+    await().atMost(TIMEOUT).until(() -> source.counts().committed() >= goal);
   }
 
   /** Says whether the node logs a line that matches, from now on. */
@@ -125,12 +125,12 @@ final class LoadedCluster implements AutoCloseable {
   }
 
   void until(BooleanSupplier condition) {
-    assertThat(Wait.until(PATIENCE, condition)).as(cluster::logTails).isTrue();
+    assertThat(Wait.until(TIMEOUT, condition)).as(cluster::logTails).isTrue();
   }
 
   /** Stops the load, and compares every row. */
   void assertNothingLost() {
-    CheckReport report = checker.finish(source.stopLoad(), PATIENCE);
+    CheckReport report = checker.finish(source.stopLoad(), TIMEOUT);
     assertThat(report.details()).as(cluster::logTails).isEmpty();
     assertThat(report.readsChecked()).isPositive();
   }

@@ -50,7 +50,7 @@ class LoneCopyTest {
       run.start("capture1");
 
       await()
-          .atMost(LoadedCluster.PATIENCE)
+          .atMost(LoadedCluster.TIMEOUT)
           .untilAsserted(
               () ->
                   assertThat(census.ledgers())

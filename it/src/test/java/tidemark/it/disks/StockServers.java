@@ -38,7 +38,7 @@ final class StockServers implements AutoCloseable {
       ServerConfiguration format = new ServerConfiguration();
       format.setMetadataServiceUri(plainUri());
       await()
-          .atMost(LoadedCluster.PATIENCE)
+          .atMost(LoadedCluster.TIMEOUT)
           .ignoreExceptions()
           .until(() -> BookKeeperAdmin.initNewCluster(format));
       for (int i = 1; i <= bookieCount; i++) {

@@ -98,7 +98,7 @@ final class Browser implements AutoCloseable {
   }
 
   /** Leaves a picture in {@code target/}, for a person to look at. */
-  void photograph(String name) throws IOException {
+  void screenshot(String name) throws IOException {
     byte[] picture = driver.findElement(By.tagName("body")).getScreenshotAs(OutputType.BYTES);
     Files.write(Path.of("target", name + ".png"), picture);
   }

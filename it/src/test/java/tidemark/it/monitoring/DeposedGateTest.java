@@ -66,7 +66,7 @@ class DeposedGateTest {
 
   private static String awaitLeader(LocalCluster cluster) {
     return await()
-        .atMost(Replication.PATIENCE)
+        .atMost(Replication.TIMEOUT)
         .until(
             () -> Stream.of("gate1", "gate2").filter(gate -> leads(cluster, gate)).findAny(),
             Optional::isPresent)

@@ -3,7 +3,7 @@ package tidemark.it.monitoring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.monitoring.StatusPage.STATE;
 import static tidemark.it.monitoring.StatusPage.TABLE;
@@ -146,7 +146,7 @@ class MonitoringTest {
   @Test
   void aNewGateThatCannotKnowTheLagIsNotReady() throws Exception {
     try (Replication replication = Replication.of(TABLE)) {
-      replication.cluster().awaitReadable(PATIENCE);
+      replication.cluster().awaitReadable(TIMEOUT);
       finish(replication.cluster().command("pause"), 0);
       replication.source().execute("UPDATE holds SET v = 1");
       replication.run().kill();

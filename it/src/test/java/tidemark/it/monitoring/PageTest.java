@@ -42,7 +42,7 @@ class PageTest {
       try (ReplicaLock lock = ReplicaLock.onRow(replication.replica(), ".*", 7)) {
         source.execute("UPDATE %s SET v = 1".formatted(table));
         eventually(() -> assertShowsTheStall(browser, lock));
-        browser.photograph("page-" + channels);
+        browser.screenshot("page-" + channels);
       }
       assertThat(browser.texts("main img, main script, #answer img, #answer script")).isEmpty();
       assertThat(browser.scrollsSideways()).isFalse();

@@ -3,7 +3,7 @@ package tidemark.it.promotion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Copies.currentTable;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
@@ -29,7 +29,7 @@ final class Promotions {
   private Promotions() {}
 
   static Trading trade(Replication replication) {
-    replication.cluster().awaitReadable(PATIENCE);
+    replication.cluster().awaitReadable(TIMEOUT);
     Trading trading = new Trading(replication.source(), List.of(replication.replica()));
     trading.awaitSeen();
     return trading;

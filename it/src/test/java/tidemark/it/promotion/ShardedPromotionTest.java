@@ -3,7 +3,7 @@ package tidemark.it.promotion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Copies.awaitFollowing;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.promotion.Promotions.assertWritable;
 import static tidemark.it.promotion.Promotions.promote;
@@ -41,7 +41,7 @@ class ShardedPromotionTest {
                 .channels(8)
                 .set("apply.connections", "4")
                 .start()) {
-      cluster.awaitReadable(PATIENCE);
+      cluster.awaitReadable(TIMEOUT);
       awaitFollowing(cluster);
       List<Database> heads = site.heads().stream().map(Site.Server::database).toList();
       try (Trading trading = new Trading(source, heads)) {

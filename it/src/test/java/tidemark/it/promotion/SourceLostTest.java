@@ -70,15 +70,15 @@ class SourceLostTest {
       replication.run().pause();
       trading.stopWriting();
       oldSnapshot.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
-      String footprint = footprintOfBig(replica);
+      String objectsSchema = footprintOfBig(replica);
       replica.execute(
           "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark collect'");
-      String before = replica.value(footprint);
+      String before = replica.value(objectsSchema);
 
       PromotionReport report =
           promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
       eventually(() -> assertThat(sessions(replica, "tidemark promote")).isZero());
-      assertThat(replica.value(footprint)).isEqualTo(before);
+      assertThat(replica.value(objectsSchema)).isEqualTo(before);
       replication.run().resume();
 
       assertThat(finish(replication.run(), 2)).contains("has been promoted");

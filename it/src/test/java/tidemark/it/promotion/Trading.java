@@ -114,10 +114,10 @@ final class Trading implements AutoCloseable {
         Statement statement = connection.createStatement()) {
       for (int day = 1; writing; day++) {
         statement.execute("BEGIN; CALL trade(" + day + ")");
-        Lsn before = endOfLog(statement);
+        Lsn before = endOfWal(statement);
         statement.execute("COMMIT");
         acknowledged = day;
-        commits.put(day, new Span(before, endOfLog(statement)));
+        commits.put(day, new Span(before, endOfWal(statement)));
         Wait.sleep(Duration.ofMillis(day < 500 ? 3 : 30));
       }
     } catch (SQLException e) {
@@ -125,7 +125,7 @@ final class Trading implements AutoCloseable {
     }
   }
 
-  private static Lsn endOfLog(Statement statement) throws SQLException {
+  private static Lsn endOfWal(Statement statement) throws SQLException {
     try (ResultSet row = statement.executeQuery("SELECT pg_current_wal_insert_lsn()")) {
       row.next();
       return Lsn.parse(row.getString(1));

@@ -2,7 +2,7 @@ package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
@@ -193,7 +193,7 @@ class KnownTablesTest {
     for (long began = System.nanoTime(); !states.contains(""); ) {
       try (Connection connection = database.connect()) {
         while (!states.contains("") && !connection.isClosed()) {
-          assertThat(System.nanoTime() - began).as("%s", states).isLessThan(PATIENCE.toNanos());
+          assertThat(System.nanoTime() - began).as("%s", states).isLessThan(TIMEOUT.toNanos());
           states.add(state(connection, query));
         }
       }

@@ -2,7 +2,7 @@ package tidemark.it.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Copies.awaitFollowing;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.recovery.Rebuilds.cluster;
@@ -62,7 +62,7 @@ class RebuildTest {
         Checker checker =
             Checker.start(site.uri(), generator.source().truth(), workload.readers())) {
       GeneratorSource source = generator.source();
-      cluster.awaitReadable(PATIENCE);
+      cluster.awaitReadable(TIMEOUT);
       awaitFollowing(cluster);
       source.startLoad();
       Database first = site.copies().get(0).database();
@@ -71,9 +71,9 @@ class RebuildTest {
       lose(site.copiesOf(0));
 
       eventually(() -> assertThat(source.batchEnd(0).filter(source.end()::covers)).isPresent());
-      assertThat(checker.awaitLsn(source.end(), PATIENCE)).as(cluster::logTails).isTrue();
+      assertThat(checker.awaitLsn(source.end(), TIMEOUT)).as(cluster::logTails).isTrue();
       awaitFollowing(cluster);
-      CheckReport report = checker.finish(source.stopLoad(), PATIENCE);
+      CheckReport report = checker.finish(source.stopLoad(), TIMEOUT);
       assertThat(report.details()).as(cluster::logTails).isEmpty();
       assertThat(report.readsChecked()).isPositive();
       assertThat(cluster.node("run").log()).contains("from the source").doesNotContain("\tat ");
@@ -130,8 +130,8 @@ class RebuildTest {
     try (GeneratorProcess generator = GeneratorProcess.start(workload);
         Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
         LocalCluster cluster = cluster(generator.source().uri(), site).shape(shape).start()) {
-      cluster.awaitReadable(PATIENCE);
-      cluster.awaitLsn(generator.source().buildBacklog(1), PATIENCE);
+      cluster.awaitReadable(TIMEOUT);
+      cluster.awaitLsn(generator.source().buildBacklog(1), TIMEOUT);
       cluster.node("capture1").kill();
       Lsn beyond = generator.source().buildBacklog(10);
       lose(site.servers());
@@ -151,7 +151,7 @@ class RebuildTest {
       cluster.node("capture1").restart();
       try (Checker checker =
           Checker.start(site.uri(), generator.source().truth(), workload.readers())) {
-        assertThat(checker.finish(beyond, PATIENCE).details()).isEmpty();
+        assertThat(checker.finish(beyond, TIMEOUT).details()).isEmpty();
       }
     }
   }

@@ -2,7 +2,7 @@ package tidemark.it.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
@@ -46,7 +46,7 @@ class RestartTest {
           int seen = run.log().length();
           // A kill that came late may have let the copy finish, and then it is not made again.
           Wait.until(
-              PATIENCE,
+              TIMEOUT,
               () -> Stream.of(phase, "following").anyMatch(run.log().substring(seen)::contains));
           Wait.sleep(Duration.ofMillis(random.nextInt(80)));
           run.restart();

@@ -2,7 +2,7 @@ package tidemark.it.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Copies.awaitFollowing;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.recovery.Turnstile.TABLES;
@@ -191,7 +191,7 @@ class ResumptionTest {
       String churn = "TRUNCATE busy; INSERT INTO busy VALUES (1)";
       assertThat(
               Wait.until(
-                  PATIENCE,
+                  TIMEOUT,
                   () -> {
                     source.execute(churn);
                     return refusal(replication.replica(), "TABLE calm").isEmpty();

@@ -31,7 +31,7 @@ record Caller(String name, Optional<SSLContext> tls) {
   /** BookKeeper's request to upgrade the connection, in protocol buffers. */
   static final byte[] START_TLS = framed(HexFormat.of().parseHex("0a06080310091801d20600"));
 
-  private static final int PATIENCE_MILLIS = 8000;
+  private static final int TIMEOUT_MILLIS = 8000;
 
   static Caller withTls(String name, CertificateFolder trusting, Optional<Path> own)
       throws IOException, GeneralSecurityException {
@@ -56,7 +56,7 @@ record Caller(String name, Optional<SSLContext> tls) {
 
   static Socket connect(int port) throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
-    socket.setSoTimeout(PATIENCE_MILLIS);
+    socket.setSoTimeout(TIMEOUT_MILLIS);
     return socket;
   }
 

@@ -28,7 +28,7 @@ import tidemark.node.command.cli.Tidemark;
 
 /** Making certificates, and where a node will listen with and without them. */
 class CertificatesTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final String NODE =
       """
       [nodes.%s]
@@ -69,7 +69,7 @@ class CertificatesTest {
     byte[] get = "GET /status HTTP/1.0\r\n\r\n".getBytes(US_ASCII);
     Caller added = Caller.withTls("b", certs, Optional.of(certs.node("b")));
     await()
-        .atMost(PATIENCE)
+        .atMost(TIMEOUT)
         .ignoreExceptions()
         .until(() -> added.ask(http, get).contains("consistent_lsn"));
     try (Siege siege = new Siege()) {
@@ -125,10 +125,7 @@ class CertificatesTest {
     start("node", "--name=a");
     InetAddress own = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
     for (int each : List.of(port, port + 1, port + 2)) {
-      await()
-          .atMost(PATIENCE)
-          .ignoreExceptions()
-          .untilAsserted(() -> new Socket(own, each).close());
+      await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> new Socket(own, each).close());
       assertThatThrownBy(() -> Caller.connect(each)).isInstanceOf(ConnectException.class);
     }
   }
@@ -149,7 +146,7 @@ class CertificatesTest {
 
   private String finish(int exitCode, String... arguments) {
     ChildProcess command = start(arguments);
-    assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
+    assertThat(command.awaitExit(TIMEOUT)).as(command::log).isEqualTo(exitCode);
     return command.log();
   }
 }

@@ -37,7 +37,7 @@ import tidemark.node.base.task.Scope;
 
 /** Each way of naming a database, against a real server, and where it is installed against psql. */
 class ConnectionsTest {
-  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final String HOW =
       "SELECT concat_ws(' ', current_user, current_database(),"
           + " CASE WHEN inet_server_addr() IS NULL THEN 'socket' WHEN ssl THEN 'tls' ELSE 'plain' END)"
@@ -188,7 +188,8 @@ class ConnectionsTest {
     try (Scope scope = new Scope()) {
       Session session = there.open(scope, "test").withNetworkTimeout(Duration.ofMillis(50));
       assertThatThrownBy(() -> session.execute("SELECT pg_sleep(60)"))
-          .isInstanceOfSatisfying(SQLException.class, e -> assertThat(Database.isAway(e)).isTrue());
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(Database.isUnavailable(e)).isTrue());
       assertThatThrownBy(() -> missing.open(scope, "test"))
           .isInstanceOfSatisfying(
               SQLException.class,
@@ -209,9 +210,9 @@ class ConnectionsTest {
             .shape(ClusterShape.RUN)
             .channels(2)
             .start()) {
-      cluster.awaitReadable(PATIENCE);
+      cluster.awaitReadable(TIMEOUT);
       source.execute(rows);
-      cluster.awaitLsn(Lsn.parse(source.value("SELECT pg_current_wal_lsn()")), PATIENCE);
+      cluster.awaitLsn(Lsn.parse(source.value("SELECT pg_current_wal_lsn()")), TIMEOUT);
 
       assertThat(replica.value("SELECT count(*) FROM t")).isEqualTo("4000");
       assertThat(cluster.node("run").stop()).isZero();
@@ -243,6 +244,6 @@ class ConnectionsTest {
     environment.forEach((name, value) -> command.add(name + "=" + value));
     command.addAll(List.of("/usr/bin/psql", "-XwAt", "-d", text, "-c", HOW));
     ChildProcess psql = ChildProcess.start(scratch, "psql" + command.hashCode(), command);
-    return psql.awaitExit(PATIENCE) == 0 ? psql.log().strip() : "refused";
+    return psql.awaitExit(TIMEOUT) == 0 ? psql.log().strip() : "refused";
   }
 }

@@ -44,7 +44,7 @@ import tidemark.node.io.source.objects.DelegatedInstall;
 /** The roles of {@code docs/security.md}, on a server that asks them for TLS and SCRAM. */
 @StartsEarly
 class DatabaseAccessTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final String SECRET = "xyzzy-s3cret";
 
   /** Whether each {@code sslmode} gives TLS, on a server that allows both. */
@@ -150,7 +150,7 @@ class DatabaseAccessTest {
         Checker.start(
             uri("reader", "replica", verified), bank.truth(), Workload.load("bank").readers())) {
       bank.stopLoad();
-      CheckReport report = checker.finish(bank.buildBacklog(100), PATIENCE);
+      CheckReport report = checker.finish(bank.buildBacklog(100), TIMEOUT);
       assertThat(report.details()).as(run::log).isEmpty();
       assertThat(report.readsChecked()).isPositive();
     }
@@ -171,7 +171,7 @@ class DatabaseAccessTest {
     ledger.execute(
         "ALTER TABLE accounts ADD note text DEFAULT 'new'", "CREATE TABLE later AS SELECT 1 AS v");
     await()
-        .atMost(PATIENCE)
+        .atMost(TIMEOUT)
         .ignoreExceptions()
         .until(
             () ->
@@ -186,7 +186,7 @@ class DatabaseAccessTest {
 
   private static void awaitReadable(ChildProcess run) {
     await()
-        .atMost(PATIENCE)
+        .atMost(TIMEOUT)
         .failFast(() -> run.requireAlive())
         .ignoreExceptions()
         .until(
@@ -221,9 +221,9 @@ class DatabaseAccessTest {
                   "sslmode=" + mode + "&sslrootcert=" + certs.trusted()));
       try (Scope scope = new Scope()) {
         Source.Snapshot snapshot = source.snapshot(scope, "0123456789ab", ++attempt);
-        Source.Stream stream = source.log(scope, snapshot.slot()).from(snapshot.lsn());
+        Source.Stream stream = source.wal(scope, snapshot.slot()).from(snapshot.lsn());
         either.execute("INSERT INTO t VALUES (" + attempt + ")");
-        await().atMost(PATIENCE).until(() -> stream.next()[0] == 'w');
+        await().atMost(TIMEOUT).until(() -> stream.next()[0] == 'w');
         assertThat(
                 either.rows(
                     "SELECT ssl FROM pg_stat_ssl JOIN pg_replication_slots ON pid = active_pid"
@@ -267,10 +267,10 @@ class DatabaseAccessTest {
       writer.start();
       await()
           .during(Duration.ofMillis(500))
-          .atMost(PATIENCE)
+          .atMost(TIMEOUT)
           .until(() -> Arrays.toString(writer.getStackTrace()).contains("implWrite"));
       assertTimeoutPreemptively(Duration.ofSeconds(20), scope::close);
-      failing.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+      failing.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     } finally {
       server.resume();
     }
@@ -303,7 +303,7 @@ class DatabaseAccessTest {
   }
 
   private static String finish(ChildProcess command, int exitCode) {
-    assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
+    assertThat(command.awaitExit(TIMEOUT)).as(command::log).isEqualTo(exitCode);
     return command.log();
   }
 }

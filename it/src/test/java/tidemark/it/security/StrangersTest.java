@@ -37,7 +37,7 @@ import tidemark.node.io.cluster.ReplicatorIdentity;
 /** A cluster under the bank's load and the checker's eye, with strangers at every port. */
 @StartsEarly
 class StrangersTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final ClusterShape SHAPE =
       ClusterShape.parse("3xcoordination,queue+capture+gate+apply");
   private static final byte[] SRVR = "srvr".getBytes(US_ASCII);
@@ -71,10 +71,10 @@ class StrangersTest {
           assertThat(smuggle(member)).isEqualTo(HUNG_UP);
           try (Siege siege = new Siege()) {
             siege.unfinished(worker.queuePort());
-            besiege(siege, leader);
+            flood(siege, leader);
             assertThat(read(member)).isEqualTo(NO_SUCH_LEDGER);
             electBehindIdlers(siege, cluster, member);
-            await().atMost(PATIENCE).until(() -> siege.open() == 0);
+            await().atMost(TIMEOUT).until(() -> siege.open() == 0);
           }
         });
   }
@@ -85,7 +85,7 @@ class StrangersTest {
         false,
         cluster -> {
           try (Siege siege = new Siege()) {
-            besiege(siege, leader(Caller.PLAIN));
+            flood(siege, leader(Caller.PLAIN));
             assertThat(read(Caller.PLAIN)).isEqualTo(NO_SUCH_LEDGER);
           }
         });
@@ -104,10 +104,10 @@ class StrangersTest {
               Checker.start(replica.uri(), bank.truth(), Workload.load("bank").readers())) {
         config = cluster.config();
         worker = config.member("queue1");
-        cluster.awaitReadable(PATIENCE);
+        cluster.awaitReadable(TIMEOUT);
         bank.startLoad();
         trouble.make(cluster);
-        CheckReport report = checker.finish(bank.stopLoad(), PATIENCE);
+        CheckReport report = checker.finish(bank.stopLoad(), TIMEOUT);
         assertThat(report.details()).as(cluster::logTails).isEmpty();
         assertThat(report.readsChecked()).isPositive();
         assertThat(cluster.status().get("channels")).hasSize(4);
@@ -121,11 +121,11 @@ class StrangersTest {
 
   private static void destroy(LocalCluster cluster, Database source) {
     ChildProcess early = cluster.command("destroy", "--yes");
-    assertThat(early.awaitExit(PATIENCE)).isOne();
+    assertThat(early.awaitExit(TIMEOUT)).isOne();
     assertThat(early.log()).contains("Tidemark is running");
     cluster.nodes().forEach(ChildProcess::kill);
     await()
-        .atMost(PATIENCE)
+        .atMost(TIMEOUT)
         .until(
             () ->
                 source
@@ -133,14 +133,14 @@ class StrangersTest {
                         "SELECT 1 FROM pg_stat_activity WHERE application_name = 'tidemark capture'")
                     .isEmpty());
     ChildProcess destroy = cluster.command("destroy", "--yes");
-    assertThat(destroy.awaitExit(PATIENCE)).as(destroy::log).isZero();
+    assertThat(destroy.awaitExit(TIMEOUT)).as(destroy::log).isZero();
     assertThat(source.rows("TABLE pg_event_trigger")).isEmpty();
   }
 
   private NodeConfig leader(Caller caller) {
     List<NodeConfig> quorum = config.membersWith(NodeConfig.Role.COORDINATION);
     return await()
-        .atMost(PATIENCE)
+        .atMost(TIMEOUT)
         .until(
             () -> quorum.stream().filter(peer -> leads(peer, caller)).findAny(),
             Optional::isPresent)
@@ -211,7 +211,7 @@ class StrangersTest {
     }
   }
 
-  private void besiege(Siege siege, NodeConfig leader) {
+  private void flood(Siege siege, NodeConfig leader) {
     for (int port :
         List.of(
             worker.port(),
@@ -236,7 +236,7 @@ class StrangersTest {
     cluster.node("coordination2").restart();
     cluster.node("coordination3").restart();
     await()
-        .atMost(PATIENCE)
+        .atMost(TIMEOUT)
         .ignoreExceptions()
         .until(
             () ->

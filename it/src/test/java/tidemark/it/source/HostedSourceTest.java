@@ -93,7 +93,7 @@ class HostedSourceTest {
     LocalCluster cluster =
         Replication.usual(LocalCluster.between(service.uri(role), replica)).start();
     Replication replication = new Replication(service.database(), replica, cluster);
-    cluster.awaitReadable(Replication.PATIENCE);
+    cluster.awaitReadable(Replication.TIMEOUT);
     service.execute("app", MIGRATION);
     replication.awaitOpen();
     replication.assertSame();

@@ -41,7 +41,7 @@ class OversizedMessageTest {
         source.execute("UPDATE copied SET v = 'short'");
         sendAHugeMessageIntoABacklog(replication);
         sendHugeMessages(replication);
-        sendALargeNotice(replication);
+        sendALargeLogicalMessage(replication);
         sendHugeRows(replication);
       }
     }
@@ -76,7 +76,7 @@ class OversizedMessageTest {
   }
 
   /** Tidemark's own notices can be large too, and must not be dropped. */
-  private static void sendALargeNotice(Replication replication) {
+  private static void sendALargeLogicalMessage(Replication replication) {
     replication
         .source()
         .execute(

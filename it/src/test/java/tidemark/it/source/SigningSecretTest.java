@@ -26,9 +26,9 @@ import tidemark.node.io.source.Source;
 
 /** The secret that signs notices stays the same, stays private, and is in nobody's way. */
 class SigningSecretTest {
-  private static final String FOOTPRINT = "tidemark_0123456789ab_1";
-  private static final String VIEW = FOOTPRINT + ".signing_secret";
-  private static final String READ = "SELECT " + FOOTPRINT + ".secret()";
+  private static final String OBJECTS_SCHEMA = "tidemark_0123456789ab_1";
+  private static final String VIEW = OBJECTS_SCHEMA + ".signing_secret";
+  private static final String READ = "SELECT " + OBJECTS_SCHEMA + ".secret()";
 
   /** On 15, because {@code pg_dump} refuses a server that is newer than itself. */
   @Test
@@ -92,7 +92,7 @@ class SigningSecretTest {
               "EXPLAIN ANALYZE SELECT FROM %s WHERE ctid = '(0,1)'",
               "CREATE TEMP VIEW mine AS TABLE %s; TABLE mine",
               "SELECT table_to_xml('%s', true, true, '')",
-              "SELECT " + FOOTPRINT + ".secret_digits()")) {
+              "SELECT " + OBJECTS_SCHEMA + ".secret_digits()")) {
         assertThat(refusal(source, READ + "; " + asBackup + probe.formatted(VIEW)))
             .as(probe)
             .isEqualTo("42501");

@@ -1,7 +1,7 @@
 package tidemark.it.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.source.Sources.NAME;
@@ -68,7 +68,7 @@ class SourceRestoreTest {
       keepImage(server);
       source.execute("SELECT pg_switch_wal()");
       Lsn idle = Lsn.parse(source.value("SELECT pg_logical_emit_message(false, '', '', true)"));
-      replication.cluster().awaitLsn(idle, PATIENCE);
+      replication.cluster().awaitLsn(idle, TIMEOUT);
       replication.run().kill();
       server.stop();
       new Disk(server.dataFolder()).restoreImage();
@@ -119,7 +119,7 @@ class SourceRestoreTest {
       eventually(
           () -> assertThat(replication.source().rows("SELECT active" + OURS)).containsExactly("t"));
       replication.source().execute("INSERT INTO t VALUES (2)");
-      Wait.until(PATIENCE, () -> replication.replica().rows("TABLE t").size() == 2);
+      Wait.until(TIMEOUT, () -> replication.replica().rows("TABLE t").size() == 2);
       replication.run().kill();
       replica.stop();
       restoreImage(server);

@@ -27,7 +27,7 @@ class BankTest {
 
   private record Answered(Read read, List<String> answers) {
     Optional<String> verdictAt(Lsn lsn) {
-      return read.judge().verdict(lsn, answers).orTimeout(1, TimeUnit.MINUTES).join();
+      return read.verifier().verdict(lsn, answers).orTimeout(1, TimeUnit.MINUTES).join();
     }
   }
 

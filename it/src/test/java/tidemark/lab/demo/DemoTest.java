@@ -45,7 +45,7 @@ class DemoTest {
   void ctrlCLeavesNothingBehind() throws IOException {
     try (LabRun demo = LabRun.of("demo --seconds 600")) {
       await()
-          .atMost(LabRun.PATIENCE)
+          .atMost(LabRun.TIMEOUT)
           .failFast(() -> demo.process().requireAlive())
           .until(() -> demo.process().log().contains("books balance"));
       List<ProcessHandle> started =
@@ -54,7 +54,7 @@ class DemoTest {
 
       demo.process().signal("INT");
 
-      assertThat(demo.process().awaitExit(LabRun.PATIENCE)).isEqualTo(130);
+      assertThat(demo.process().awaitExit(LabRun.TIMEOUT)).isEqualTo(130);
       assertThat(started).isNotEmpty().noneMatch(ProcessHandle::isAlive);
       assertThat(demo.temporary()).isEmptyDirectory();
       assertThat(demo.process().log()).doesNotContain("ERROR", "Exception");

@@ -30,7 +30,7 @@ import tidemark.lab.workload.Workload;
 
 /** The checker, with the generator's truth, passes an honest replica and no other. */
 class CheckedReplicaTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Readers NOBODY = new Readers(0, 1, Map.of(), 0, 0);
 
   private static Postgres postgres;
@@ -71,7 +71,7 @@ class CheckedReplicaTest {
     }
     replica.show(end);
 
-    assertThat(checker.finish(end, PATIENCE).details()).isEmpty();
+    assertThat(checker.finish(end, TIMEOUT).details()).isEmpty();
   }
 
   @ParameterizedTest
@@ -134,7 +134,7 @@ class CheckedReplicaTest {
     replica.database().execute(damage);
     check(NOBODY);
 
-    assertThat(kinds(checker.finish(end, PATIENCE))).containsOnly(Kind.WRONG_ANSWER);
+    assertThat(kinds(checker.finish(end, TIMEOUT))).containsOnly(Kind.WRONG_ANSWER);
   }
 
   @Test
@@ -164,7 +164,7 @@ class CheckedReplicaTest {
     Lsn newer = commit(100);
     replica.show(newer);
     check(Readers.DEFAULT);
-    assertThat(checker.awaitLsn(newer, PATIENCE)).isTrue();
+    assertThat(checker.awaitLsn(newer, TIMEOUT)).isTrue();
     replica.refuse();
     postgres.restart();
     replica.show(older);
@@ -178,13 +178,13 @@ class CheckedReplicaTest {
     Lsn end = commit(100);
     replica.show(end);
     check(Readers.DEFAULT);
-    assertThat(checker.awaitLsn(end, PATIENCE)).isTrue();
+    assertThat(checker.awaitLsn(end, TIMEOUT)).isTrue();
     replica.refuse();
     awaitReport(report -> report.longestRefusalMs() > 200);
     postgres.restart();
     replica.claim(end);
 
-    CheckReport report = checker.finish(end, PATIENCE);
+    CheckReport report = checker.finish(end, TIMEOUT);
     assertThat(report.details()).isEmpty();
     assertThat(report.readsRefused()).isPositive();
     assertThat(report.longestRefusalMs())
@@ -197,7 +197,7 @@ class CheckedReplicaTest {
     prepare("bank");
     replica.show(commit(100));
     check(Readers.DEFAULT);
-    assertThat(checker.awaitLsn(Lsn.ZERO, PATIENCE)).isTrue();
+    assertThat(checker.awaitLsn(Lsn.ZERO, TIMEOUT)).isTrue();
     replica.database().execute("DROP TABLE holds");
 
     assertCaught(Kind.FAILED_READ);
@@ -211,9 +211,9 @@ class CheckedReplicaTest {
     LagProbe probe = checker.probeLag(served.source());
     Lsn shown = commit(90);
     commit(10);
-    await().atMost(PATIENCE).until(() -> probe.currentMs() > 300);
+    await().atMost(TIMEOUT).until(() -> probe.currentMs() > 300);
     replica.show(shown);
-    await().atMost(PATIENCE).until(() -> probe.report().neverSeen() == 10);
+    await().atMost(TIMEOUT).until(() -> probe.report().neverSeen() == 10);
 
     LagReport lag = probe.finish(Duration.ZERO);
     assertThat(lag.transactions()).isEqualTo(100);
@@ -239,7 +239,7 @@ class CheckedReplicaTest {
   }
 
   private void awaitReport(Predicate<CheckReport> wanted) {
-    await().atMost(PATIENCE).until(checker::report, wanted);
+    await().atMost(TIMEOUT).until(checker::report, wanted);
   }
 
   private void assertCaught(Kind kind) {

@@ -27,7 +27,7 @@ import tidemark.node.base.config.ConfigException;
 /** The generator's protocol, as a client sees it over a socket. */
 class GeneratorTest {
   private static final long START = WorkloadLayout.FIRST_LSN;
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   @TempDir Path folder;
 
@@ -103,14 +103,14 @@ class GeneratorTest {
       try (GeneratorSource source = GeneratorSource.connect("generator://" + address)) {
         String identity = Client.describe(source.uri()).identity();
         source.startLoad();
-        await().atMost(PATIENCE).until(() -> source.counts().committed() > 800);
+        await().atMost(TIMEOUT).until(() -> source.counts().committed() > 800);
         List<Committed> before;
         long end = source.end().bits();
         try (Client client = Client.stream(source.uri(), START)) {
           before = client.readThrough(end);
           client.release(before.get(400).end());
           await()
-              .atMost(PATIENCE)
+              .atMost(TIMEOUT)
               .until(scratch.folder().resolve("generator-data/checkpoint.json").toFile()::exists);
         }
         child.restart();
@@ -137,7 +137,7 @@ class GeneratorTest {
         Client client = Client.stream(served.uri(), START)) {
       long end = served.source().buildBacklog(10).bits();
       client.release(end);
-      await().atMost(PATIENCE).until(() -> Client.describe(served.uri()).released() == end);
+      await().atMost(TIMEOUT).until(() -> Client.describe(served.uri()).released() == end);
 
       assertThatThrownBy(() -> Client.stream(served.uri(), end - 1))
           .hasMessageContaining("released");
@@ -169,7 +169,7 @@ class GeneratorTest {
         int earlier = reported.size();
         long began = LoadedSource.nowMicros();
         served.source().startLoad();
-        await().atMost(PATIENCE).until(() -> served.source().counts().committed() > earlier + 100);
+        await().atMost(TIMEOUT).until(() -> served.source().counts().committed() > earlier + 100);
         long end = served.source().stopLoad().bits();
         long ended = LoadedSource.nowMicros();
 

@@ -18,7 +18,7 @@ import tidemark.lab.workload.Workload;
 
 /** Tidemark itself between the generator and the checker. */
 class ReplicatedTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   @Test
   void churnIsReplicatedThroughAKillOfTheGenerator() {
@@ -26,10 +26,10 @@ class ReplicatedTest {
         Workload.load("churn").withRate(300).withSize(0.1),
         (generator, checker) -> {
           generator.source().startLoad();
-          await().atMost(PATIENCE).until(() -> generator.source().counts().committed() > 500);
+          await().atMost(TIMEOUT).until(() -> generator.source().counts().committed() > 500);
           generator.process().restart();
           Lsn atRestart = generator.source().end();
-          assertThat(checker.awaitLsn(atRestart, PATIENCE)).isTrue();
+          assertThat(checker.awaitLsn(atRestart, TIMEOUT)).isTrue();
           return generator.source().stopLoad();
         });
   }
@@ -58,8 +58,8 @@ class ReplicatedTest {
                   .plan(source.plan(8))
                   .start();
           Checker checker = Checker.start(replica.uri(), source.truth(), workload.readers())) {
-        cluster.awaitReadable(PATIENCE);
-        CheckReport report = checker.finish(load.apply(generator, checker), PATIENCE);
+        cluster.awaitReadable(TIMEOUT);
+        CheckReport report = checker.finish(load.apply(generator, checker), TIMEOUT);
 
         assertThat(report.details()).as(cluster::logTails).isEmpty();
         assertThat(report.readsChecked()).isPositive();

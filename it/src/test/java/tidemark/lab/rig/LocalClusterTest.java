@@ -9,7 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LocalClusterTest {
-  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   /** Stands in for a node, and ends at once. */
   public static final class Impostor {
@@ -35,7 +35,7 @@ class LocalClusterTest {
               .plan(Map.of("public.items", "2"))
               .set("queue.cap", "64MB")
               .start()) {
-        cluster.awaitReadable(PATIENCE);
+        cluster.awaitReadable(TIMEOUT);
 
         assertThat(copy.rows("TABLE items")).containsExactly("7");
         JsonNode status = cluster.status();
@@ -54,7 +54,7 @@ class LocalClusterTest {
             .shape(ClusterShape.parse("coordination+queue+capture+gate+apply"))
             .mainClass("queue1", Impostor.class)
             .start()) {
-      assertThatThrownBy(() -> cluster.awaitReadable(PATIENCE))
+      assertThatThrownBy(() -> cluster.awaitReadable(TIMEOUT))
           .hasMessageContaining("queue1 ended with exit code 3")
           .hasMessageContaining("an impostor got --name=queue1");
     }

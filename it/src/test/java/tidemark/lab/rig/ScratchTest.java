@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ScratchTest {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   /** Starts a server and a paused child, says where they live, and never closes them. */
   public static final class Careless {
@@ -37,7 +37,7 @@ class ScratchTest {
     try (Scratch scratch = Scratch.create("test")) {
       ChildProcess program =
           ChildProcess.java(scratch, "careless", Careless.class.getName(), List.of());
-      await().atMost(PATIENCE).until(() -> program.log().contains("\tend"));
+      await().atMost(TIMEOUT).until(() -> program.log().contains("\tend"));
       String[] folders = program.log().split("\t");
       List<ProcessHandle> started =
           ProcessHandle.of(program.pid()).orElseThrow().descendants().toList();
@@ -46,7 +46,7 @@ class ScratchTest {
 
       program.signal(signal);
 
-      await().atMost(PATIENCE).until(() -> started.stream().allMatch(ChildProcess::holdsNothing));
+      await().atMost(TIMEOUT).until(() -> started.stream().allMatch(ChildProcess::holdsNothing));
       assertThat(Files.exists(Path.of(folders[1])) || Files.exists(Path.of(folders[2]))).isFalse();
     }
   }

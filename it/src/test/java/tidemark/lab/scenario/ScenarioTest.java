@@ -76,9 +76,9 @@ class ScenarioTest {
             "sabotage",
             needs -> needs,
             run -> {
-              String postings = run.scene().storageOf("postings");
+              String postings = run.servers().storageOf("postings");
               run.awaitLsn(run.source().end());
-              run.scene().replica().execute("UPDATE " + postings + " SET amount = amount + 1");
+              run.servers().replica().execute("UPDATE " + postings + " SET amount = amount + 1");
               Lsn before = run.source().end();
               run.await("more commits", () -> !before.covers(run.consistent()));
               run.expectWaiting("no fault", before);

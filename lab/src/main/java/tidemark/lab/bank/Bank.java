@@ -30,8 +30,8 @@ import tidemark.lab.workload.Batch;
 
 /** The bank on a PostgreSQL source. One thread starts and stops its load; any may ask about it. */
 public final class Bank implements LoadedSource {
-  private static final Duration STALL_PATIENCE = Duration.ofMinutes(1);
-  private static final int SPRINTERS = 64;
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
+  private static final int FULL_SPEED_TELLERS = 64;
 
   private final Database source;
   private final BankLoad load;
@@ -40,7 +40,7 @@ public final class Bank implements LoadedSource {
   private final List<BatchRunner> clerks;
   private final Map<Integer, Lsn> batchCommits = new ConcurrentHashMap<>();
   private final List<CommitListener> listeners = new CopyOnWriteArrayList<>();
-  private final NavigableMap<Integer, LoadPeriod> shiftsByFirstNumber =
+  private final NavigableMap<Integer, LoadPeriod> periodsByFirstNumber =
       new ConcurrentSkipListMap<>();
   private final List<Teller> tellers = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
@@ -53,7 +53,7 @@ public final class Bank implements LoadedSource {
     this.load = load;
     truth = new BankReadOracle(load, batches);
     clerks = batches.stream().map(batch -> new BatchRunner(source, load, batch)).toList();
-    shiftsByFirstNumber.put(1, LoadPeriod.allAtOnce(1, 0));
+    periodsByFirstNumber.put(1, LoadPeriod.allAtOnce(1, 0));
     commits = CommitStream.start(source, !batches.isEmpty(), new Announcer());
   }
 
@@ -127,7 +127,7 @@ public final class Bank implements LoadedSource {
 
   @Override
   public void startLoad() {
-    int first = lastShift().firstNotDue();
+    int first = lastPeriod().firstNotDue();
     begin(first, LoadPeriod.atRate(first, load.rate()), load.tellers(), Teller::work);
     clerks.forEach(BatchRunner::start);
   }
@@ -136,10 +136,10 @@ public final class Bank implements LoadedSource {
   @Override
   public Lsn stopLoad() {
     clerks.forEach(BatchRunner::hold);
-    lastShift().end();
+    lastPeriod().end();
     awaitWhileMoving(
         "committing transfers", () -> threads.stream().noneMatch(Thread::isAlive), committed::sum);
-    dismissTellers();
+    stopTellers();
     awaitWhileMoving(
         "sending its log",
         () -> truth.commits() - batchCommits.size() >= committed.sum(),
@@ -149,7 +149,7 @@ public final class Bank implements LoadedSource {
 
   @Override
   public Lsn buildBacklog(long transactions) {
-    int first = lastShift().firstNotDue();
+    int first = lastPeriod().firstNotDue();
     int count = Math.min(16, Runtime.getRuntime().availableProcessors());
     begin(
         first,
@@ -162,11 +162,12 @@ public final class Bank implements LoadedSource {
   /**
    * Commits this many as fast as its tellers can, each with an fsync; returns how many a second.
    */
-  public double sprint(int transactions) {
-    int first = lastShift().firstNotDue();
+  public double commitAtFullSpeed(int transactions) {
+    int first = lastPeriod().firstNotDue();
     long goal = committed.sum() + transactions;
     long began = System.nanoTime();
-    begin(first, LoadPeriod.allAtOnce(first, transactions), SPRINTERS, Teller::workOneByOne);
+    begin(
+        first, LoadPeriod.allAtOnce(first, transactions), FULL_SPEED_TELLERS, Teller::workOneByOne);
     awaitWhileMoving("committing transfers", () -> committed.sum() >= goal, committed::sum);
     return transactions * 1e9 / (double) (System.nanoTime() - began);
   }
@@ -179,7 +180,7 @@ public final class Bank implements LoadedSource {
   @Override
   public Counts counts() {
     long done = committed.sum();
-    return new Counts(lastShift().firstNotDue() - 1L, done, rows.sum());
+    return new Counts(lastPeriod().firstNotDue() - 1L, done, rows.sum());
   }
 
   @Override
@@ -199,20 +200,20 @@ public final class Bank implements LoadedSource {
 
   @Override
   public void close() {
-    lastShift().end();
-    dismissTellers();
+    lastPeriod().end();
+    stopTellers();
     clerks.forEach(BatchRunner::close);
     commits.close();
   }
 
-  private LoadPeriod lastShift() {
-    return shiftsByFirstNumber.lastEntry().getValue();
+  private LoadPeriod lastPeriod() {
+    return periodsByFirstNumber.lastEntry().getValue();
   }
 
   private void begin(
       int first, LoadPeriod period, int tellerCount, BiConsumer<Teller, LoadPeriod> work) {
     Invariant.check(tellers.isEmpty(), "the load is stopped before it is started again");
-    shiftsByFirstNumber.put(first, period);
+    periodsByFirstNumber.put(first, period);
     for (int i = 0; i < tellerCount; i++) {
       Teller teller = new Teller(source, load, this::count);
       Thread thread = new Thread(() -> work.accept(teller, period), "teller-" + i);
@@ -225,7 +226,7 @@ public final class Bank implements LoadedSource {
 
   private void count(Transfer transfer) {
     long due =
-        shiftsByFirstNumber
+        periodsByFirstNumber
             .floorEntry(transfer.number())
             .getValue()
             .scheduledMicros(transfer.number());
@@ -234,7 +235,7 @@ public final class Bank implements LoadedSource {
     committed.increment();
   }
 
-  private void dismissTellers() {
+  private void stopTellers() {
     tellers.forEach(Teller::close);
     tellers.clear();
     threads.clear();
@@ -243,7 +244,7 @@ public final class Bank implements LoadedSource {
   private void awaitWhileMoving(String what, BooleanSupplier done, LongSupplier progress) {
     while (!done.getAsBoolean()) {
       long before = progress.getAsLong();
-      if (!Wait.until(STALL_PATIENCE, () -> done.getAsBoolean() || progress.getAsLong() > before)) {
+      if (!Wait.until(STALL_TIMEOUT, () -> done.getAsBoolean() || progress.getAsLong() > before)) {
         String failure =
             tellers.stream().map(Teller::lastFailure).findFirst().orElseGet(commits::lastFailure);
         throw new ProblemException("the bank's database has stopped " + what, failure, "");
@@ -260,8 +261,8 @@ public final class Bank implements LoadedSource {
         truth.committed(commitLsn, number);
         return;
       }
-      Map.Entry<Integer, LoadPeriod> shift = shiftsByFirstNumber.floorEntry(number);
-      long scheduled = shift.getValue().scheduledMicros(number);
+      Map.Entry<Integer, LoadPeriod> period = periodsByFirstNumber.floorEntry(number);
+      long scheduled = period.getValue().scheduledMicros(number);
       listeners.forEach(listener -> listener.committed(commitLsn, scheduled));
       truth.committed(commitLsn, number);
     }

@@ -74,7 +74,7 @@ final class BackgroundActivity implements AutoCloseable {
     readerPool =
         checker.admit(
             plan.crowd(),
-            new ReaderPool.Venue(replica.uri(), onPlainTables()),
+            new ReaderPool.Target(replica.uri(), onPlainTables()),
             ((GeneratorSource) servers.source()).questions());
     sampling = clock.scheduleAtFixedRate(this::sample, 0, SAMPLE_SECONDS, TimeUnit.SECONDS);
     long stallMillis = phases.length().toMillis() * 2 / 3;

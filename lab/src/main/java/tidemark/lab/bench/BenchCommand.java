@@ -90,7 +90,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Bank openBank(BenchServers servers) {
     return servers.openBank(
-        options.bankLoad(), options.sourceNetwork, options.sourceSettings, options.lagLogBytes());
+        options.bankLoad(), options.sourceNetwork, options.sourceSettings, options.lagWalBytes());
   }
 
   private Result fromBank() {

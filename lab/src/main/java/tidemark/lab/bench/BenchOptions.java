@@ -101,7 +101,7 @@ final class BenchOptions {
       description = "Scales the times of the workload's phases and batches (default: 1).")
   double time = 1;
 
-  @Mixin BackgroundOptions company;
+  @Mixin BackgroundOptions background;
 
   @Option(
       names = "--backlog",
@@ -184,7 +184,7 @@ final class BenchOptions {
 
   /** The bank day has other defaults. */
   void imply(ParseResult given) {
-    if (company.day) {
+    if (background.day) {
       workload = given.hasMatchedOption("--workload") ? workload : "bank-day";
       phases = given.hasMatchedOption("--phases") ? phases : EnumSet.of(Phase.LAG);
       seconds = given.hasMatchedOption("--seconds") ? seconds : 1800;
@@ -202,9 +202,9 @@ final class BenchOptions {
     require(
         !phases.contains(Phase.COPY) || peersToRun().stream().allMatch(Peer.NATIVE::equals),
         "the copy phase has no peer but native");
-    require(company.isWellFormed(), "--readers takes three counts, and --stall one");
+    require(background.isWellFormed(), "--readers takes three counts, and --stall one");
     require(
-        company.plan().isEmpty() || (source == Source.GENERATOR && layout().servers() == 1),
+        background.plan().isEmpty() || (source == Source.GENERATOR && layout().servers() == 1),
         "--readers, --stall and --day need the generator, and a replica of one server");
     require(
         !phases.contains(Phase.DECODE) || phases.contains(Phase.DRAIN),
@@ -265,7 +265,7 @@ final class BenchOptions {
   }
 
   /** Roughly what the lag phase writes. Beyond that, a server reuses its own files. */
-  long lagLogBytes() {
+  long lagWalBytes() {
     double transfers = phases.contains(Phase.LAG) ? bankLoad().rate() * (warmUp + seconds) : 0;
     return (long) Math.min(8e9, 1500 * transfers + 300.0 * batch);
   }
@@ -288,7 +288,7 @@ final class BenchOptions {
         Duration.ofSeconds(seconds),
         backlog,
         beforeBacklog,
-        company.plan());
+        background.plan());
   }
 
   Postgres.Version version() {

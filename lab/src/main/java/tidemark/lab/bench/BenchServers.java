@@ -63,7 +63,7 @@ final class BenchServers implements AutoCloseable {
 
   /** {@code logBytes} is how much log each server should be able to write without new files. */
   Bank openBank(
-      BankLoad load, Postgres.Network network, Map<String, String> settings, long logBytes) {
+      BankLoad load, Postgres.Network network, Map<String, String> settings, long walBytes) {
     Postgres server = Postgres.start(version, network, serverSettings(1));
     server.configure(settings);
     server.stop();
@@ -72,7 +72,7 @@ final class BenchServers implements AutoCloseable {
     servers.add(server);
     bank = Bank.open(server.createDatabase("bank"), load);
     closers.push(bank::close);
-    servers.forEach(each -> each.preallocateLog(logBytes));
+    servers.forEach(each -> each.preallocateWal(walBytes));
     bankServer = server;
     source = bank;
     sourceUsage = server::usage;

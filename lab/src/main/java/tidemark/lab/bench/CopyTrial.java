@@ -20,7 +20,7 @@ import tidemark.lab.rig.Wait;
 
 /** A bank with a history and no load, which each replicator in turn copies to a fresh replica. */
 final class CopyTrial implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofHours(2);
+  private static final Duration TIMEOUT = Duration.ofHours(2);
   private static final List<String> TABLES = List.of("accounts", "postings", "holds");
 
   /** In key order, which is the easiest for an index that is filled row by row. */
@@ -86,7 +86,7 @@ final class CopyTrial implements AutoCloseable {
     PhaseMeter meter = start("tidemark", servers, roles);
     try (LocalCluster cluster = builder.start()) {
       // With a new connection for each look, as the subscription is asked.
-      if (!Wait.until(PATIENCE, () -> isReadable(cluster))) {
+      if (!Wait.until(TIMEOUT, () -> isReadable(cluster))) {
         throw new ProblemException("the first copy is stuck", cluster.logTails(), "");
       }
       roles.putAll(cluster.usageByRole());
@@ -117,7 +117,7 @@ final class CopyTrial implements AutoCloseable {
             + " WITH (binary = true, synchronous_commit = off)");
     // From "f" on, a table's rows are committed and can be read.
     String copied = "SELECT bool_and(srsubstate IN ('f', 's', 'r')) FROM pg_subscription_rel";
-    if (!Wait.until(PATIENCE, () -> replica.value(copied).equals("t"))) {
+    if (!Wait.until(TIMEOUT, () -> replica.value(copied).equals("t"))) {
       throw new ProblemException("the native subscription is stuck", "Never true: " + copied, "");
     }
     return finish(meter, servers);

@@ -15,7 +15,7 @@ import tidemark.lab.rig.Wait;
  * readers nor cancels them; for that, the source keeps old rows while the standby is behind.
  */
 final class PhysicalStandby implements Replicator {
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   /**
    * It is read just after the snapshot is taken, so it flatters a little and cannot judge reads.
@@ -59,7 +59,7 @@ final class PhysicalStandby implements Replicator {
   public void stopCapture() {
     alterSystem("SET primary_conninfo = ''");
     String active = "SELECT active FROM pg_replication_slots WHERE slot_name = 'physical'";
-    if (!Wait.until(PATIENCE, () -> source.value(active).equals("f"))) {
+    if (!Wait.until(TIMEOUT, () -> source.value(active).equals("f"))) {
       throw new ProblemException("the standby does not stop receiving", logTails(), "");
     }
   }

@@ -16,7 +16,7 @@ import tidemark.lab.rig.Wait;
  * for fsync, which is safe because the source keeps its log until they are flushed.
  */
 final class Subscriptions implements Replicator {
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int FILTERS = 4;
 
   /**
@@ -140,7 +140,7 @@ final class Subscriptions implements Replicator {
   }
 
   private static void await(Database database, String query) {
-    if (!Wait.until(PATIENCE, () -> database.value(query).equals("t"))) {
+    if (!Wait.until(TIMEOUT, () -> database.value(query).equals("t"))) {
       throw new ProblemException("a native subscription is stuck", "Never true: " + query, "");
     }
   }

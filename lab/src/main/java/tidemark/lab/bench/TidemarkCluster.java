@@ -39,8 +39,9 @@ record TidemarkCluster(LocalCluster cluster) implements Replicator {
 
           @Override
           public boolean hasReceived(Lsn lsn) {
-            List<String> marks = cluster.status().path("channels").findValuesAsText("mark");
-            return !marks.isEmpty() && marks.stream().allMatch(mark -> Lsn.parse(mark).covers(lsn));
+            List<String> watermarks = cluster.status().path("channels").findValuesAsText("mark");
+            return !watermarks.isEmpty()
+                && watermarks.stream().allMatch(watermark -> Lsn.parse(watermark).covers(lsn));
           }
 
           @Override

@@ -40,7 +40,7 @@ final class TornReads implements ReadOracle {
     return new Read(
         read.queries(),
         (lsn, answers) ->
-            read.judge()
+            read.verifier()
                 .verdict(lsn, answers)
                 .thenApply(
                     wrong -> {

@@ -198,21 +198,21 @@ final class Trial {
     tell("running the source at its limit");
     int each = Math.toIntExact(Math.max(1, transactions / 5));
     servers.checkpoint();
-    sprint(each); // After a checkpoint, the first change of each page logs all of it.
+    measureFullSpeed(each); // After a checkpoint, the first change of each page logs all of it.
     await(end);
-    double attached = sprint(each);
+    double attached = measureFullSpeed(each);
     await(end);
     replicator.stopCapture();
-    double alone = sprint(each) + sprint(each);
+    double alone = measureFullSpeed(each) + measureFullSpeed(each);
     replicator.startCapture();
     await(end);
-    attached += sprint(each);
+    attached += measureFullSpeed(each);
     await(end);
     return new Throughput(Math.rint(alone / 2), Math.rint(attached / 2), rounded(attached / alone));
   }
 
-  private double sprint(int transactions) {
-    double perSecond = servers.bank().sprint(transactions);
+  private double measureFullSpeed(int transactions) {
+    double perSecond = servers.bank().commitAtFullSpeed(transactions);
     end = source.stopLoad();
     return perSecond;
   }

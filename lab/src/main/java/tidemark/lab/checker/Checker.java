@@ -25,7 +25,7 @@ import tidemark.lab.workload.Readers;
 public final class Checker implements AutoCloseable {
   private static final long RETRY_NANOS = Duration.ofMillis(20).toNanos();
   private static final long LEAST_SCAN_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
-  private static final Duration VERDICT_PATIENCE = Duration.ofMinutes(2);
+  private static final Duration VERDICT_TIMEOUT = Duration.ofMinutes(2);
   private static final Set<ReadKind> SHORT_READS =
       EnumSet.complementOf(EnumSet.of(ReadKind.WHOLE_TABLE));
 
@@ -66,21 +66,21 @@ public final class Checker implements AutoCloseable {
 
   /** Starts a crowd, whose findings count here. */
   public ReaderPool admit(
-      ReaderPool.Size size, ReaderPool.Venue venue, TimedQuery.Source questions) {
-    return new ReaderPool(venue, questions, findings, size);
+      ReaderPool.Size size, ReaderPool.Target target, TimedQuery.Source questions) {
+    return new ReaderPool(target, questions, findings, size);
   }
 
   /** Adds a reader of key ranges, which need every shard, to see how long it goes unanswered. */
-  public CheckedReader witness() {
-    return spawnWitness(new SqlClient(replicaUri, findings), () -> ReadKind.RANGE);
+  public CheckedReader availabilityReader() {
+    return spawnAvailabilityReader(new SqlClient(replicaUri, findings), () -> ReadKind.RANGE);
   }
 
   /** Adds a reader that never leaves this head. What it is told must fit what the others were. */
   public CheckedReader stayOn(String headUri) {
-    return spawnWitness(SqlClient.loyalTo(headUri, findings), this::drawKind);
+    return spawnAvailabilityReader(SqlClient.pinnedTo(headUri, findings), this::drawKind);
   }
 
-  private CheckedReader spawnWitness(SqlClient client, Supplier<ReadKind> kinds) {
+  private CheckedReader spawnAvailabilityReader(SqlClient client, Supplier<ReadKind> kinds) {
     CheckedReader checkedReader = new CheckedReader();
     spawn(
         "witness",
@@ -97,15 +97,15 @@ public final class Checker implements AutoCloseable {
   }
 
   /** Compares every row, while the load and the readers go on. */
-  public void compareEverything(Duration patience) {
+  public void compareEverything(Duration timeout) {
     try (SqlClient outsider = new SqlClient(replicaUri, findings)) {
-      compare(outsider, new ConcurrentLinkedQueue<>(oracle.everything()), patience);
+      compare(outsider, new ConcurrentLinkedQueue<>(oracle.everything()), timeout);
     }
   }
 
   /** Whether a read covers the LSN in time. With {@link Lsn#ZERO}: whether any is answered. */
-  public boolean awaitLsn(Lsn lsn, Duration patience) {
-    long deadline = System.nanoTime() + patience.toNanos();
+  public boolean awaitLsn(Lsn lsn, Duration timeout) {
+    long deadline = System.nanoTime() + timeout.toNanos();
     try (SqlClient outsider = new SqlClient(replicaUri, findings)) {
       do {
         Optional<Answer> answer = outsider.read(List.of(oracle.probe()), false);
@@ -131,21 +131,21 @@ public final class Checker implements AutoCloseable {
   /**
    * Waits for the replica to reach {@code end}, compares every row, and stops.
    *
-   * @param patience for catching up, and again for refusals during the comparison
+   * @param timeout for catching up, and again for refusals during the comparison
    */
-  public CheckReport finish(Lsn end, Duration patience) {
-    boolean caughtUp = awaitLsn(end, patience);
+  public CheckReport finish(Lsn end, Duration timeout) {
+    boolean caughtUp = awaitLsn(end, timeout);
     stopReaders();
     findings.stopTiming();
     if (caughtUp) {
       Queue<Read> reads = new ConcurrentLinkedQueue<>(oracle.everything());
       for (int i = 0; i < Math.min(8, Runtime.getRuntime().availableProcessors()); i++) {
-        spawn("comparer-" + i, outsider -> compare(outsider, reads, patience));
+        spawn("comparer-" + i, outsider -> compare(outsider, reads, timeout));
       }
       joinThreads();
     } else {
       findings.violated(
-          Kind.NEVER_CAUGHT_UP, "at %s and not %s after %s".formatted(highestLsn(), end, patience));
+          Kind.NEVER_CAUGHT_UP, "at %s and not %s after %s".formatted(highestLsn(), end, timeout));
     }
     return stop();
   }
@@ -154,7 +154,7 @@ public final class Checker implements AutoCloseable {
   public CheckReport stop() {
     stopReaders();
     CompletableFuture.allOf(verdicts.toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, VERDICT_PATIENCE.toSeconds(), TimeUnit.SECONDS)
+        .completeOnTimeout(null, VERDICT_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .join();
     if (verdicts.removeIf(verdict -> !verdict.isDone())) {
       findings.violated(Kind.FAILED_READ, "some reads were never judged");
@@ -188,9 +188,9 @@ public final class Checker implements AutoCloseable {
     }
   }
 
-  private void compare(SqlClient outsider, Queue<Read> reads, Duration patience) {
+  private void compare(SqlClient outsider, Queue<Read> reads, Duration timeout) {
     for (Read read = reads.poll(); read != null; read = reads.poll()) {
-      long deadline = System.nanoTime() + patience.toNanos();
+      long deadline = System.nanoTime() + timeout.toNanos();
       while (!check(outsider, read)) {
         if (System.nanoTime() - deadline > 0) {
           findings.violated(Kind.FAILED_READ, "never answered: " + read.queries());
@@ -220,13 +220,13 @@ public final class Checker implements AutoCloseable {
   private boolean check(SqlClient outsider, Read read) {
     boolean asTransaction = ThreadLocalRandom.current().nextDouble() < readers.repeatableRead();
     Optional<Answer> answer = outsider.read(read.queries(), asTransaction);
-    answer.ifPresent(seen -> judge(read, seen));
+    answer.ifPresent(seen -> verify(read, seen));
     return answer.isPresent();
   }
 
-  private void judge(Read read, Answer seen) {
+  private void verify(Read read, Answer seen) {
     CompletableFuture<?> recorded =
-        read.judge()
+        read.verifier()
             .verdict(seen.lsn(), seen.values())
             .thenAccept(
                 wrong -> {

@@ -20,14 +20,14 @@ import tidemark.node.base.config.ConfigException;
  */
 final class Heads {
   private static final Pattern URI = Pattern.compile("\\w+://(?:([^@/]*)@)?([^/?]+)(.*)");
-  private static final long LEAST_PATIENCE_MILLIS = Duration.ofSeconds(1).toMillis();
-  private static final long MOST_PATIENCE_MILLIS = Duration.ofMinutes(2).toMillis();
+  private static final long MIN_TIMEOUT_MILLIS = Duration.ofSeconds(1).toMillis();
+  private static final long MAX_TIMEOUT_MILLIS = Duration.ofMinutes(2).toMillis();
 
   private final List<String> addresses;
   private final String path;
   private final Properties properties = new Properties();
   private int current;
-  private long patienceMillis = LEAST_PATIENCE_MILLIS;
+  private long timeoutMillis = MIN_TIMEOUT_MILLIS;
 
   /** As for libpq, commas separate the hosts. */
   Heads(String uri) {
@@ -60,17 +60,17 @@ final class Heads {
   }
 
   /** How long to wait for an answer. With nowhere else to go it is 0, which is for ever. */
-  int patienceMillis() {
-    return areSeveral() ? (int) patienceMillis : 0;
+  int timeoutMillis() {
+    return areSeveral() ? (int) timeoutMillis : 0;
   }
 
   void answeredAfter(Duration time) {
-    patienceMillis = Math.max(LEAST_PATIENCE_MILLIS, 4 * time.toMillis());
+    timeoutMillis = Math.max(MIN_TIMEOUT_MILLIS, 4 * time.toMillis());
   }
 
   /** A read that is merely long looks hung, so the next one gets more time. */
   void hung() {
-    patienceMillis = Math.min(MOST_PATIENCE_MILLIS, 2 * patienceMillis);
+    timeoutMillis = Math.min(MAX_TIMEOUT_MILLIS, 2 * timeoutMillis);
   }
 
   void moveOn() {

@@ -50,8 +50,8 @@ public final class LagProbe implements AutoCloseable {
   }
 
   /** Call it once the load has stopped: waits for the last transaction to be seen, and stops. */
-  public LagReport finish(Duration patience) {
-    long deadline = System.nanoTime() + patience.toNanos();
+  public LagReport finish(Duration timeout) {
+    long deadline = System.nanoTime() + timeout.toNanos();
     while (!tally.allSeen() && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(INTERVAL_NANOS);
     }

@@ -11,11 +11,11 @@ import tidemark.core.log.Lsn;
  * @param queries each a {@code SELECT} of one column and at most one row, run with the time zone
  *     UTC; its answer is the value as text, and empty for no row or for NULL
  */
-public record Read(List<String> queries, Judge judge) {
+public record Read(List<String> queries, Verifier verifier) {
 
   /** Compares answers with the source. */
   @FunctionalInterface
-  public interface Judge {
+  public interface Verifier {
     /** Completes, now or later, with what is wrong; empty if the answers are right at the LSN. */
     CompletableFuture<Optional<String>> verdict(Lsn lsn, List<String> answers);
   }

@@ -23,7 +23,7 @@ import tidemark.lab.checker.TimedQuery.Kind;
 public final class ReaderPool implements AutoCloseable {
   private static final Duration LOOK_UP_GAP = Duration.ofMillis(100);
   private static final Duration ANALYSIS_GAP = Duration.ofSeconds(2);
-  private static final Duration VERDICT_PATIENCE = Duration.ofMinutes(2);
+  private static final Duration VERDICT_TIMEOUT = Duration.ofMinutes(2);
   private static final List<Kind> LOOK_UPS = List.of(Kind.LOOK_UP, Kind.PREPARED_LOOK_UP);
   private static final List<Kind> ANALYSES =
       List.of(Kind.SUM, Kind.GROUPS, Kind.SMALL_JOIN, Kind.LARGE_JOIN);
@@ -35,15 +35,15 @@ public final class ReaderPool implements AutoCloseable {
   public record Size(int lookUps, int analysts, int snapshots, Duration hold) {}
 
   /** The server, and how a query on its views is put to plain tables. */
-  public record Venue(String uri, UnaryOperator<String> onPlainTables) {}
+  public record Target(String uri, UnaryOperator<String> onPlainTables) {}
 
-  private interface Errand {
+  private interface QueryJob {
     void run(PooledReader pooledReader) throws SQLException, InterruptedException;
   }
 
   private record Asked(Kind kind, TimedQuery question, CompletableFuture<String> answer) {}
 
-  private final Venue venue;
+  private final Target target;
   private final TimedQuery.Source questions;
   private final Findings findings;
   private final Timings timings = new Timings();
@@ -51,8 +51,8 @@ public final class ReaderPool implements AutoCloseable {
   private final CountDownLatch over = new CountDownLatch(1);
   private final AtomicLong unjudged = new AtomicLong();
 
-  ReaderPool(Venue venue, TimedQuery.Source questions, Findings findings, Size size) {
-    this.venue = venue;
+  ReaderPool(Target target, TimedQuery.Source questions, Findings findings, Size size) {
+    this.target = target;
     this.questions = questions;
     this.findings = findings;
     spawn(size.lookUps(), pooledReader -> keepAsking(pooledReader, LOOK_UPS, LOOK_UP_GAP));
@@ -66,7 +66,7 @@ public final class ReaderPool implements AutoCloseable {
     for (Thread thread : threads) {
       thread.join();
     }
-    long deadline = System.nanoTime() + VERDICT_PATIENCE.toNanos();
+    long deadline = System.nanoTime() + VERDICT_TIMEOUT.toNanos();
     while (unjudged.get() > 0 && System.nanoTime() - deadline < 0) {
       Thread.sleep(10);
     }
@@ -138,12 +138,12 @@ public final class ReaderPool implements AutoCloseable {
     return !over.await(nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
   }
 
-  private void spawn(int count, Errand errand) {
+  private void spawn(int count, QueryJob job) {
     Runnable visit =
         () -> {
           try (PooledReader pooledReader =
-              new PooledReader(venue.uri(), findings, timings, venue.onPlainTables())) {
-            errand.run(pooledReader);
+              new PooledReader(target.uri(), findings, timings, target.onPlainTables())) {
+            job.run(pooledReader);
           } catch (SQLException | InterruptedException | RuntimeException failure) {
             findings.violated(CheckReport.Kind.FAILED_READ, "a reader stopped: " + failure);
           }

@@ -26,8 +26,8 @@ final class SqlClient implements AutoCloseable {
 
   private final Heads heads;
   private final Findings findings;
-  private final boolean loyal;
-  private final ReconnectingConnection session = new ReconnectingConnection(this::dial);
+  private final boolean pinned;
+  private final ReconnectingConnection session = new ReconnectingConnection(this::openConnection);
   private boolean answeredHere;
   private boolean isNew;
   private Connection connection;
@@ -37,14 +37,14 @@ final class SqlClient implements AutoCloseable {
     this(replicaUri, findings, false);
   }
 
-  private SqlClient(String replicaUri, Findings findings, boolean loyal) {
+  private SqlClient(String replicaUri, Findings findings, boolean pinned) {
     this.heads = new Heads(replicaUri);
     this.findings = findings;
-    this.loyal = loyal;
+    this.pinned = pinned;
   }
 
   /** A client that stays with one head, and in its session, however often it is refused. */
-  static SqlClient loyalTo(String headUri, Findings findings) {
+  static SqlClient pinnedTo(String headUri, Findings findings) {
     return new SqlClient(headUri, findings, true);
   }
 
@@ -70,7 +70,7 @@ final class SqlClient implements AutoCloseable {
   }
 
   private void recoverFrom(SQLException failure) {
-    if (loyal && "40001".equals(failure.getSQLState())) {
+    if (pinned && "40001".equals(failure.getSQLState())) {
       try {
         execute("ROLLBACK");
         return;
@@ -87,7 +87,7 @@ final class SqlClient implements AutoCloseable {
 
   /** A head that returns empty has no schema to refuse with. That is no excuse for a shard. */
   private boolean mayBeAnEmptyHead(SQLException failure) {
-    return (loyal || heads.areSeveral())
+    return (pinned || heads.areSeveral())
         && !answeredHere
         && !String.valueOf(failure.getMessage()).contains("remote SQL command");
   }
@@ -100,7 +100,7 @@ final class SqlClient implements AutoCloseable {
         || state.startsWith("57")
         || state.equals("53300")
         || (NO_SCHEMA_YET.contains(state) && (!schemaExists || mayBeAnEmptyHead(failure)))) {
-      if (!loyal) {
+      if (!pinned) {
         findings.refused();
       }
     } else {
@@ -158,7 +158,7 @@ final class SqlClient implements AutoCloseable {
 
   private void connect() throws SQLException {
     connection = session.get();
-    connection.setNetworkTimeout(Runnable::run, heads.patienceMillis());
+    connection.setNetworkTimeout(Runnable::run, heads.timeoutMillis());
     if (isNew) {
       isNew = false;
       // A scan keeps to one core, so that checking leaves the machine to what is being checked.
@@ -166,7 +166,7 @@ final class SqlClient implements AutoCloseable {
     }
   }
 
-  private Connection dial() throws SQLException {
+  private Connection openConnection() throws SQLException {
     answeredHere = false;
     isNew = true;
     return heads.connect();

@@ -29,7 +29,7 @@ import tidemark.node.status.StatusClient;
 final class Demo {
   static final int CHANNELS = 40;
   private static final int ACCOUNTS = 20_000;
-  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Duration WARM_UP = Duration.ofSeconds(3);
 
   /** The last line of {@code --json}. Scripts rely on these names. */
@@ -97,9 +97,9 @@ final class Demo {
             .start();
     List<String> names = cluster.nodes().stream().map(ChildProcess::name).toList();
     screen.say("Starting %d nodes: %s ...", names.size(), String.join(" ", names));
-    cluster.awaitReadable(PATIENCE);
+    cluster.awaitReadable(TIMEOUT);
     // The copy can be read before every node is up; one transfer shows that the whole path is.
-    cluster.awaitLsn(bank.buildBacklog(1), PATIENCE);
+    cluster.awaitLsn(bank.buildBacklog(1), TIMEOUT);
     screen.say("Copied %,d accounts. Look for yourself, from another terminal:%n", ACCOUNTS);
     screen.say(
         "  psql %s -c 'SELECT tidemark.consistent_lsn(), count(*), sum(amount) FROM postings'%n",
@@ -150,8 +150,8 @@ final class Demo {
       }
       obstruction.close();
       Lsn end = bank.stopLoad();
-      LagReport lag = probe.finish(PATIENCE);
-      return conclude(bank, lag, checker.finish(end, PATIENCE), balanceChecker.imbalances());
+      LagReport lag = probe.finish(TIMEOUT);
+      return conclude(bank, lag, checker.finish(end, TIMEOUT), balanceChecker.imbalances());
     }
   }
 

@@ -28,7 +28,7 @@ import tidemark.node.Json;
       "Run it on the generator's machine: lag is measured by that clock."
     })
 final class CheckCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   /**
    * @param differences found on the copies that were named
@@ -85,17 +85,17 @@ final class CheckCommand implements Callable<Integer> {
       await(checker, source.buildBacklog(1));
       source.startLoad();
       Thread.sleep(Duration.ofSeconds(warmUp).toMillis());
-      CheckedReader checkedReader = checker.witness();
+      CheckedReader checkedReader = checker.availabilityReader();
       long began = LoadedSource.nowMicros();
       LagProbe probe = checker.probeLag(source);
       Thread.sleep(Duration.ofSeconds(seconds).toMillis());
       source.stopLoad();
-      LagReport lag = probe.finish(PATIENCE);
+      LagReport lag = probe.finish(TIMEOUT);
       double unanswered = checkedReader.longestGapSeconds();
       checkedReader.close();
       long drained = backlog > 0 ? drain(source, checker) : 0;
       CheckReport report =
-          copies.isEmpty() ? checker.finish(source.end(), PATIENCE) : checker.stop();
+          copies.isEmpty() ? checker.finish(source.end(), TIMEOUT) : checker.stop();
       List<String> differences = new ArrayList<>();
       for (String set : copies) {
         differences.addAll(new ShardComparison(source).differences(List.of(set.split(","))));
@@ -118,7 +118,7 @@ final class CheckCommand implements Callable<Integer> {
   }
 
   private static void await(Checker checker, Lsn lsn) {
-    if (!checker.awaitLsn(lsn, PATIENCE)) {
+    if (!checker.awaitLsn(lsn, TIMEOUT)) {
       throw new ProblemException(
           "the replica does not reach " + lsn, checker.report().toString(), "");
     }

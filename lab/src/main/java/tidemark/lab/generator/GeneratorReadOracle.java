@@ -76,7 +76,7 @@ final class GeneratorReadOracle implements ReadOracle {
   }
 
   /** Gives the verdicts that have been held back long enough. Called by one thread. */
-  void judgeDue() {
+  void verifyDue() {
     while (!held.isEmpty() && held.peek().dueNanos() - System.nanoTime() <= 0) {
       Held read = held.remove();
       try {
@@ -91,7 +91,7 @@ final class GeneratorReadOracle implements ReadOracle {
     return new Read(
         queries.stream().map(Query::sql).toList(),
         (lsn, answers) ->
-            CompletableFuture.completedFuture(judge(forScans, queries, lsn, answers)));
+            CompletableFuture.completedFuture(verify(forScans, queries, lsn, answers)));
   }
 
   private Read shortRead(List<Query> queries) {
@@ -100,12 +100,12 @@ final class GeneratorReadOracle implements ReadOracle {
         (lsn, answers) -> {
           CompletableFuture<Optional<String>> verdict = new CompletableFuture<>();
           long due = System.nanoTime() + HOLD_NANOS;
-          held.add(new Held(lsn, due, () -> judge(forShortReads, queries, lsn, answers), verdict));
+          held.add(new Held(lsn, due, () -> verify(forShortReads, queries, lsn, answers), verdict));
           return verdict;
         });
   }
 
-  private Optional<String> judge(Oracle oracle, List<Query> queries, Lsn lsn, List<String> got) {
+  private Optional<String> verify(Oracle oracle, List<Query> queries, Lsn lsn, List<String> got) {
     Lsn last = new Lsn(end.getAsLong());
     if (lsn.bits() < WorkloadLayout.FIRST_LSN || !last.covers(lsn)) {
       return Optional.of(

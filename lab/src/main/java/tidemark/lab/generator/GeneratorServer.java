@@ -207,13 +207,17 @@ public final class GeneratorServer implements AutoCloseable {
   }
 
   private void stream(
-      long lsn, int share, Optional<PartitionRowFilter> sieve, Socket socket, DataInputStream in)
+      long lsn,
+      int share,
+      Optional<PartitionRowFilter> rowFilter,
+      Socket socket,
+      DataInputStream in)
       throws IOException {
     Cursor cursor = log.seek(lsn);
     Optional.ofNullable(streaming.put(share, socket)).ifPresent(GeneratorServer::end);
     socket.getOutputStream().write('K');
     threads.execute(() -> takeReleases(socket, in));
-    new Walsender(log, cursor, socket.getOutputStream(), sieve).run(() -> !socket.isClosed());
+    new Walsender(log, cursor, socket.getOutputStream(), rowFilter).run(() -> !socket.isClosed());
   }
 
   private void takeReleases(Socket socket, DataInputStream in) {

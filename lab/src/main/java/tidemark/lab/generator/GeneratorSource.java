@@ -21,7 +21,7 @@ import tidemark.lab.workload.Workload;
  * to be up; while it is down its schedule goes on. Nobody else should steer the load meanwhile.
  */
 public final class GeneratorSource implements LoadedSource {
-  private static final Duration START_PATIENCE = Duration.ofSeconds(60);
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
   private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
 
   private final String uri;
@@ -46,9 +46,9 @@ public final class GeneratorSource implements LoadedSource {
 
   /** Waits for the generator at {@code generator://host:port}, and learns its workload from it. */
   public static GeneratorSource connect(String uri) {
-    GeneratorSource source = new GeneratorSource(uri, sendPatiently(uri, Action.STATUS, 0));
+    GeneratorSource source = new GeneratorSource(uri, sendWithRetry(uri, Action.STATUS, 0));
     source.repeat("generator-commits", source::end);
-    source.repeat("generator-judge", source.truth::judgeDue);
+    source.repeat("generator-judge", source.truth::verifyDue);
     return source;
   }
 
@@ -62,7 +62,7 @@ public final class GeneratorSource implements LoadedSource {
 
   /** How far the generator has been told that it may forget its log. */
   public Lsn released() {
-    return new Lsn(sendPatiently(uri, Action.STATUS, 0).released());
+    return new Lsn(sendWithRetry(uri, Action.STATUS, 0).released());
   }
 
   /** Where the log ends now. Every commit up to there has been reported when this returns. */
@@ -113,12 +113,12 @@ public final class GeneratorSource implements LoadedSource {
 
   @Override
   public synchronized void startLoad() {
-    timeline = sendPatiently(uri, Action.START, 0).timeline();
+    timeline = sendWithRetry(uri, Action.START, 0).timeline();
   }
 
   @Override
   public synchronized Lsn stopLoad() {
-    timeline = sendPatiently(uri, Action.STOP, horizon).timeline();
+    timeline = sendWithRetry(uri, Action.STOP, horizon).timeline();
     return end();
   }
 
@@ -169,8 +169,8 @@ public final class GeneratorSource implements LoadedSource {
   }
 
   /** Only for actions that do no harm when repeated. */
-  private static Control.Status sendPatiently(String uri, Action action, long amount) {
-    long deadline = System.nanoTime() + START_PATIENCE.toNanos();
+  private static Control.Status sendWithRetry(String uri, Action action, long amount) {
+    long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
     while (true) {
       try {
         return Control.send(uri, action, amount);

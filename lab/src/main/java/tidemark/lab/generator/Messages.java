@@ -17,7 +17,7 @@ final class Messages implements Changes {
   private record Begin(int xid, long at, long end, long micros) {}
 
   private final WorkloadLayout layout;
-  private final Optional<PartitionRowFilter> sieve;
+  private final Optional<PartitionRowFilter> rowFilter;
   private final long bytesPerRow;
   private final ByteWriter out = new ByteWriter(256);
   private final BitSet described = new BitSet();
@@ -31,8 +31,8 @@ final class Messages implements Changes {
   private Optional<Begin> unwritten = Optional.empty();
 
   /** With a sieve, only its rows are written, and only the transactions that have any. */
-  Messages(WorkloadLayout layout, Optional<PartitionRowFilter> sieve) {
-    this.sieve = sieve;
+  Messages(WorkloadLayout layout, Optional<PartitionRowFilter> rowFilter) {
+    this.rowFilter = rowFilter;
     this.layout = layout;
     this.bytesPerRow = layout.bytesPerRow();
   }
@@ -65,7 +65,7 @@ final class Messages implements Changes {
 
   void begin(int xid, long end, long micros) {
     unwritten = Optional.of(new Begin(xid, lsn, end, micros));
-    if (sieve.isEmpty()) {
+    if (rowFilter.isEmpty()) {
       writeBegin();
     }
   }
@@ -130,7 +130,7 @@ final class Messages implements Changes {
 
   @Override
   public void change(int table, Operation operation, long key, int stamp) {
-    if (sieve.isPresent() && !sieve.get().keeps(table, key)) {
+    if (rowFilter.isPresent() && !rowFilter.get().keeps(table, key)) {
       lsn += bytesPerRow;
       return;
     }

@@ -28,7 +28,7 @@ final class ReadTargetPicker {
   }
 
   List<Query> aim(ReadKind kind, long near, SeededRandom random) {
-    Cursor.Checkpoint here = reach(near);
+    Cursor.Checkpoint here = checkpointAt(near);
     return switch (kind) {
       case HOT -> List.of(lookUp(hot(here, random)));
       case RECENT -> {
@@ -48,7 +48,7 @@ final class ReadTargetPicker {
 
   /** The outer pieces have no bound, so that a row under a key that never existed is found too. */
   List<Query> everything(long end) {
-    Cursor.Checkpoint here = reach(end);
+    Cursor.Checkpoint here = checkpointAt(end);
     List<Query> pieces = new ArrayList<>();
     for (int table = 0; table < layout.tables(); table++) {
       long ids = extent(here, table) / layout.rows().get(table).keysPerId();
@@ -69,7 +69,7 @@ final class ReadTargetPicker {
     return Query.row(layout, table, key);
   }
 
-  private synchronized Cursor.Checkpoint reach(long lsn) {
+  private synchronized Cursor.Checkpoint checkpointAt(long lsn) {
     cursor.advanceTo(lsn, Changes.IGNORED);
     return cursor.checkpoint();
   }

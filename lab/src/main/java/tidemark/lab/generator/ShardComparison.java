@@ -24,7 +24,7 @@ import tidemark.node.base.task.Task;
  * those of the shards add up.
  */
 final class ShardComparison {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final List<Table> tables;
   private final List<Read> reads;
@@ -47,13 +47,13 @@ final class ShardComparison {
     }
     return IntStream.range(0, reads.size())
         .parallel()
-        .mapToObj(i -> judge(reads.get(i), totals.get(2 * i) + ":" + totals.get(2 * i + 1)))
+        .mapToObj(i -> verify(reads.get(i), totals.get(2 * i) + ":" + totals.get(2 * i + 1)))
         .flatMap(Optional::stream)
         .toList();
   }
 
-  private Optional<String> judge(Read read, String answer) {
-    return read.judge().verdict(end, List.of(answer)).join();
+  private Optional<String> verify(Read read, String answer) {
+    return read.verifier().verdict(end, List.of(answer)).join();
   }
 
   private void addUp(String copy, AtomicLongArray totals) throws SQLException {
@@ -62,7 +62,7 @@ final class ShardComparison {
         Statement statement = connection.createStatement()) {
       statement.execute("SET TimeZone = 'UTC'");
       String caughtUp = "SELECT lsn >= %d FROM tidemark.consistent".formatted(end.bits());
-      if (!Wait.until(PATIENCE, () -> value(statement, caughtUp).equals("t"))) {
+      if (!Wait.until(TIMEOUT, () -> value(statement, caughtUp).equals("t"))) {
         throw new ProblemException(copy + " does not reach " + end, "", "");
       }
       for (int i = 0; i < reads.size(); i++) {

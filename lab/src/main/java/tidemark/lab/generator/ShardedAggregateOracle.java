@@ -21,7 +21,7 @@ record ShardedAggregateOracle(ReadOracle plain) implements ReadOracle {
     Read read = plain.choose(kind, near, random);
     return kind == ReadKind.WHOLE_TABLE
         ? new Read(
-            read.queries().stream().map(ShardedAggregateOracle::rewrite).toList(), read.judge())
+            read.queries().stream().map(ShardedAggregateOracle::rewrite).toList(), read.verifier())
         : read;
   }
 

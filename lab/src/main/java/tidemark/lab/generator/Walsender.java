@@ -29,11 +29,12 @@ final class Walsender {
 
   private long keepaliveDue;
 
-  Walsender(SourceLog log, Cursor cursor, OutputStream socket, Optional<PartitionRowFilter> sieve) {
+  Walsender(
+      SourceLog log, Cursor cursor, OutputStream socket, Optional<PartitionRowFilter> rowFilter) {
     this.log = log;
     this.cursor = cursor;
     this.socket = socket;
-    this.messages = new Messages(log.layout(), sieve);
+    this.messages = new Messages(log.layout(), rowFilter);
   }
 
   void run(BooleanSupplier wanted) throws IOException {

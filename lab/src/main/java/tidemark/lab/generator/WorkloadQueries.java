@@ -43,7 +43,7 @@ final class WorkloadQueries implements TimedQuery.Source {
 
   @Override
   public TimedQuery ask(TimedQuery.Kind kind, Lsn near, RandomGenerator random) {
-    Cursor.Checkpoint here = reach(near);
+    Cursor.Checkpoint here = checkpointAt(near);
     SeededRandom dice = new SeededRandom(random.nextLong(), 0);
     return switch (kind) {
       case LOOK_UP -> lookUp(here, dice, false);
@@ -159,7 +159,7 @@ final class WorkloadQueries implements TimedQuery.Source {
         query.sql(), OptionalLong.empty(), lsn -> oracle.apply(lsn, query.expected()));
   }
 
-  private synchronized Cursor.Checkpoint reach(Lsn lsn) {
+  private synchronized Cursor.Checkpoint checkpointAt(Lsn lsn) {
     cursor.advanceTo(lsn.bits(), Changes.IGNORED);
     return cursor.checkpoint();
   }

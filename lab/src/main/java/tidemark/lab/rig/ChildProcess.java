@@ -17,7 +17,7 @@ public final class ChildProcess {
     static final Signals USUAL = new Signals("TERM", "KILL");
   }
 
-  private static final Duration STOP_PATIENCE = Duration.ofMinutes(2);
+  private static final Duration STOP_TIMEOUT = Duration.ofMinutes(2);
   private static final int LOG_TAIL_LINES = 20;
 
   private final Scratch scratch;
@@ -69,16 +69,16 @@ public final class ChildProcess {
   }
 
   /** Waits for the process to end by itself and returns its exit code. */
-  public int awaitExit(Duration patience) {
-    if (!Wait.until(patience, () -> !isAlive())) {
-      throw failure("is still running after " + patience.toSeconds() + " s");
+  public int awaitExit(Duration timeout) {
+    if (!Wait.until(timeout, () -> !isAlive())) {
+      throw failure("is still running after " + timeout.toSeconds() + " s");
     }
     return process.exitValue();
   }
 
   /** Waits for a command that has to succeed. */
-  void awaitSuccess(Duration patience) {
-    if (awaitExit(patience) != 0) {
+  void awaitSuccess(Duration timeout) {
+    if (awaitExit(timeout) != 0) {
       throw failure("failed");
     }
   }
@@ -87,7 +87,7 @@ public final class ChildProcess {
   public int stop() {
     resume();
     signal(signals.gentle());
-    return awaitExit(STOP_PATIENCE);
+    return awaitExit(STOP_TIMEOUT);
   }
 
   /** Ends the process and all its children with {@code kill -9}, and waits until they are gone. */
@@ -101,7 +101,7 @@ public final class ChildProcess {
     List<ProcessHandle> family = family();
     family.forEach(ProcessHandle::destroyForcibly);
     Host.awaitExit(process);
-    if (!Wait.until(STOP_PATIENCE, () -> family.stream().allMatch(ChildProcess::holdsNothing))) {
+    if (!Wait.until(STOP_TIMEOUT, () -> family.stream().allMatch(ChildProcess::holdsNothing))) {
       throw failure("has children that outlive kill -9");
     }
   }

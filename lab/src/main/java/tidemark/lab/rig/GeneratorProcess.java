@@ -9,7 +9,7 @@ import tidemark.lab.workload.Workload;
 
 /** {@code tidemark generator} in a process of its own. Restarted, it goes on with the same log. */
 public final class GeneratorProcess implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final Scratch scratch;
   private final ChildProcess process;
@@ -23,7 +23,7 @@ public final class GeneratorProcess implements AutoCloseable {
     List<String> arguments = List.of("generator", "--data-dir=" + folder, "--listen=" + address);
     List<String> command = Jvm.command(List.of("-Xmx2g"), "tidemark.lab.Lab", arguments);
     process = ChildProcess.start(scratch, "generator", command);
-    Wait.until(PATIENCE, () -> !process.isAlive() || process.log().contains("generator://"));
+    Wait.until(TIMEOUT, () -> !process.isAlive() || process.log().contains("generator://"));
     process.requireAlive();
     source = GeneratorSource.connect("generator://" + address);
   }

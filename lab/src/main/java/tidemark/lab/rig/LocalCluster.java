@@ -30,7 +30,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Set to "physical", it switches every cluster of the tests and the lab to that decoder. */
   private static final String DECODING_VARIABLE = "TIDEMARK_LAB_DECODING";
 
-  private static final Duration COMMAND_PATIENCE = Duration.ofMinutes(2);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(2);
 
   private final Scratch scratch;
   private final ClusterShape shape;
@@ -145,7 +145,7 @@ public final class LocalCluster implements AutoCloseable {
     writeConfigFile();
     if (settings.containsKey("tls.dir")) {
       ChildProcess.java(scratch, "certs", MAIN_CLASS, List.of("certs", "--config=" + configFile()))
-          .awaitSuccess(COMMAND_PATIENCE);
+          .awaitSuccess(COMMAND_TIMEOUT);
     }
     for (ClusterShape.Node node : shape.nodes()) {
       String mainClass = wanted.mainClasses.getOrDefault(node.name(), MAIN_CLASS);
@@ -260,14 +260,14 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Waits for the first whole state. Fails at once if a node ends meanwhile. */
-  public void awaitReadable(Duration patience) {
-    awaitLsn(Lsn.ZERO, patience);
+  public void awaitReadable(Duration timeout) {
+    awaitLsn(Lsn.ZERO, timeout);
   }
 
   /**
    * Waits until a new reader sees {@code lsn}. Fails at once if a node that is running now ends.
    */
-  public void awaitLsn(Lsn lsn, Duration patience) {
+  public void awaitLsn(Lsn lsn, Duration timeout) {
     List<ChildProcess> running = nodes().stream().filter(ChildProcess::isAlive).toList();
     try (LsnWatch watch = new LsnWatch(heads)) {
       BooleanSupplier reached =
@@ -275,10 +275,10 @@ public final class LocalCluster implements AutoCloseable {
             (running.isEmpty() ? nodes() : running).forEach(ChildProcess::requireAlive);
             return watch.sees(lsn) && consistentLsn().filter(seen -> seen.covers(lsn)).isPresent();
           };
-      if (!Wait.until(patience, reached)) {
+      if (!Wait.until(timeout, reached)) {
         String goal = lsn.equals(Lsn.ZERO) ? "become readable" : "reach " + lsn;
         throw new ProblemException(
-            "the replica did not %s in %d s".formatted(goal, patience.toSeconds()), logTails(), "");
+            "the replica did not %s in %d s".formatted(goal, timeout.toSeconds()), logTails(), "");
       }
     }
   }
@@ -286,7 +286,7 @@ public final class LocalCluster implements AutoCloseable {
   /** The answer of {@code tidemark status --json}. */
   public JsonNode status() {
     ChildProcess status = command("status", "--json");
-    status.awaitExit(COMMAND_PATIENCE);
+    status.awaitExit(COMMAND_TIMEOUT);
     return status
         .log()
         .lines()

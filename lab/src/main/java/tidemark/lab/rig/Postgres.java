@@ -62,7 +62,7 @@ public final class Postgres implements AutoCloseable {
   /** A fast shutdown, and an immediate one: unlike SIGKILL, it gives shared memory back. */
   private static final ChildProcess.Signals SIGNALS = new ChildProcess.Signals("INT", "QUIT");
 
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration FLUSH_DELAY = Duration.ofMillis(100);
   private static final int SEGMENT_BYTES = 16 << 20;
 
@@ -159,7 +159,7 @@ public final class Postgres implements AutoCloseable {
             "--no-sync");
     new ChildProcess(
             scratch, "initdb", Host.unprivileged(command), new ChildProcess.Signals("INT", "TERM"))
-        .awaitSuccess(PATIENCE);
+        .awaitSuccess(TIMEOUT);
     configure(defaults());
     configure(settings);
     if (!host.equals(Database.LOOPBACK)) {
@@ -219,7 +219,7 @@ public final class Postgres implements AutoCloseable {
    * Gives an idle server the files for its next log, as one has that has been running for a while.
    * A new server fills each with zeros when it needs it, and all commits wait for that.
    */
-  public void preallocateLog(long bytes) {
+  public void preallocateWal(long bytes) {
     String names =
         "SELECT pg_walfile_name(pg_current_wal_lsn() + n * %1$d) FROM generate_series(2, %2$d / %1$d::int8) n";
     Disk log = new Disk(dataFolder().resolve("pg_wal"));
@@ -240,7 +240,7 @@ public final class Postgres implements AutoCloseable {
   /** Ends it without a checkpoint, as a crash does, but gives its shared memory back. */
   public void halt() {
     server.signal("QUIT");
-    server.awaitExit(PATIENCE);
+    server.awaitExit(TIMEOUT);
   }
 
   /** Replaces the disk of a server that is down with a new one, which has one empty database. */
@@ -251,7 +251,7 @@ public final class Postgres implements AutoCloseable {
     String script = "echo \"CREATE DATABASE $2\" | \"$0/postgres\" --single -D \"$1\" postgres";
     List<String> command =
         List.of("sh", "-c", script, binaries.toString(), dataFolder().toString(), database);
-    ChildProcess.start(scratch, "single", Host.unprivileged(command)).awaitSuccess(PATIENCE);
+    ChildProcess.start(scratch, "single", Host.unprivileged(command)).awaitSuccess(TIMEOUT);
   }
 
   /** Has it sleep before each flush of its log, or no longer. */
@@ -325,7 +325,7 @@ public final class Postgres implements AutoCloseable {
   private void awaitStatus(String... wanted) {
     boolean reached =
         Wait.until(
-            PATIENCE,
+            TIMEOUT,
             () -> {
               server.requireAlive();
               return List.of(wanted).contains(pidFile().statusOf(server.pid()));

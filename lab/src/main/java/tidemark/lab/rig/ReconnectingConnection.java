@@ -8,21 +8,21 @@ import java.util.Optional;
 public final class ReconnectingConnection {
   /** Makes a new connection. */
   @FunctionalInterface
-  public interface Dial {
+  public interface Connector {
     Connection open() throws SQLException;
   }
 
-  private final Dial dial;
+  private final Connector connector;
   private volatile Optional<Connection> current = Optional.empty();
 
-  public ReconnectingConnection(Dial dial) {
-    this.dial = dial;
+  public ReconnectingConnection(Connector connector) {
+    this.connector = connector;
   }
 
   /** For one thread. */
   public Connection get() throws SQLException {
     if (current.isEmpty() || current.get().isClosed()) {
-      current = Optional.of(dial.open());
+      current = Optional.of(connector.open());
     }
     return current.get();
   }

@@ -33,7 +33,7 @@ final class Batches {
         new Variant("kill-capture", apart, run -> kill(run, Batches::capture)),
         new Variant("kill-worker", apart, run -> kill(run, Batches::worker)),
         new Variant(
-            "kill-replica", Batches::nightly, run -> kill(run, r -> r.scene().replicaAsVictim())),
+            "kill-replica", Batches::nightly, run -> kill(run, r -> r.servers().replicaAsVictim())),
         new Variant("leftovers", Batches::threeAtOnce, Batches::leftovers));
   }
 
@@ -57,15 +57,15 @@ final class Batches {
     awaitMidStream(run, () -> {});
     long staged = 0;
     // A reading counts only if the batch is still open after it.
-    for (long now = run.scene().stagedBytes();
+    for (long now = run.servers().stagedBytes();
         run.source().isBatchPending(0);
-        now = run.scene().stagedBytes()) {
+        now = run.servers().stagedBytes()) {
       staged = Math.max(staged, now);
       Wait.sleep(Duration.ofMillis(200));
     }
     double committed = run.event("the batch commits");
     String largestChunk =
-        run.scene().replica().value("SELECT max(octet_length(changes)) FROM tidemark_data.stage");
+        run.servers().replica().value("SELECT max(octet_length(changes)) FROM tidemark_data.stage");
     findings.promise("it is streamed before its commit", staged > 0, Quantity.showBytes(staged));
     if (!largestChunk.isEmpty()) {
       findings.figure("its largest chunk", Long.parseLong(largestChunk) / 1e3, "kB");
@@ -102,7 +102,7 @@ final class Batches {
                   }
                 },
                 task -> new Thread(task).start());
-    run.await("chunks to be staged", () -> run.scene().stagedBytes() > 0);
+    run.await("chunks to be staged", () -> run.servers().stagedBytes() > 0);
     run.event("the batch's first chunks are staged");
     whileOpen.run();
     isLate.complete(false);
@@ -115,7 +115,7 @@ final class Batches {
   }
 
   private static void killInMidStream(ScenarioRun run, FaultTarget target) {
-    long staged = run.scene().stagedBytes();
+    long staged = run.servers().stagedBytes();
     target.kill().run();
     run.event("kill -9 of " + target.name() + ", in mid-stream");
     run.sheet()
@@ -126,24 +126,24 @@ final class Batches {
   }
 
   private static FaultTarget capture(ScenarioRun run) {
-    return FaultTarget.of(run.scene().cluster().node(run.status().capture()));
+    return FaultTarget.of(run.servers().cluster().node(run.status().capture()));
   }
 
   /** The node that applies the batch's first channel. */
   private static FaultTarget worker(ScenarioRun run) {
     Status status = run.awaitStatus("a placement", s -> s.channels().get(0).node() != null);
-    return FaultTarget.of(run.scene().cluster().node(status.channels().get(0).node()));
+    return FaultTarget.of(run.servers().cluster().node(status.channels().get(0).node()));
   }
 
   private static void kill(ScenarioRun run, Function<ScenarioRun, FaultTarget> choice) {
-    Database replica = run.scene().replica();
+    Database replica = run.servers().replica();
     long lastRow = Long.parseLong(replica.value("SELECT max(id) FROM statements"));
     FaultTarget first = choice.apply(run);
     awaitMidStream(run, () -> killInMidStream(run, first));
     first.start().run();
     FaultTarget target;
     // With its last row locked, the batch cannot be finished between the look and the kill.
-    try (ReplicaLock unused = ReplicaLock.onRow(run.scene().replica(), "statements", lastRow)) {
+    try (ReplicaLock unused = ReplicaLock.onRow(run.servers().replica(), "statements", lastRow)) {
       run.await("the batch's end", () -> !run.source().isBatchPending(0));
       run.event("the batch commits");
       run.await("the batch to be half applied", () -> rowsUnderWay(replica) > 0);
@@ -165,7 +165,7 @@ final class Batches {
   }
 
   private static void leftovers(ScenarioRun run) {
-    Database replica = run.scene().replica();
+    Database replica = run.servers().replica();
     long streams = 0;
     while (IntStream.range(0, 3).anyMatch(run.source()::isBatchPending)) {
       String now = replica.value("SELECT count(DISTINCT stream) FROM tidemark_data.stage");
@@ -177,7 +177,7 @@ final class Batches {
       run.awaitLsn(run.awaitBatchEnd(batch));
     }
     run.sheet().proof("all three were staged at once", streams == 3, streams + " were");
-    run.await("the stage to be emptied", () -> run.scene().stagedBytes() == 0);
+    run.await("the stage to be emptied", () -> run.servers().stagedBytes() == 0);
     run.sheet().figure("lag is under 1 s again after", run.recover(ended), "s");
   }
 }

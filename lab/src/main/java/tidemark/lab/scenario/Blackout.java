@@ -30,16 +30,16 @@ final class Blackout {
    */
   private static void pause(ScenarioRun run, List<Machine> servers) {
     double since = run.event("pause " + servers.stream().map(Machine::name).toList());
-    servers.forEach(Fault.PAUSE::strike);
+    servers.forEach(Fault.PAUSE::inject);
     run.hold(since, run.scale().outage().multipliedBy(servers.size()));
     servers.forEach(Fault.PAUSE::undo);
     run.awaitLsn(run.source().end());
   }
 
   private static void loseGateAndHead(ScenarioRun run) {
-    List<RoleMachines> crews = List.of(new Nodes(run, NodeConfig.Role.GATE), new SiteHeads(run));
+    List<RoleMachines> roles = List.of(new Nodes(run, NodeConfig.Role.GATE), new SiteHeads(run));
     List<Machine> lost = new ArrayList<>();
-    for (RoleMachines machines : crews) {
+    for (RoleMachines machines : roles) {
       run.await(
           "one to be at work",
           () ->
@@ -54,7 +54,7 @@ final class Blackout {
         5,
         () -> {
           run.event("pause " + lost.stream().map(Machine::name).toList());
-          lost.forEach(Fault.PAUSE::strike);
+          lost.forEach(Fault.PAUSE::inject);
           run.awaitLsn(run.source().end());
           run.awaitLsn(run.source().end());
           run.sheet().kept("gate-and-head: the consistent LSN goes on without them", "");
@@ -64,11 +64,11 @@ final class Blackout {
 
   private static void loseEverything(ScenarioRun run) {
     List<Machine> all = new ArrayList<>();
-    run.scene().cluster().nodes().forEach(node -> all.add(Machine.of(run, node)));
-    run.scene().site().servers().forEach(server -> all.add(Machine.of(server)));
+    run.servers().cluster().nodes().forEach(node -> all.add(Machine.of(run, node)));
+    run.servers().site().servers().forEach(server -> all.add(Machine.of(server)));
     run.event("kill every node, head and copy");
-    all.forEach(Fault.PAUSE::strike);
-    all.forEach(Fault.KILL::strike);
+    all.forEach(Fault.PAUSE::inject);
+    all.forEach(Fault.KILL::inject);
     Lsn seen = run.consistent();
     double back = run.event("everything returns");
     all.forEach(Fault.KILL::undo);

@@ -9,7 +9,7 @@ import tidemark.node.status.Status;
 record Copies(ScenarioRun run, int shard) implements RoleMachines {
   @Override
   public List<Machine> machines() {
-    return run.scene().site().copiesOf(shard).stream().map(Machine::of).toList();
+    return run.servers().site().copiesOf(shard).stream().map(Machine::of).toList();
   }
 
   @Override
@@ -40,14 +40,14 @@ record Copies(ScenarioRun run, int shard) implements RoleMachines {
 
   /** From the gates' logs, since a small copy is built between two looks at the status. */
   long timesBuilt(Machine copy) {
-    return run.scene().cluster().nodesWith("gate").stream()
+    return run.servers().cluster().nodesWith("gate").stream()
         .flatMap(gate -> gate.log().lines())
         .filter(line -> line.endsWith("copy " + copy.name() + " is built"))
         .count();
   }
 
   private boolean statusSays(Machine copy, Predicate<Status.Copy> claim) {
-    return run.scene().status().stream()
+    return run.servers().status().stream()
         .flatMap(status -> status.copies().stream())
         .filter(each -> each.name().equals(copy.name()))
         .anyMatch(claim);

@@ -22,14 +22,14 @@ import tidemark.node.status.Status;
 
 /** Processes die, freeze and return, and none of it may show in what readers get. */
 final class Crash {
-  private enum Harm {
+  private enum FaultKind {
     KILL,
     STOP,
     PAUSE
   }
 
-  private record Blow(Harm fault, FaultTarget victim) {
-    void strike() {
+  private record PlannedFault(FaultKind fault, FaultTarget victim) {
+    void inject() {
       switch (fault) {
         case KILL -> victim.kill().run();
         case STOP -> victim.stop().run();
@@ -38,7 +38,7 @@ final class Crash {
     }
 
     void undo() {
-      (fault == Harm.PAUSE ? victim.freezer().resume() : victim.start()).run();
+      (fault == FaultKind.PAUSE ? victim.freezer().resume() : victim.start()).run();
     }
 
     @Override
@@ -65,62 +65,63 @@ final class Crash {
   private static void atRandom(ScenarioRun run) {
     Random random = new Random(run.seed());
     List<FaultTarget> victims = new ArrayList<>();
-    run.scene().cluster().nodes().forEach(node -> victims.add(FaultTarget.of(node)));
+    run.servers().cluster().nodes().forEach(node -> victims.add(FaultTarget.of(node)));
     victims.add(run.source().victim());
-    victims.add(run.scene().replicaAsVictim());
-    List<Blow> deck = new ArrayList<>();
-    for (Harm fault : Harm.values()) {
-      victims.forEach(target -> deck.add(new Blow(fault, target)));
+    victims.add(run.servers().replicaAsVictim());
+    List<PlannedFault> deck = new ArrayList<>();
+    for (FaultKind fault : FaultKind.values()) {
+      victims.forEach(target -> deck.add(new PlannedFault(fault, target)));
     }
     Collections.shuffle(deck, random);
-    int blows = deck.size();
+    int faults = deck.size();
     double slowest = 0;
     while (!deck.isEmpty()) {
-      List<Blow> round = deal(deck, run.scale().pick(1, 2) + random.nextInt(4));
+      List<PlannedFault> round = shuffledFaults(deck, run.scale().pick(1, 2) + random.nextInt(4));
       run.event(round.toString());
       // Each by itself: a clean stop may have to wait for the return of another victim.
-      together(round.stream().map(blow -> strikeAndUndo(blow, random)).toList());
+      together(round.stream().map(planned -> injectAndUndo(planned, random)).toList());
       if (deck.isEmpty() || random.nextBoolean()) {
         slowest = Math.max(slowest, awaitProgress(run));
       }
     }
-    run.sheet().kept("progress after each of the faults", blows + " of them");
+    run.sheet().kept("progress after each of the faults", faults + " of them");
     run.sheet().figure("longest wait for what was committed during a round", slowest, "s");
-    allAtOnce(run, Harm.PAUSE, victims);
-    allAtOnce(run, Harm.KILL, victims);
+    allAtOnce(run, FaultKind.PAUSE, victims);
+    allAtOnce(run, FaultKind.KILL, victims);
     run.sheet().proof("readers felt it", run.checks().readsRefused() > 0, "reads were refused");
     run.sheet().figure("longest refusal of reads", run.checks().longestRefusalMs() / 1000, "s");
   }
 
-  private static List<Blow> deal(List<Blow> deck, int most) {
-    Map<String, Blow> round = new LinkedHashMap<>();
-    for (Blow blow : List.copyOf(deck)) {
-      if (round.size() < most && round.putIfAbsent(blow.victim().name(), blow) == null) {
-        deck.remove(blow);
+  private static List<PlannedFault> shuffledFaults(List<PlannedFault> deck, int most) {
+    Map<String, PlannedFault> round = new LinkedHashMap<>();
+    for (PlannedFault planned : List.copyOf(deck)) {
+      if (round.size() < most && round.putIfAbsent(planned.victim().name(), planned) == null) {
+        deck.remove(planned);
       }
     }
     return List.copyOf(round.values());
   }
 
   /** Some outages are too short to be noticed, and some outlast a lease. */
-  private static Runnable strikeAndUndo(Blow blow, Random random) {
+  private static Runnable injectAndUndo(PlannedFault planned, Random random) {
     Duration delay = Duration.ofMillis(random.nextInt(1000));
     Duration outage = Duration.ofMillis(random.nextInt(5000));
     return () -> {
       Wait.sleep(delay);
-      blow.strike();
+      planned.inject();
       Wait.sleep(outage);
-      blow.undo();
+      planned.undo();
     };
   }
 
-  private static void allAtOnce(ScenarioRun run, Harm fault, List<FaultTarget> victims) {
+  private static void allAtOnce(ScenarioRun run, FaultKind fault, List<FaultTarget> victims) {
     String name = fault.name().toLowerCase(Locale.ROOT) + " of everything";
-    List<Blow> blows = victims.stream().map(target -> new Blow(fault, target)).toList();
-    together(blows.stream().<Runnable>map(blow -> blow::strike).toList());
-    run.hold(run.event(name), Duration.ofSeconds(fault == Harm.PAUSE ? 5 : 1));
+    List<PlannedFault> faults =
+        victims.stream().map(target -> new PlannedFault(fault, target)).toList();
+    together(faults.stream().<Runnable>map(planned -> planned::inject).toList());
+    run.hold(run.event(name), Duration.ofSeconds(fault == FaultKind.PAUSE ? 5 : 1));
     double back = run.event("everything returns");
-    together(blows.stream().<Runnable>map(blow -> blow::undo).toList());
+    together(faults.stream().<Runnable>map(planned -> planned::undo).toList());
     run.sheet().figure(name + ": lag is under 1 s again after", run.recover(back), "s");
   }
 
@@ -157,7 +158,7 @@ final class Crash {
         status -> !Nodes.workers(status).isEmpty() && !Nodes.workers(status).contains(worker),
         status -> Nodes.workers(status).contains(worker));
     String capture = run.status().capture();
-    ChildProcess node = run.scene().cluster().node(capture);
+    ChildProcess node = run.servers().cluster().node(capture);
     int logged = node.log().length();
     zombie(
         run,
@@ -173,7 +174,7 @@ final class Crash {
    */
   private static void zombie(
       ScenarioRun run, String name, Predicate<Status> isReplaced, Predicate<Status> hasNoticed) {
-    ChildProcess node = run.scene().cluster().node(name);
+    ChildProcess node = run.servers().cluster().node(name);
     FindingSheet findings = run.sheet();
     node.pause();
     double paused = run.event("pause " + name);
@@ -197,6 +198,6 @@ final class Crash {
 
   private static String appliedPositions(ScenarioRun run) {
     String sql = "SELECT applied_lsn, ordinal FROM tidemark_data.channel ORDER BY channel";
-    return run.scene().replica().rows(sql).toString();
+    return run.servers().replica().rows(sql).toString();
   }
 }

@@ -87,7 +87,7 @@ final class Failover {
     }
   }
 
-  private static final int TOUR = 5;
+  private static final int FAULTS_PER_RUN = 5;
 
   private Failover() {}
 
@@ -103,7 +103,7 @@ final class Failover {
     List<Variant> tours = new ArrayList<>(List.of(lastWitness(), blackout()));
     for (Role role : Role.values()) {
       List<Fault> all = role.faults();
-      int count = (all.size() + TOUR - 1) / TOUR;
+      int count = (all.size() + FAULTS_PER_RUN - 1) / FAULTS_PER_RUN;
       for (int i = 0; i < count; i++) {
         tours.add(variant(role, all.subList(all.size() * i / count, all.size() * (i + 1) / count)));
       }
@@ -140,7 +140,7 @@ final class Failover {
     queues.machines().forEach(queues::awaitReady);
     forgetful.keepImage();
     run.awaitLsn(run.source().end());
-    KILL.strike(absent);
+    KILL.inject(absent);
     Lsn known = run.source().end();
     run.hold(run.event("kill " + absent.name()), run.scale().outage());
     run.awaitLsn(run.source().end());
@@ -148,13 +148,13 @@ final class Failover {
     run.sheet()
         .proof("readers saw frames that only two nodes had", !known.covers(seen), "to " + seen);
     run.event("kill capture, set %s back, cut %s".formatted(forgetful.name(), witness.name()));
-    captures.forEach(KILL::strike);
-    CUT.strike(witness);
-    OLD_DISK.strike(forgetful);
+    captures.forEach(KILL::inject);
+    CUT.inject(witness);
+    OLD_DISK.inject(forgetful);
     Stream.concat(Stream.of(absent, forgetful), captures.stream()).forEach(KILL::undo);
     run.await("capture to start", () -> run.hasStarted(captures.get(0).name()));
     run.hold(run.now(), run.scale().outage().multipliedBy(4));
-    long withheld = witness.cables().withheld();
+    long withheld = witness.proxies().withheld();
     run.sheet().proof("the witness was asked in vain", withheld > 0, withheld + " times");
     double healed = run.event(witness.name() + " returns");
     CUT.undo(witness);
@@ -198,12 +198,12 @@ final class Failover {
     if (role == Role.SITE) {
       new SecondSite(run, name, fault).play(role.lagGoalSeconds);
     } else {
-      new FaultEpisode(run, name, crew(run, role), fault).play(role.lagGoalSeconds);
+      new FaultEpisode(run, name, roleMachines(run, role), fault).play(role.lagGoalSeconds);
     }
   }
 
-  private static RoleMachines crew(ScenarioRun run, Role role) {
-    int shards = run.scene().site().layout().shards();
+  private static RoleMachines roleMachines(ScenarioRun run, Role role) {
+    int shards = run.servers().site().layout().shards();
     return switch (role) {
       case COPY -> new Copies(run, Math.floorMod(run.seed(), shards));
       case HEAD, SITE -> new SiteHeads(run);

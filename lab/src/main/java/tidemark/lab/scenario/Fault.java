@@ -27,20 +27,20 @@ enum Fault {
   /** A clean stop and start, of each machine of the role in turn. */
   ROLLING;
 
-  void strike(Machine machine) {
+  void inject(Machine machine) {
     switch (this) {
       case KILL, GIVEN_UP -> machine.victim().kill().run();
       case PAUSE -> machine.victim().freezer().pause().run();
-      case CUT -> machine.cables().set(CuttableProxy.Cut.EVERYONE);
-      case ONE_WAY -> machine.cables().mute();
-      case HALF_CUT -> machine.cables().set(CuttableProxy.Cut.NODES);
-      case HEAD_CUT -> machine.cables().set(CuttableProxy.Cut.HEADS);
+      case CUT -> machine.proxies().set(CuttableProxy.Cut.EVERYONE);
+      case ONE_WAY -> machine.proxies().mute();
+      case HALF_CUT -> machine.proxies().set(CuttableProxy.Cut.NODES);
+      case HEAD_CUT -> machine.proxies().set(CuttableProxy.Cut.HEADS);
       case SLOW_DISK ->
           machine
               .server()
               .ifPresentOrElse(
                   server -> server.delayFlushes(true),
-                  () -> machine.cables().set(CuttableProxy.Cut.SLOW));
+                  () -> machine.proxies().set(CuttableProxy.Cut.SLOW));
       case FULL_DISK -> machine.server().orElseThrow().failWrites();
       case OLD_DISK -> {
         machine.halt();
@@ -57,10 +57,10 @@ enum Fault {
   void undo(Machine machine) {
     switch (this) {
       case PAUSE -> machine.victim().freezer().resume().run();
-      case CUT, ONE_WAY, HALF_CUT, HEAD_CUT -> machine.cables().set(CuttableProxy.Cut.NONE);
+      case CUT, ONE_WAY, HALF_CUT, HEAD_CUT -> machine.proxies().set(CuttableProxy.Cut.NONE);
       case SLOW_DISK -> {
         machine.server().ifPresent(server -> server.delayFlushes(false));
-        machine.cables().set(CuttableProxy.Cut.NONE);
+        machine.proxies().set(CuttableProxy.Cut.NONE);
       }
       case FULL_DISK -> machine.server().ifPresent(Postgres::restart);
       case KILL, GIVEN_UP, OLD_DISK, EMPTY_DISK, ROLLING -> machine.victim().start().run();

@@ -13,22 +13,22 @@ import tidemark.lab.rig.Postgres;
 /** One fault of one role, from a whole cluster to a whole cluster. */
 final class FaultEpisode {
   private static final double REFUSAL_GOAL_SECONDS = 5;
-  private static final Duration AFTERMATH = Duration.ofSeconds(2);
+  private static final Duration SETTLE_TIME = Duration.ofSeconds(2);
 
   private final ScenarioRun run;
   private final String name;
-  private final RoleMachines crew;
+  private final RoleMachines roleMachines;
   private final Fault fault;
 
-  FaultEpisode(ScenarioRun run, String name, RoleMachines crew, Fault fault) {
+  FaultEpisode(ScenarioRun run, String name, RoleMachines roleMachines, Fault fault) {
     this.run = run;
     this.name = name;
-    this.crew = crew;
+    this.roleMachines = roleMachines;
     this.fault = fault;
   }
 
   void play(double lagGoalSeconds) {
-    crew.machines().forEach(crew::awaitReady);
+    roleMachines.machines().forEach(roleMachines::awaitReady);
     if (fault == Fault.ROLLING) {
       measure(run, name, lagGoalSeconds, this::restartEach);
       return;
@@ -38,13 +38,13 @@ final class FaultEpisode {
       ageImage(machine);
     }
     if (fault == Fault.SLOW_DISK) {
-      measure(run, name, lagGoalSeconds, () -> endure(machine));
-    } else if (crew instanceof SiteHeads heads) {
+      measure(run, name, lagGoalSeconds, () -> runFault(machine));
+    } else if (roleMachines instanceof SiteHeads heads) {
       if (fault == Fault.OLD_DISK) {
         putBackToWork(machine);
       }
       measure(run, name, lagGoalSeconds, () -> loseHead(heads, machine));
-    } else if (crew instanceof Copies copies) {
+    } else if (roleMachines instanceof Copies copies) {
       measure(run, name, lagGoalSeconds, () -> loseCopy(copies, machine));
     } else {
       measure(run, name, lagGoalSeconds, () -> lose(machine));
@@ -61,9 +61,9 @@ final class FaultEpisode {
     // Lag is kept by the whole second, so the fault begins in one that nothing else has touched.
     double from = Math.ceil(run.now());
     run.hold(from, Duration.ofMillis(100));
-    try (CheckedReader reader = run.checker().witness()) {
+    try (CheckedReader reader = run.checker().availabilityReader()) {
       faultAndReturn.run();
-      run.hold(run.now(), AFTERMATH);
+      run.hold(run.now(), SETTLE_TIME);
       double to = run.now();
       run.recover(from);
       double worstMs =
@@ -76,12 +76,12 @@ final class FaultEpisode {
   }
 
   private Machine oneAtWork() {
-    List<Machine> machines = new ArrayList<>(crew.machines());
+    List<Machine> machines = new ArrayList<>(roleMachines.machines());
     Collections.shuffle(machines, new Random(run.seed() + name.hashCode()));
     List<Machine> found = new ArrayList<>();
     run.await(
         "one of them to be at work",
-        () -> found.addAll(machines.stream().filter(crew::isAtWork).limit(1).toList()));
+        () -> found.addAll(machines.stream().filter(roleMachines::isAtWork).limit(1).toList()));
     return found.get(0);
   }
 
@@ -89,7 +89,7 @@ final class FaultEpisode {
     machine.keepImage();
     Lsn then = run.source().end();
     run.hold(run.event("an image is made of the disk of " + machine.name()), outage());
-    crew.awaitReady(machine);
+    roleMachines.awaitReady(machine);
     run.awaitLsn(run.source().end());
     run.sheet()
         .proof(
@@ -100,44 +100,46 @@ final class FaultEpisode {
 
   /** Making an image pauses a head, and if that takes two seconds it is rightly replaced. */
   private void putBackToWork(Machine head) {
-    if (!crew.isAtWork(head)) {
+    if (!roleMachines.isAtWork(head)) {
       for (Machine other :
-          crew.machines().stream().filter(each -> !each.name().equals(head.name())).toList()) {
+          roleMachines.machines().stream()
+              .filter(each -> !each.name().equals(head.name()))
+              .toList()) {
         run.event("restart " + other.name() + ", to hand the work back");
-        Fault.ROLLING.strike(other);
-        run.await(head.name() + " to be active again", () -> crew.isAtWork(head));
+        Fault.ROLLING.inject(other);
+        run.await(head.name() + " to be active again", () -> roleMachines.isAtWork(head));
         Fault.ROLLING.undo(other);
-        crew.awaitReady(other);
+        roleMachines.awaitReady(other);
       }
     }
   }
 
   private void lose(Machine machine) {
-    long withheld = machine.cables().withheld();
+    long withheld = machine.proxies().withheld();
     double struck = run.event(fault + " " + machine.name());
-    fault.strike(machine);
+    fault.inject(machine);
     goOnWithout(machine);
     run.hold(struck, outage());
     if (fault.isCut()) {
-      long times = machine.cables().withheld() - withheld;
+      long times = machine.proxies().withheld() - withheld;
       run.sheet().proof(name + ": the cut held up traffic", times > 0, times + " times");
     }
-    if (fault == Fault.GIVEN_UP && crew instanceof Copies copies) {
+    if (fault == Fault.GIVEN_UP && roleMachines instanceof Copies copies) {
       copies.awaitGivenUp(machine);
       run.sheet().shown(name + ": it is given up", "after %.1f s".formatted(run.now() - struck));
       run.hold(run.event(machine.name() + " is given up"), outage());
     }
     double returned = run.event(machine.name() + " returns");
     fault.undo(machine);
-    crew.awaitReady(machine);
+    roleMachines.awaitReady(machine);
     run.sheet().figure(name + ": ready again after", run.now() - returned, "s");
   }
 
   /** A slow machine may be replaced or not, as long as the consistent LSN goes on. */
-  private void endure(Machine machine) {
-    long withheld = machine.cables().withheld();
+  private void runFault(Machine machine) {
+    long withheld = machine.proxies().withheld();
     double struck = run.event(fault + " " + machine.name());
-    fault.strike(machine);
+    fault.inject(machine);
     run.hold(struck, outage());
     run.awaitLsn(run.source().end());
     run.sheet().kept(name + ": the consistent LSN goes on", "");
@@ -147,7 +149,7 @@ final class FaultEpisode {
             machine
                 .server()
                 .map(Postgres::isSlowToCommit)
-                .orElse(machine.cables().withheld() > withheld));
+                .orElse(machine.proxies().withheld() > withheld));
     run.sheet().shown(name + ": it was slow", "");
     run.event(machine.name() + " is quick again");
     fault.undo(machine);
@@ -156,7 +158,8 @@ final class FaultEpisode {
   private void goOnWithout(Machine machine) {
     // Twice, since the first end may have been reached by what was on its way already.
     run.awaitLsn(run.source().end());
-    run.await("another to take over from " + machine.name(), () -> crew.isReplaced(machine));
+    run.await(
+        "another to take over from " + machine.name(), () -> roleMachines.isReplaced(machine));
     run.awaitLsn(run.source().end());
     run.sheet().shown(name + ": " + machine.name() + " was at work, and others took over", "");
     run.sheet().kept(name + ": the consistent LSN goes on without it", "");
@@ -175,48 +178,48 @@ final class FaultEpisode {
 
   /** The checker holds whatever the old head says against what the new one has said before. */
   private void loseHead(SiteHeads heads, Machine head) {
-    try (CheckedReader loyal = run.checker().stayOn(heads.server(head).database().uri())) {
-      run.await("the old head to be read", () -> loyal.answered() > 0);
-      long before = loyal.refused();
+    try (CheckedReader pinned = run.checker().stayOn(heads.server(head).database().uri())) {
+      run.await("the old head to be read", () -> pinned.answered() > 0);
+      long before = pinned.refused();
       lose(head);
-      run.await("the old head to refuse", () -> loyal.refused() > before);
+      run.await("the old head to refuse", () -> pinned.refused() > before);
       run.await("a driver to find the active head", () -> heads.driverFindsTheActiveOne(head));
-      run.hold(run.now(), AFTERMATH);
+      run.hold(run.now(), SETTLE_TIME);
       run.sheet()
           .shown(
               name + ": a reader kept asking the old head",
-              "%d answers, %d refusals".formatted(loyal.answered(), loyal.refused()));
+              "%d answers, %d refusals".formatted(pinned.answered(), pinned.refused()));
       run.sheet().kept(name + ": targetServerType=primary finds the active head", "");
     }
   }
 
   private void restartEach() {
-    for (Machine machine : crew.machines()) {
+    for (Machine machine : roleMachines.machines()) {
       run.event("restart " + machine.name());
-      fault.strike(machine);
+      fault.inject(machine);
       fault.undo(machine);
-      crew.awaitReady(machine);
+      roleMachines.awaitReady(machine);
       run.awaitLsn(run.source().end());
     }
-    run.sheet().kept(name + ": progress after each", crew.machines().size() + " restarts");
+    run.sheet().kept(name + ": progress after each", roleMachines.machines().size() + " restarts");
   }
 
   /** A machine that came back wrong would go unnoticed for as long as nothing depends on it. */
   private void relyOn(Machine returned) {
     Machine other =
-        crew.machines().stream()
+        roleMachines.machines().stream()
             .filter(each -> !each.name().equals(returned.name()))
             .findFirst()
             .orElseThrow();
     run.event("kill %s, so that %s is needed".formatted(other.name(), returned.name()));
-    Fault.KILL.strike(other);
-    run.await(returned.name() + " to be at work", () -> crew.isAtWork(returned));
+    Fault.KILL.inject(other);
+    run.await(returned.name() + " to be at work", () -> roleMachines.isAtWork(returned));
     run.awaitLsn(run.source().end());
     run.compareEverything();
     run.sheet().kept(name + ": it can then stand in for " + other.name(), "");
     run.event(other.name() + " returns");
     Fault.KILL.undo(other);
-    crew.awaitReady(other);
+    roleMachines.awaitReady(other);
   }
 
   private Duration outage() {

@@ -47,13 +47,13 @@ final class InStep {
   }
 
   private static void keepInStep(ScenarioRun run, SkewGauge.Measure measure, long skew) {
-    try (SkewGauge gauge = new SkewGauge(run.scene().replica(), measure)) {
+    try (SkewGauge gauge = new SkewGauge(run.servers().replica(), measure)) {
       run.await("the batch's end", () -> !run.source().isBatchPending(0));
       double committed = run.event("the batch commits");
       run.awaitLsn(run.awaitBatchEnd(0));
       run.sheet().figure("batch: lag is under 1 s again after", run.recover(committed), "s");
       stallAndRestart(run, measure, skew);
-      FaultTarget replica = run.scene().replicaAsVictim();
+      FaultTarget replica = run.servers().replicaAsVictim();
       replica.kill().run();
       double killed = run.event("kill -9 of the replica");
       replica.start().run();
@@ -71,10 +71,10 @@ final class InStep {
 
   /** Workers and gate restart while the others stand at the limit, with much more in the queues. */
   private static void stallAndRestart(ScenarioRun run, SkewGauge.Measure measure, long skew) {
-    LocalCluster cluster = run.scene().cluster();
+    LocalCluster cluster = run.servers().cluster();
     long account = run.source().hottestAccount();
-    try (ReplicaLock lock = ReplicaLock.onRow(run.scene().replica(), "accounts", account);
-        SkewGauge gauge = new SkewGauge(run.scene().replica(), measure)) {
+    try (ReplicaLock lock = ReplicaLock.onRow(run.servers().replica(), "accounts", account);
+        SkewGauge gauge = new SkewGauge(run.servers().replica(), measure)) {
       double began = run.event("a session on the replica locks account " + account);
       run.await("a worker to wait for the lock", lock::blocksAWorker);
       Lsn bound = run.source().end();
@@ -101,8 +101,8 @@ final class InStep {
 
   private static void catchUp(ScenarioRun run) {
     double free = drain(run, "with no skew", () -> {});
-    run.scene().cluster().set("apply.skew", "1s");
-    try (SkewGauge gauge = new SkewGauge(run.scene().replica(), SkewGauge.Measure.TIME)) {
+    run.servers().cluster().set("apply.skew", "1s");
+    try (SkewGauge gauge = new SkewGauge(run.servers().replica(), SkewGauge.Measure.TIME)) {
       // The load resumes only once the gate that knows no skew is down.
       double inStep = drain(run, "with a skew of 1 s", run.source()::startLoad);
       run.sheet()
@@ -120,7 +120,7 @@ final class InStep {
    */
   private static double drain(ScenarioRun run, String how, Runnable alsoOnceDown) {
     LoadedSource source = run.source().loaded();
-    FaultTarget gate = FaultTarget.of(run.scene().cluster().nodesWith("gate").get(0));
+    FaultTarget gate = FaultTarget.of(run.servers().cluster().nodesWith("gate").get(0));
     gate.kill().run();
 
     alsoOnceDown.run();

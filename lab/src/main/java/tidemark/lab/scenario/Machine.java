@@ -15,7 +15,7 @@ import tidemark.lab.rig.Site;
 record Machine(
     FaultTarget victim,
     Disk disk,
-    MachineProxies cables,
+    MachineProxies proxies,
     Optional<Postgres> server,
     Runnable wipe) {
   static Machine of(ScenarioRun run, ChildProcess node) {
@@ -27,8 +27,8 @@ record Machine(
             () -> run.takeDown(node, plain.stop()),
             () -> run.bringUp(node),
             plain.freezer());
-    Disk disk = new Disk(run.scene().cluster().dataFolder(node.name()));
-    return new Machine(target, disk, run.scene().cables(node), Optional.empty(), disk::erase);
+    Disk disk = new Disk(run.servers().cluster().dataFolder(node.name()));
+    return new Machine(target, disk, run.servers().proxies(node), Optional.empty(), disk::erase);
   }
 
   static Machine of(Site.Server server) {

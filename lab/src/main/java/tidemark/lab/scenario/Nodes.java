@@ -23,7 +23,7 @@ record Nodes(ScenarioRun run, NodeConfig.Role role) implements RoleMachines {
 
   @Override
   public List<Machine> machines() {
-    return run.scene().cluster().nodesWith(role.toString()).stream()
+    return run.servers().cluster().nodesWith(role.toString()).stream()
         .map(node -> Machine.of(run, node))
         .toList();
   }
@@ -31,7 +31,7 @@ record Nodes(ScenarioRun run, NodeConfig.Role role) implements RoleMachines {
   @Override
   public boolean isAtWork(Machine machine) {
     String name = machine.name();
-    NodeConfig member = run.scene().member(name);
+    NodeConfig member = run.servers().member(name);
     return switch (role) {
       case COORDINATION, QUEUE -> listens(member.queuePort());
       case CAPTURE -> statusSays(status -> name.equals(status.capture()));
@@ -64,7 +64,7 @@ record Nodes(ScenarioRun run, NodeConfig.Role role) implements RoleMachines {
    */
   private boolean isPlaced(Machine machine) {
     Map<String, List<String>> latest = new HashMap<>();
-    run.scene().cluster().nodesWith("gate").stream()
+    run.servers().cluster().nodesWith("gate").stream()
         .flatMap(gate -> gate.log().lines())
         .sorted(Comparator.comparing(line -> line.split(" INFO", 2)[0]))
         .flatMap(line -> PLACED.matcher(line).results())
@@ -73,7 +73,7 @@ record Nodes(ScenarioRun run, NodeConfig.Role role) implements RoleMachines {
   }
 
   private boolean statusSays(Predicate<Status> claim) {
-    return run.scene().status().filter(claim).isPresent();
+    return run.servers().status().filter(claim).isPresent();
   }
 
   /** The nodes that apply some channel. */
@@ -87,7 +87,7 @@ record Nodes(ScenarioRun run, NodeConfig.Role role) implements RoleMachines {
 
   private boolean tellsTheStatus(NodeConfig gate) {
     try {
-      StatusClient.ask(run.scene().cluster().config(), gate);
+      StatusClient.ask(run.servers().cluster().config(), gate);
       return true;
     } catch (IOException spareOrGone) {
       return false;

@@ -157,12 +157,12 @@ final class Quiet {
   }
 
   private static double cut(ScenarioRun run, QueueProxy.Cut cut) {
-    run.scene().proxy().cut(CHANNEL, cut);
+    run.servers().proxy().cut(CHANNEL, cut);
     return run.event("empty channel " + CHANNEL + ": " + cut);
   }
 
   private static void heal(ScenarioRun run, QueueProxy.Cut cut) {
-    QueueProxy proxy = run.scene().proxy();
+    QueueProxy proxy = run.servers().proxy();
     run.sheet().proof(cut + ": packets were stopped", proxy.withheld() > 0, "" + proxy.withheld());
     proxy.heal();
     double healed = run.event("the way is open again");

@@ -29,12 +29,12 @@ import tidemark.node.status.Status;
 /** One variant being played: the load, the checker, and the steps that scripts have in common. */
 final class ScenarioRun implements AutoCloseable {
   /** Anything may take as long as it needs on a slow machine, but not stand still for this long. */
-  static final Duration PATIENCE = Duration.ofMinutes(2);
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   static final Readers FEW = Readers.DEFAULT.paced(2, 50);
 
-  private static final Duration FIRST_COPY_PATIENCE = Duration.ofMinutes(10);
-  private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(45);
+  private static final Duration INITIAL_SYNC_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(45);
   private static final Duration TICK = Duration.ofMillis(200);
 
   private final ScenarioServers servers;
@@ -52,7 +52,7 @@ final class ScenarioRun implements AutoCloseable {
     this.servers = servers;
     this.choices = choices;
     LoadedSource source = servers.source().loaded();
-    servers.cluster().awaitReadable(FIRST_COPY_PATIENCE);
+    servers.cluster().awaitReadable(INITIAL_SYNC_TIMEOUT);
     servers.replica().execute("CHECKPOINT");
     checker =
         Checker.start(servers.site().uri(), source.truth(), scale().pick(Readers.DEFAULT, FEW));
@@ -92,15 +92,15 @@ final class ScenarioRun implements AutoCloseable {
     event("the load stops, and every row is compared");
     Lsn end = source().loaded().stopLoad();
     awaitLsn(end);
-    probe.finish(PATIENCE);
+    probe.finish(TIMEOUT);
     display.close();
-    checker.finish(end, PATIENCE);
+    checker.finish(end, TIMEOUT);
     await("the replica's stage to be empty", () -> servers.stagedBytes() == 0);
     findings.kept("the replica catches up, and nothing is left staged", "at " + end);
     findings.kept("no node ends by itself, with 512 MB of heap", "");
   }
 
-  ScenarioServers scene() {
+  ScenarioServers servers() {
     return servers;
   }
 
@@ -130,7 +130,7 @@ final class ScenarioRun implements AutoCloseable {
   }
 
   void compareEverything() {
-    checker.compareEverything(PATIENCE);
+    checker.compareEverything(TIMEOUT);
   }
 
   /** Ends a node on purpose, so that waiting does not take it for one that ended by itself. */
@@ -173,7 +173,7 @@ final class ScenarioRun implements AutoCloseable {
   void await(String what, BooleanSupplier condition) {
     boolean holds =
         Wait.until(
-            PATIENCE,
+            TIMEOUT,
             () -> {
               servers.cluster().nodes().stream()
                   .filter(node -> !down.contains(node.name()))
@@ -218,7 +218,7 @@ final class ScenarioRun implements AutoCloseable {
    */
   double recover(double since) {
     awaitLsn(source().end());
-    if (!Wait.until(RECOVERY_PATIENCE, () -> probe.currentMs() < 1000)) {
+    if (!Wait.until(RECOVERY_TIMEOUT, () -> probe.currentMs() < 1000)) {
       return Double.POSITIVE_INFINITY;
     }
     return now() - since;

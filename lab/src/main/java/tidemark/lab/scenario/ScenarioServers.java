@@ -138,7 +138,7 @@ final class ScenarioServers implements AutoCloseable {
         .orElseThrow();
   }
 
-  MachineProxies cables(ChildProcess node) {
+  MachineProxies proxies(ChildProcess node) {
     return nodeProxies.of(node.name());
   }
 

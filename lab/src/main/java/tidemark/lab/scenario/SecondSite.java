@@ -16,7 +16,7 @@ final class SecondSite {
     this.run = run;
     this.name = name;
     this.fault = fault;
-    site = run.scene().secondSite();
+    site = run.servers().secondSite();
   }
 
   void play(double lagGoalSeconds) {
@@ -24,7 +24,7 @@ final class SecondSite {
         Checker.start(site.uri(), run.source().loaded().truth(), ScenarioRun.FEW)) {
       catchUp(remote);
       FaultEpisode.measure(run, name, lagGoalSeconds, () -> lose(remote));
-      remote.compareEverything(ScenarioRun.PATIENCE);
+      remote.compareEverything(ScenarioRun.TIMEOUT);
       CheckReport checks = remote.stop();
       run.sheet()
           .promise(
@@ -36,7 +36,7 @@ final class SecondSite {
 
   private void lose(Checker remote) {
     run.event(fault + " the second site");
-    site.servers().forEach(server -> fault.strike(Machine.of(server)));
+    site.servers().forEach(server -> fault.inject(Machine.of(server)));
     Lsn bound = run.source().end();
     // From now: on a busy machine, the striking alone can take as long as the outage.
     run.hold(run.now(), run.scale().outage());

@@ -16,7 +16,7 @@ record SiteHeads(ScenarioRun run) implements RoleMachines {
 
   @Override
   public List<Machine> machines() {
-    return run.scene().site().heads().stream().map(Machine::of).toList();
+    return run.servers().site().heads().stream().map(Machine::of).toList();
   }
 
   @Override
@@ -35,7 +35,8 @@ record SiteHeads(ScenarioRun run) implements RoleMachines {
   boolean driverFindsTheActiveOne(Machine first) {
     String hosts =
         "127.0.0.1:%d,%s"
-            .formatted(server(first).postgres().port(), run.scene().site().uri().split("@", 2)[1]);
+            .formatted(
+                server(first).postgres().port(), run.servers().site().uri().split("@", 2)[1]);
     // The driver would otherwise remember for ten seconds which one was the primary.
     String options = "?user=postgres&targetServerType=primary&hostRecheckSeconds=0";
     try (Connection connection =
@@ -65,7 +66,7 @@ record SiteHeads(ScenarioRun run) implements RoleMachines {
   }
 
   Site.Server server(Machine head) {
-    return run.scene().site().heads().stream()
+    return run.servers().site().heads().stream()
         .filter(server -> server.name().equals(head.name()))
         .findFirst()
         .orElseThrow();

@@ -23,7 +23,7 @@ final class Stall {
   private static void onLock(ScenarioRun run) {
     long account = run.source().hottestAccount();
     long rows = rowsSoFar(run);
-    try (ReplicaLock lock = ReplicaLock.onRow(run.scene().replica(), "accounts", account)) {
+    try (ReplicaLock lock = ReplicaLock.onRow(run.servers().replica(), "accounts", account)) {
       double began = run.event("a session on the replica locks account " + account);
       run.await("a worker to wait for the lock", lock::blocksAWorker);
       Lsn bound = run.source().end();
@@ -32,7 +32,7 @@ final class Stall {
       run.await("one channel alone to be behind", () -> behind(run, bound).size() == 1);
       int channel = behind(run, bound).get(0);
       run.expectNamed("lock", began, channel, cause);
-      endure(run, "lock", began, channel, bound);
+      runFault(run, "lock", began, channel, bound);
       reportPile(run, rows);
     }
     recover(run, run.event("the lock is released"));
@@ -41,11 +41,11 @@ final class Stall {
   /** The channels that have not got past {@code bound}, by the replica's progress rows. */
   private static List<Integer> behind(ScenarioRun run, Lsn bound) {
     String sql = "SELECT channel FROM tidemark.progress WHERE reach_lsn <= '%s'".formatted(bound);
-    return run.scene().replica().rows(sql).stream().map(Integer::valueOf).toList();
+    return run.servers().replica().rows(sql).stream().map(Integer::valueOf).toList();
   }
 
   private static void onQueue(ScenarioRun run) {
-    QueueProxy proxy = run.scene().proxy();
+    QueueProxy proxy = run.servers().proxy();
     int channel = new Random(run.seed()).nextInt(run.scale().channels());
     long rows = rowsSoFar(run);
     proxy.cut(channel, QueueProxy.Cut.APPENDS_LOST);
@@ -53,13 +53,14 @@ final class Stall {
     run.await("appends to be lost", () -> proxy.withheldWithParts() > LOST_APPENDS);
     Lsn bound = run.source().end();
     run.expectNamed("queue", began, channel, "acknowledged no frame");
-    endure(run, "queue", began, channel, bound);
+    runFault(run, "queue", began, channel, bound);
     reportPile(run, rows);
     proxy.heal();
     recover(run, run.event("the queue takes writes again"));
   }
 
-  private static void endure(ScenarioRun run, String fault, double began, int channel, Lsn bound) {
+  private static void runFault(
+      ScenarioRun run, String fault, double began, int channel, Lsn bound) {
     CheckReport before = run.checks();
 
     run.hold(began, run.scale().stall());

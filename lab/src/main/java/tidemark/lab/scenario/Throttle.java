@@ -54,7 +54,7 @@ final class Throttle {
   }
 
   private static void cap(ScenarioRun run) {
-    try (ReplicaLock unused = ReplicaLock.onTable(run.scene().replica(), "accounts")) {
+    try (ReplicaLock unused = ReplicaLock.onTable(run.servers().replica(), "accounts")) {
       standStill(run, run.event("a session on the replica locks all accounts"), () -> {});
       long queued = run.status().channels().stream().mapToLong(Status.Channel::queuedBytes).sum();
       run.sheet()
@@ -67,7 +67,7 @@ final class Throttle {
   }
 
   private static void disk(ScenarioRun run) {
-    SmallDisk disk = run.scene().disk();
+    SmallDisk disk = run.servers().disk();
     disk.fill();
     // The queue nodes free what they can, which the ballast then takes too.
     standStill(run, run.event("another file fills the queues' disk"), disk::fill);
@@ -85,13 +85,13 @@ final class Throttle {
     Status first = run.awaitStatus("capture to be throttled", status -> status.throttled() != null);
     double since = run.event("status: capture is throttled: " + first.throttled());
     run.sheet().figure("throttled after", since - began, "s");
-    Lsn stoppedAt = highestMark(first);
+    Lsn stoppedAt = highestWatermark(first);
     Lsn bound = run.source().end();
     while (run.now() - since < (double) STANDSTILL.toSeconds()) {
       upkeep.run();
-      Lsn mark = highestMark(run.status());
-      if (!stoppedAt.covers(mark)) {
-        stoppedAt = mark;
+      Lsn watermark = highestWatermark(run.status());
+      if (!stoppedAt.covers(watermark)) {
+        stoppedAt = watermark;
         bound = run.source().end();
         since = run.now();
       }
@@ -112,7 +112,7 @@ final class Throttle {
             "released through " + released);
   }
 
-  private static Lsn highestMark(Status status) {
+  private static Lsn highestWatermark(Status status) {
     return status.channels().stream()
         .map(each -> Lsn.parse(each.mark()))
         .reduce(Lsn.ZERO, Lsn::max);
@@ -127,7 +127,7 @@ final class Throttle {
 
   /** How often capture has connected to the source's log. */
   static long connections(ScenarioRun run) {
-    return run.scene().cluster().nodesWith("capture").stream()
+    return run.servers().cluster().nodesWith("capture").stream()
         .flatMap(node -> node.log().lines())
         .filter(line -> line.contains("following the source's log"))
         .count();
@@ -135,7 +135,7 @@ final class Throttle {
 
   private static void large(ScenarioRun run) {
     long cap = capBytes(run.scale());
-    run.await("more than the cap to be staged", () -> run.scene().stagedBytes() > 2 * cap);
+    run.await("more than the cap to be staged", () -> run.servers().stagedBytes() > 2 * cap);
     run.event("more than twice the cap is staged");
     run.sheet().shown("the transaction is over twice the cap", Quantity.showBytes(cap));
     run.await("the batch's end", () -> !run.source().isBatchPending(0));
@@ -148,7 +148,7 @@ final class Throttle {
   private static void slot(ScenarioRun run) {
     Database source = run.source().database().orElseThrow();
     long limit = slotLimitBytes(run.scale());
-    try (ReplicaLock unused = ReplicaLock.onTable(run.scene().replica(), "accounts")) {
+    try (ReplicaLock unused = ReplicaLock.onTable(run.servers().replica(), "accounts")) {
       run.event("a session on the replica locks all accounts");
       Status early = run.awaitStatus("capture to be throttled", s -> s.throttled() != null);
       run.sheet().proof("no warning at first", early.warnings().isEmpty(), "");

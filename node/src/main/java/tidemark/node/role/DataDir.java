@@ -112,11 +112,11 @@ public final class DataDir implements AutoCloseable {
    */
   public Config assignPorts(Scope scope, Config given) throws IOException {
     Config config = given.withMembers(List.of(member(path, scope.own(PortBlock.claim()).first())));
-    remember(config);
+    saveRun(config);
     return config;
   }
 
-  private void remember(Config config) throws IOException {
+  private void saveRun(Config config) throws IOException {
     Run run =
         new Run(
             config.source() instanceof DatabaseUri database ? database : null,
@@ -131,7 +131,7 @@ public final class DataDir implements AutoCloseable {
   }
 
   /** The addresses and tables of the last {@code run} there, with default settings otherwise. */
-  public static Config recall(Path path) {
+  public static Config readLastRun(Path path) {
     try {
       hasReadableFormat(path);
       Run run = Json.read(Files.readString(path.resolve(RUN)), Run.class);

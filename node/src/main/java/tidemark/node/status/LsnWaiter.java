@@ -63,7 +63,7 @@ public final class LsnWaiter {
     long began = System.nanoTime();
     try (Scope scope = new Scope();
         ProgressBar bar = new ProgressBar()) {
-      site.entrances().forEach(uri -> scope.spawn("asking", () -> keepAsking(scope, uri)));
+      site.readerEndpoints().forEach(uri -> scope.spawn("asking", () -> keepAsking(scope, uri)));
       scope.spawn("status", this::keepInformed);
       for (Optional<Lsn> first = Optional.empty(); ; news.await(DRAW_NANOS)) {
         Optional<Lsn> now = seen.get();
@@ -125,7 +125,7 @@ public final class LsnWaiter {
       }
     }
     try (Scope scope = new Scope()) {
-      return StatusTable.trace(scope, answering.orElseThrow()).closed();
+      return StatusTable.lastKnown(scope, answering.orElseThrow()).closed();
     } catch (SQLException e) {
       return Optional.empty(); // A mere reader may not see the report.
     }
@@ -164,7 +164,7 @@ public final class LsnWaiter {
       try {
         keepAsking(database.open(current.get(), "wait").withNetworkTimeout(SILENCE), uri);
       } catch (SQLException e) {
-        if (!Database.isAway(e) && !PASSING.contains(Objects.toString(e.getSQLState()))) {
+        if (!Database.isUnavailable(e) && !PASSING.contains(Objects.toString(e.getSQLState()))) {
           throw new ConfigException(List.of(database.cannotUse(e)));
         }
         refusal = Database.firstLine(e).replaceFirst("^[A-Z]+: ", "Not yet: ");

@@ -43,7 +43,7 @@ final class Metrics {
     Metrics metrics = new Metrics();
     metrics.whole(status);
     if (status.sites().isEmpty()) {
-      metrics.standing(
+      metrics.siteState(
           Labels.of("site", firstSite),
           status.consistentLsn(),
           status.lagMs(),
@@ -110,7 +110,7 @@ final class Metrics {
 
   private void site(Status.Site site, Status status) {
     Labels labels = Labels.of("site", site.name());
-    standing(labels, site.consistentLsn(), site.lagMs(), site.waitingFor(), site.closed());
+    siteState(labels, site.consistentLsn(), site.lagMs(), site.waitingFor(), site.closed());
     flag(MetricDefinition.READABLE, labels, site.readable());
     Optional<Long> end = bits(status.source().lsn()).or(() -> bits(status.source().readLsn()));
     set(
@@ -119,7 +119,7 @@ final class Metrics {
         end.flatMap(to -> bits(site.consistentLsn()).map(from -> Math.max(0, to - from))));
   }
 
-  private void standing(
+  private void siteState(
       Labels site, String consistentLsn, Long lagMs, Status.Wait wait, ClosedTables closed) {
     set(MetricDefinition.CONSISTENT_LSN_BYTES, site, bits(consistentLsn));
     set(MetricDefinition.LAG_SECONDS, site, Optional.ofNullable(lagMs).map(Metrics::seconds));

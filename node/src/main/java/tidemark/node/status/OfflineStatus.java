@@ -22,12 +22,12 @@ import tidemark.node.io.source.WalPositionProbe;
 /** The status when no gate answers: what the replica and the source themselves can tell. */
 final class OfflineStatus {
   /** Short, because the caller may be a probe or a scrape with a short timeout of its own. */
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final Config config;
-  private final Queue<StatusTable.Trace> traces = new ConcurrentLinkedQueue<>();
+  private final Queue<StatusTable.LastKnown> lastKnownBySite = new ConcurrentLinkedQueue<>();
   private volatile Optional<WalPositionProbe.Reading> reading = Optional.empty();
-  private volatile Optional<String> sourceTrouble = Optional.of("it does not answer");
+  private volatile Optional<String> sourceProblem = Optional.of("it does not answer");
 
   private OfflineStatus(Config config) {
     this.config = config;
@@ -41,7 +41,7 @@ final class OfflineStatus {
 
   /** Queries all servers at once, and does not wait for a hanging connection to time out. */
   private void ask() throws InterruptedException {
-    List<DatabaseUri> servers = config.sites().get(0).entrances();
+    List<DatabaseUri> servers = config.sites().get(0).readerEndpoints();
     List<Runnable> questions = new ArrayList<>();
     servers.forEach(server -> questions.add(() -> askReplica(server)));
     questions.add(this::askSource);
@@ -56,12 +56,12 @@ final class OfflineStatus {
       thread.setDaemon(true);
       thread.start();
     }
-    boolean unused = answered.await(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+    boolean unused = answered.await(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void askReplica(DatabaseUri server) {
     try (Scope scope = new Scope()) {
-      traces.add(StatusTable.trace(scope, server));
+      lastKnownBySite.add(StatusTable.lastKnown(scope, server));
     } catch (SQLException e) {
       // The reason says so, if no other server answers.
     }
@@ -69,22 +69,23 @@ final class OfflineStatus {
 
   private void askSource() {
     try (Scope scope = new Scope()) {
-      reading = Optional.of(Source.of(config).gauge(scope, "").read());
-      sourceTrouble = Optional.empty();
+      reading = Optional.of(Source.of(config).positionProbe(scope, "").read());
+      sourceProblem = Optional.empty();
     } catch (IOException | SQLException e) {
-      sourceTrouble = Optional.of(Retry.reason(e));
+      sourceProblem = Optional.of(Retry.reason(e));
     }
   }
 
   private Status status() {
-    Status.Source source = Status.Source.of(reading, Optional.empty(), sourceTrouble);
-    if (traces.stream().anyMatch(StatusTable.Trace::promoted)) {
+    Status.Source source = Status.Source.of(reading, Optional.empty(), sourceProblem);
+    if (lastKnownBySite.stream().anyMatch(StatusTable.LastKnown::promoted)) {
       Status.Wait wait = Status.Wait.of(Status.Cause.PROMOTED, "the replica has been promoted");
       return Status.withoutGate(null, null, wait, null, source);
     }
-    Optional<StatusTable.Trace> latest =
-        traces.stream().max(Comparator.comparing(trace -> trace.stored().orElse(Lsn.ZERO)));
-    Optional<Lsn> stored = latest.flatMap(StatusTable.Trace::stored);
+    Optional<StatusTable.LastKnown> latest =
+        lastKnownBySite.stream()
+            .max(Comparator.comparing(lastKnown -> lastKnown.stored().orElse(Lsn.ZERO)));
+    Optional<Lsn> stored = latest.flatMap(StatusTable.LastKnown::stored);
     // A server that refuses readers may have come back with an old disk.
     Optional<Lsn> proven = stored.filter(unused -> latest.orElseThrow().readable());
     String unproven =
@@ -97,18 +98,18 @@ final class OfflineStatus {
             .orElse("");
     return Status.withoutGate(
         proven.map(Lsn::toString).orElse(null),
-        latest.flatMap(StatusTable.Trace::lagMs).orElse(null),
+        latest.flatMap(StatusTable.LastKnown::lagMs).orElse(null),
         Status.Wait.of(Status.Cause.DOWN, reason() + unproven),
-        latest.flatMap(StatusTable.Trace::closed).orElse(null),
+        latest.flatMap(StatusTable.LastKnown::closed).orElse(null),
         source);
   }
 
   private String reason() {
-    if (traces.stream().anyMatch(StatusTable.Trace::reporting)) {
+    if (lastKnownBySite.stream().anyMatch(StatusTable.LastKnown::reporting)) {
       return "Tidemark reports to the replica, but no gate answers from here";
-    } else if (traces.isEmpty()) {
+    } else if (lastKnownBySite.isEmpty()) {
       return "Tidemark is not running, or cannot be reached, and the replica does not answer";
-    } else if (traces.stream().anyMatch(StatusTable.Trace::connected)) {
+    } else if (lastKnownBySite.stream().anyMatch(StatusTable.LastKnown::connected)) {
       return "Tidemark hangs or is cut off: it neither answers nor reports to the replica";
     }
     return config.isAlone() ? "Tidemark is not running" : "no gate is running";

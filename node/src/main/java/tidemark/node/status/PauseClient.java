@@ -13,7 +13,7 @@ import tidemark.node.io.cluster.NodeLink;
 
 /** Asks the gate's leader to begin or end a pause. Both requests are idempotent. */
 public final class PauseClient {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private PauseClient() {}
 
@@ -49,7 +49,7 @@ public final class PauseClient {
     try (Scope scope = new Scope()) {
       NodeLink link = NodeLink.connect(scope, config, gate);
       link.send(new Message.PauseRequest(pause));
-      link.expectWithin(PATIENCE);
+      link.expectWithin(TIMEOUT);
       return link.receive(Message.PauseAnswer.class);
     }
   }

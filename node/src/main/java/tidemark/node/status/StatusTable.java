@@ -47,7 +47,7 @@ public final class StatusTable {
    * @param reporting whether that session has also written a status recently
    * @param closed the closed tables, as of the last status written
    */
-  public record Trace(
+  public record LastKnown(
       boolean promoted,
       Optional<Lsn> stored,
       boolean readable,
@@ -74,14 +74,15 @@ public final class StatusTable {
    */
   public boolean post(long queues, String brief, Optional<String> channels) throws SQLException {
     installed = installed || install();
-    return installed && session.holds(POST.formatted(owner()), brief, channels.orElse(""), queues);
+    return installed
+        && session.queryBoolean(POST.formatted(owner()), brief, channels.orElse(""), queues);
   }
 
   /** A replica that an earlier version has set up lacks the views. */
   private boolean install() throws SQLException {
-    if (!session.has("tidemark_data." + owner()) || PromotedCheck.isSo(session)) {
+    if (!session.hasRelation("tidemark_data." + owner()) || PromotedCheck.isPromoted(session)) {
       return false;
-    } else if (!session.has("tidemark_data.notice")) {
+    } else if (!session.hasRelation("tidemark_data.notice")) {
       session.execute("BEGIN; " + ReaderSchema.statusViews(head) + " COMMIT");
     }
     return true;
@@ -91,12 +92,12 @@ public final class StatusTable {
     return head ? "head" : "setup";
   }
 
-  public static Trace trace(Scope scope, DatabaseUri server) throws SQLException {
+  public static LastKnown lastKnown(Scope scope, DatabaseUri server) throws SQLException {
     Session session = Database.replica(server).open(scope, "status").withNetworkTimeout(SILENCE);
-    boolean promoted = PromotedCheck.isSo(session);
-    if (promoted || !session.has("tidemark.status")) {
+    boolean promoted = PromotedCheck.isPromoted(session);
+    if (promoted || !session.hasRelation("tidemark.status")) {
       Optional<Lsn> lsn = promoted ? Optional.empty() : new Installation(session).consistent();
-      return new Trace(promoted, lsn, false, Optional.empty(), false, false, Optional.empty());
+      return new LastKnown(promoted, lsn, false, Optional.empty(), false, false, Optional.empty());
     }
     return session
         .first(
@@ -108,7 +109,7 @@ public final class StatusTable {
             FROM tidemark.status
             """,
             row ->
-                new Trace(
+                new LastKnown(
                     false,
                     Optional.ofNullable(row.getString(1)).map(Lsn::parse),
                     row.getBoolean(6),

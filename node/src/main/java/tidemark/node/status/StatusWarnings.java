@@ -46,8 +46,8 @@ final class StatusWarnings {
   }
 
   /** Whether another site has a problem other than the one already reported for the first site. */
-  private static boolean isOwn(Object trouble, Object ofFirstSite) {
-    return trouble != null && !trouble.equals(ofFirstSite);
+  private static boolean isOwn(Object problem, Object ofFirstSite) {
+    return problem != null && !problem.equals(ofFirstSite);
   }
 
   private void add(String what, List<String> names) {

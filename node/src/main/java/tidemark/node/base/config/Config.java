@@ -16,7 +16,7 @@ import tidemark.core.gate.MaxSkew;
  * @param captures the number of capture partitions, which divide the channels among them; each has
  *     its own replication stream from the source
  * @param plan the channels of some tables, by qualified name
- * @param tick the shortest time between two flushes of frames
+ * @param flushInterval the shortest time between two flushes of frames
  * @param decoders how many sessions on the source may decode a backlog
  * @param tls the directory of certificates, if the links between nodes use TLS
  * @param existing external ZooKeeper and BookKeeper servers that replace the {@code coordination}
@@ -29,7 +29,7 @@ public record Config(
     int captures,
     Map<String, List<Integer>> plan,
     TableSelection selection,
-    Duration tick,
+    Duration flushInterval,
     int decoders,
     Decoding decoding,
     Queue queue,
@@ -40,7 +40,7 @@ public record Config(
   public static final int DEFAULT_CHANNELS = 40;
 
   /** The time that the gate spends on one copy or apply node per report interval, with a margin. */
-  private static final Duration TURN = Duration.ofNanos(300_000);
+  private static final Duration GATE_TIME_PER_PEER = Duration.ofNanos(300_000);
 
   /**
    * The {@code [queue]} section.
@@ -50,7 +50,11 @@ public record Config(
    * @param reserveBytes the free space that a bookie leaves on its disk
    */
   public record Queue(
-      int copies, long capBytes, long rolloverBytes, long reserveBytes, boolean manifests) {}
+      int replicationFactor,
+      long capBytes,
+      long rolloverBytes,
+      long reserveBytes,
+      boolean manifests) {}
 
   /**
    * The {@code [apply]} section.
@@ -114,7 +118,7 @@ public record Config(
   }
 
   /** The partition of a capture node. Nodes are assigned round-robin, in order of their names. */
-  public int shareOf(NodeConfig capture) {
+  public int partitionOf(NodeConfig capture) {
     return membersWith(NodeConfig.Role.CAPTURE).indexOf(capture) % captures;
   }
 
@@ -123,8 +127,8 @@ public record Config(
    * flushes of frames. Each update costs the gate a message from every apply node and a commit on
    * every copy. The interval grows with their number, so that the gate's load does not.
    */
-  public Duration round() {
-    return TURN.multipliedBy(
+  public Duration reportInterval() {
+    return GATE_TIME_PER_PEER.multipliedBy(
         Math.max(0, copies().size() + membersWith(NodeConfig.Role.APPLY).size() - 2));
   }
 
@@ -149,31 +153,91 @@ public record Config(
 
   public Config withMembers(List<NodeConfig> others) {
     return new Config(
-        source, sites, channels, captures, plan, selection, tick, decoders, decoding, queue, apply,
-        tls, existing, others);
+        source,
+        sites,
+        channels,
+        captures,
+        plan,
+        selection,
+        flushInterval,
+        decoders,
+        decoding,
+        queue,
+        apply,
+        tls,
+        existing,
+        others);
   }
 
   public Config withSites(List<Site> others) {
     return new Config(
-        source, others, channels, captures, plan, selection, tick, decoders, decoding, queue, apply,
-        tls, existing, members);
+        source,
+        others,
+        channels,
+        captures,
+        plan,
+        selection,
+        flushInterval,
+        decoders,
+        decoding,
+        queue,
+        apply,
+        tls,
+        existing,
+        members);
   }
 
   public Config withSelection(TableSelection other) {
     return new Config(
-        source, sites, channels, captures, plan, other, tick, decoders, decoding, queue, apply, tls,
-        existing, members);
+        source,
+        sites,
+        channels,
+        captures,
+        plan,
+        other,
+        flushInterval,
+        decoders,
+        decoding,
+        queue,
+        apply,
+        tls,
+        existing,
+        members);
   }
 
   public Config withDecoding(Decoding other) {
     return new Config(
-        source, sites, channels, captures, plan, selection, tick, decoders, other, queue, apply,
-        tls, existing, members);
+        source,
+        sites,
+        channels,
+        captures,
+        plan,
+        selection,
+        flushInterval,
+        decoders,
+        other,
+        queue,
+        apply,
+        tls,
+        existing,
+        members);
   }
 
   public Config withTls(Optional<Path> folder) {
     return new Config(
-        source, sites, channels, captures, plan, selection, tick, decoders, decoding, queue, apply,
-        folder, existing, members);
+        source,
+        sites,
+        channels,
+        captures,
+        plan,
+        selection,
+        flushInterval,
+        decoders,
+        decoding,
+        queue,
+        apply,
+        folder,
+        existing,
+        members);
   }
 }

@@ -42,7 +42,7 @@ public final class ConfigFile {
     }
   }
 
-  private static final int MOST_EXISTING_COPIES = 9;
+  private static final int MAX_EXISTING_REPLICATION_FACTOR = 9;
 
   private final TomlSection root;
   private final Path folder;
@@ -98,7 +98,7 @@ public final class ConfigFile {
     Decoding decoding =
         root.get("decoding", value -> Decoding.parse(TomlSection.text(value)))
             .orElse(Decoding.LOGICAL);
-    Duration tick = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(3));
+    Duration flushInterval = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(3));
     int captures = captures(source, members, channels.orElse(Config.DEFAULT_CHANNELS));
     List<Site> sites = SitesReader.read(root, replica);
     checkSites(members, sites);
@@ -116,7 +116,7 @@ public final class ConfigFile {
         captures,
         plan,
         selection,
-        tick,
+        flushInterval,
         decoders,
         decoding,
         queue,
@@ -201,7 +201,7 @@ public final class ConfigFile {
   private Config.Queue queue(TomlSection section, List<NodeConfig> members) {
     int nodes =
         root.has("existing")
-            ? MOST_EXISTING_COPIES
+            ? MAX_EXISTING_REPLICATION_FACTOR
             : (int) members.stream().filter(m -> m.roles().contains(NodeConfig.Role.QUEUE)).count();
     Function<Object, Long> size = value -> Quantity.bytes(TomlSection.text(value));
     return new Config.Queue(

@@ -24,7 +24,7 @@ final class LibpqKeywords {
    */
   static final String SSL_FOLDER = "ssl_folder";
 
-  private static final Set<String> HONOURED =
+  private static final Set<String> SUPPORTED =
       words(
           "host hostaddr port dbname user password passfile service options connect_timeout"
               + " target_session_attrs sslmode sslrootcert sslcert sslkey sslpassword sslnegotiation"
@@ -58,7 +58,7 @@ final class LibpqKeywords {
         .or(() -> variable("PGSERVICE"))
         .ifPresent(name -> ServiceFile.entry(name, serviceFiles()).forEach(keywords::putIfAbsent));
     keywords.keySet().removeAll(IGNORED);
-    for (Set<String> known : List.of(HONOURED, REFUSED)) {
+    for (Set<String> known : List.of(SUPPORTED, REFUSED)) {
       for (String keyword : known) {
         variable(variableOf(keyword)).ifPresent(value -> keywords.putIfAbsent(keyword, value));
       }
@@ -76,10 +76,10 @@ final class LibpqKeywords {
     if (REFUSED.contains(keyword)) {
       throw new IllegalArgumentException(
           "Tidemark cannot honour %s, or %s.".formatted(keyword, variableOf(keyword)));
-    } else if (!HONOURED.contains(keyword)) {
+    } else if (!SUPPORTED.contains(keyword)) {
       // Do not name the keyword: it may be the second word of a password.
       throw new IllegalArgumentException(
-          "A keyword is not one of " + new TreeSet<>(HONOURED) + ".");
+          "A keyword is not one of " + new TreeSet<>(SUPPORTED) + ".");
     }
   }
 

@@ -37,7 +37,7 @@ public record Site(
   }
 
   /** Where readers connect. */
-  public List<DatabaseUri> entrances() {
+  public List<DatabaseUri> readerEndpoints() {
     return heads.isEmpty() ? List.of(copies.get(0).uri()) : heads;
   }
 

@@ -18,7 +18,7 @@ public final class Database {
    * Values travel as text, so all who write or read that text must agree on the settings that shape
    * it: our sessions, and the functions that we install on either side.
    */
-  private static final List<String> SPELLING =
+  private static final List<String> TEXT_FORMAT_SETTINGS =
       List.of(
           "SET DateStyle = ISO",
           "SET IntervalStyle = postgres",
@@ -28,7 +28,7 @@ public final class Database {
           "SET lc_monetary = 'C'");
 
   /** The same, as the clauses of a {@code CREATE FUNCTION}. */
-  public static final String SPELLING_CLAUSES = String.join(" ", SPELLING);
+  public static final String TEXT_FORMAT_CLAUSES = String.join(" ", TEXT_FORMAT_SETTINGS);
 
   /** Nothing that the server's or the role's defaults say may change what our statements do. */
   private static final String SESSION =
@@ -42,7 +42,7 @@ public final class Database {
       SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'
       """
-          .formatted(String.join("; ", SPELLING));
+          .formatted(String.join("; ", TEXT_FORMAT_SETTINGS));
 
   private static final int OLDEST_VERSION = 15;
 
@@ -84,7 +84,7 @@ public final class Database {
   }
 
   /** Whether the failure suggests a server that is temporarily down, rather than wrong settings. */
-  public static boolean isAway(SQLException failure) {
+  public static boolean isUnavailable(SQLException failure) {
     String state = Objects.toString(failure.getSQLState(), "08");
     return (state.startsWith("08") && !state.equals("08004")) || state.startsWith("57P");
   }

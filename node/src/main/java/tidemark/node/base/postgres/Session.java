@@ -92,13 +92,13 @@ public record Session(Connection connection) {
     return Lsn.parse(text(sql, parameters));
   }
 
-  public boolean holds(String sql, Object... parameters) throws SQLException {
+  public boolean queryBoolean(String sql, Object... parameters) throws SQLException {
     return first(sql, row -> row.getBoolean(1), parameters).orElse(false);
   }
 
   /** Whether there is a table or a view of this qualified name. */
-  public boolean has(String relation) throws SQLException {
-    return holds("SELECT to_regclass(?) IS NOT NULL", relation);
+  public boolean hasRelation(String relation) throws SQLException {
+    return queryBoolean("SELECT to_regclass(?) IS NOT NULL", relation);
   }
 
   /** Fails if the connection has been lost, as it is when the server restarts. */

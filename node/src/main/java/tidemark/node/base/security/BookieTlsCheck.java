@@ -34,7 +34,7 @@ public final class BookieTlsCheck implements BookieAuthProvider.Factory {
   @Override
   public BookieAuthProvider newProvider(BookieConnectionPeer peer, GenericCallback<Void> admit) {
     AtomicBoolean gone = new AtomicBoolean();
-    Closeable connection = () -> turnAway(peer, gone);
+    Closeable connection = () -> reject(peer, gone);
     handshakeLimiter.enter(connection);
     return new BookieAuthProvider() {
       /** Also called when the handshake has failed. Then the peer has no certificates. */
@@ -65,11 +65,11 @@ public final class BookieTlsCheck implements BookieAuthProvider.Factory {
    * BookKeeper learns the peer's Netty channel only after it has called us. Until then {@code
    * disconnect} does nothing, so this retries.
    */
-  private static void turnAway(BookieConnectionPeer peer, AtomicBoolean gone) {
+  private static void reject(BookieConnectionPeer peer, AtomicBoolean gone) {
     if (peer.getRemoteAddr() != null) {
       peer.disconnect();
     } else if (!gone.get()) {
-      SOON.execute(() -> turnAway(peer, gone));
+      SOON.execute(() -> reject(peer, gone));
     }
   }
 }

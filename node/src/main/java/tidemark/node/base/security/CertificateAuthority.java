@@ -47,7 +47,7 @@ public final class CertificateAuthority {
   private static final Duration MEMBERS_LIFE = Duration.ofDays(2 * 365);
 
   /** Certificates begin in the past, for machines whose clocks are behind. */
-  private static final Duration HEAD_START = Duration.ofDays(30);
+  private static final Duration BACKDATE = Duration.ofDays(30);
 
   private final X509Certificate certificate;
   private final PrivateKey key;
@@ -62,7 +62,7 @@ public final class CertificateAuthority {
       throws IOException, GeneralSecurityException {
     List<Path> written = new ArrayList<>();
     if (!Files.exists(folder.authority())) {
-      found(folder);
+      create(folder);
       written.add(folder.authority());
     }
     CertificateAuthority authority = new CertificateAuthority(folder.authority());
@@ -83,7 +83,8 @@ public final class CertificateAuthority {
     return written;
   }
 
-  private static void found(CertificateFolder folder) throws IOException, GeneralSecurityException {
+  private static void create(CertificateFolder folder)
+      throws IOException, GeneralSecurityException {
     if (Files.exists(folder.trusted())) {
       throw new ConfigException(
           "the authority's key is missing: " + folder.authority(),
@@ -148,7 +149,7 @@ public final class CertificateAuthority {
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(127, new SecureRandom()),
-            Date.from(now.minus(HEAD_START)),
+            Date.from(now.minus(BACKDATE)),
             Date.from(now.plus(life)),
             subject,
             keys.getPublic())

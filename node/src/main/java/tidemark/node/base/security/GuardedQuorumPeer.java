@@ -28,7 +28,7 @@ import tidemark.node.base.task.Scope;
  * keep every voter out, with or without TLS. Here each handshake has its own thread.
  */
 public class GuardedQuorumPeer extends QuorumPeer {
-  private static final int ROOM = 32;
+  private static final int MAX_HANDSHAKES = 32;
 
   private final CompletableFuture<Void> started;
 
@@ -84,7 +84,7 @@ public class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   public QuorumCnxManager createCnxnManager() {
-    HandshakeLimiter handshakeLimiter = new HandshakeLimiter(ROOM);
+    HandshakeLimiter handshakeLimiter = new HandshakeLimiter(MAX_HANDSHAKES);
     return new QuorumCnxManager(
         this,
         getMyId(),
@@ -113,7 +113,7 @@ public class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
-    HandshakeLimiter handshakeLimiter = new HandshakeLimiter(ROOM);
+    HandshakeLimiter handshakeLimiter = new HandshakeLimiter(MAX_HANDSHAKES);
     return new Leader(this, new LeaderZooKeeperServer(log, this, getZkDb())) {
       @Override
       public void addLearnerHandler(LearnerHandler learner) {

@@ -14,15 +14,15 @@ import java.util.concurrent.TimeUnit;
  * a cluster member out.
  */
 public final class HandshakeLimiter {
-  private static final int PATIENCE_SECONDS = 10;
+  private static final int TIMEOUT_SECONDS = 10;
   private static final ScheduledThreadPoolExecutor TIMER = timer();
 
-  private final int room;
+  private final int capacity;
   private final Map<Closeable, Future<?>> waiting = new LinkedHashMap<>();
 
   /** {@code room} times what one connection can make its server allocate must fit in memory. */
-  public HandshakeLimiter(int room) {
-    this.room = room;
+  public HandshakeLimiter(int capacity) {
+    this.capacity = capacity;
   }
 
   /** The connection will be closed unless it {@link #leave leaves} soon. */
@@ -30,9 +30,8 @@ public final class HandshakeLimiter {
     Closeable oldest;
     synchronized (this) {
       waiting.put(
-          connection,
-          TIMER.schedule(() -> turnAway(connection), PATIENCE_SECONDS, TimeUnit.SECONDS));
-      if (waiting.size() <= room) {
+          connection, TIMER.schedule(() -> reject(connection), TIMEOUT_SECONDS, TimeUnit.SECONDS));
+      if (waiting.size() <= capacity) {
         return;
       }
       oldest = waiting.keySet().iterator().next();
@@ -50,7 +49,7 @@ public final class HandshakeLimiter {
     return deadline != null;
   }
 
-  private void turnAway(Closeable connection) {
+  private void reject(Closeable connection) {
     if (leave(connection)) {
       close(connection);
     }

@@ -50,7 +50,7 @@ public final class Retry {
       try (Scope scope = new Scope()) {
         // Run the work on its own thread, so that an interrupt of this one closes the sockets that
         // the work is blocked on.
-        scope.runAside(subject, () -> work.run(scope));
+        scope.runInterruptibly(subject, () -> work.run(scope));
         return;
       } catch (InterruptedException | ConfigException e) {
         throw e;

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 /** Threads and resources that end together: the first failure ends them all. */
 public final class Scope implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scope.class);
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
-  private static final Duration QUIET_REST = Duration.ofSeconds(1);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration QUIET_RETRY_DELAY = Duration.ofSeconds(1);
   public static final Duration SOON = Duration.ofMillis(1500);
 
   private final CompletableFuture<Exception> failure = new CompletableFuture<>();
@@ -47,12 +47,12 @@ public final class Scope implements AutoCloseable {
    * restarts a second after it returns or its database fails. That failure is not logged here,
    * because whatever depends on the database reports it.
    */
-  public void keepQuietly(String name, Retry.Work work) {
+  public void spawnQuietlyWithRetry(String name, Retry.Work work) {
     Retry retry = new Retry(name);
     spawn(
         name,
         () -> {
-          for (; ; Thread.sleep(QUIET_REST.toMillis())) {
+          for (; ; Thread.sleep(QUIET_RETRY_DELAY.toMillis())) {
             retry.run(scope -> quietly(name, work, scope));
           }
         });
@@ -69,12 +69,12 @@ public final class Scope implements AutoCloseable {
   /**
    * Like {@link #spawnWithRetry} after a short delay, so as not to slow down other work at startup.
    */
-  public void keepSoon(Retry retry, Retry.Work work) {
-    keepAfter(SOON, retry, work);
+  public void spawnSoonWithRetry(Retry retry, Retry.Work work) {
+    spawnAfterWithRetry(SOON, retry, work);
   }
 
   /** Starts the thread only after the delay: starting one waits for a CPU, and all may be busy. */
-  public void keepAfter(Duration delay, Retry retry, Retry.Work work) {
+  public void spawnAfterWithRetry(Duration delay, Retry retry, Retry.Work work) {
     CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
         .execute(() -> spawnWithRetry(retry, work));
   }
@@ -116,7 +116,7 @@ public final class Scope implements AutoCloseable {
    * Runs one task on a thread of this scope, and returns when it is done. Unlike a plain call, the
    * wait ends at an interrupt or when the scope fails, even if the task is blocked on a socket.
    */
-  public void runAside(String name, Task task) throws Exception {
+  public void runInterruptibly(String name, Task task) throws Exception {
     runAll(name, 1, List.of(task));
   }
 
@@ -160,7 +160,7 @@ public final class Scope implements AutoCloseable {
     boolean interrupted = Thread.interrupted();
     running.forEach(Thread::interrupt);
     resources.forEach(Scope::closeQuietly);
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    long deadline = System.nanoTime() + STOP_TIMEOUT.toNanos();
     try {
       for (Thread thread : running) {
         TimeUnit.NANOSECONDS.timedJoin(thread, deadline - System.nanoTime());

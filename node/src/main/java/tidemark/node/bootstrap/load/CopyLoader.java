@@ -317,7 +317,7 @@ public final class CopyLoader {
           "SET maintenance_work_mem = '256MB'; SET max_parallel_workers_per_gather = 0");
     }
     session.execute("BEGIN");
-    if (!session.holds("SELECT attempt = ? FROM tidemark_data.setup FOR SHARE", attempt)) {
+    if (!session.queryBoolean("SELECT attempt = ? FROM tidemark_data.setup FOR SHARE", attempt)) {
       throw Installation.overtaken();
     }
     return session;

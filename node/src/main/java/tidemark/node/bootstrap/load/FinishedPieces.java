@@ -147,7 +147,7 @@ public final class FinishedPieces {
     loader.fenced(
         session -> {
           boolean first =
-              session.holds(
+              session.queryBoolean(
                   "INSERT INTO tidemark_data.piece VALUES (?, ?) ON CONFLICT DO NOTHING RETURNING true",
                   table.id(),
                   -1 - nth);

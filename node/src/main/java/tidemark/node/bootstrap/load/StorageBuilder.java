@@ -50,7 +50,7 @@ final class StorageBuilder {
   ReducedCatalog build(ReducedCatalog wanted, List<Table> kept, boolean mayHaveTypes)
       throws SQLException {
     catalog = wanted;
-    loader.execute("DROP TEXT SEARCH CONFIGURATION IF EXISTS " + Installation.DOOR);
+    loader.execute("DROP TEXT SEARCH CONFIGURATION IF EXISTS " + Installation.READY_MARKER);
     loader.executeEach(loader.texts(SchemaMarker.DROP_ALL));
     loader.execute(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
@@ -75,7 +75,7 @@ final class StorageBuilder {
           return RetiredObjects.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);
         });
     loader.execute(TypeBuilder.FINISH + "; " + CatalogVersions.begin(catalog, since));
-    loader.execute(Installation.OPEN_DOOR);
+    loader.execute(Installation.CREATE_READY_MARKER);
     return catalog;
   }
 

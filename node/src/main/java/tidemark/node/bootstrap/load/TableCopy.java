@@ -253,9 +253,9 @@ final class TableCopy {
       for (Target target : group.getValue()) {
         loads.put(target.shard(), target.loader().beginTagged(table()));
       }
-      RowDistributor dealer = new RowDistributor(route, name, loads, places);
+      RowDistributor distributor = new RowDistributor(route, name, loads, places);
       try {
-        snapshot.read(table(), piece, group.getKey(), dealer);
+        snapshot.read(table(), piece, group.getKey(), distributor);
       } catch (SQLException e) {
         for (CopyLoader.Load load : loads.values()) {
           load.abandon();
@@ -269,7 +269,7 @@ final class TableCopy {
                 snapshot.slot().name(),
                 snapshot.lsn(),
                 snapshot.horizon(),
-                kept + dealer.rows());
+                kept + distributor.rows());
         try {
           target.loader().pieces().finish(loads.get(target.shard()), name, done, places);
         } catch (SQLException e) {
@@ -277,7 +277,7 @@ final class TableCopy {
           target.loader().reject(table(), e);
         }
       }
-      meter.copied(dealer.rows(), whole ? snapshot.size(table(), piece) : 0);
+      meter.copied(distributor.rows(), whole ? snapshot.size(table(), piece) : 0);
     }
   }
 }

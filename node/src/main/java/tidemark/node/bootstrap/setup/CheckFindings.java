@@ -44,7 +44,7 @@ public record CheckFindings(
   public record Server(String role, String uri, String version, boolean tls) {}
 
   public static CheckFindings of(Config config) {
-    return new Surveyor(config).survey();
+    return new Collector(config).collect();
   }
 
   @JsonProperty
@@ -52,9 +52,9 @@ public record CheckFindings(
     return errors.isEmpty();
   }
 
-  private static final class Surveyor {
+  private static final class Collector {
     @FunctionalInterface
-    private interface Look {
+    private interface Check {
       void at(Scope scope, Session session) throws SQLException;
     }
 
@@ -66,11 +66,11 @@ public record CheckFindings(
     private Catalog sourceCatalog = Catalog.EMPTY;
     private boolean setUp;
 
-    Surveyor(Config config) {
+    Collector(Config config) {
       this.config = config;
     }
 
-    CheckFindings survey() {
+    CheckFindings collect() {
       try {
         errors.addAll(Preflight.check(config, false).unfitTables());
       } catch (ProblemException e) {
@@ -90,7 +90,7 @@ public record CheckFindings(
       return new CheckFindings(setUp, servers, List.copyOf(errors), List.copyOf(warnings));
     }
 
-    private void visit(String role, DatabaseUri uri, Look look) {
+    private void visit(String role, DatabaseUri uri, Check look) {
       Database database = new Database(role, uri);
       Server server = new Server(role, uri.toString(), null, false);
       try (Scope scope = new Scope()) {
@@ -100,7 +100,7 @@ public record CheckFindings(
                 role,
                 uri.toString(),
                 session.text("SHOW server_version").split(" ")[0],
-                session.holds("SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"));
+                session.queryBoolean("SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"));
         look.at(scope, session);
       } catch (SQLException e) {
         errors.add(database.cannotUse(e));
@@ -159,12 +159,12 @@ public record CheckFindings(
     private void copy(Copy copy, Session session) throws SQLException {
       Installation installation = new Installation(session);
       setUp |= Setup.on(installation).isPresent();
-      for (Problem found : installation.fitness().copyProblems(config.apply().connections())) {
+      for (Problem found : installation.suitability().copyProblems(config.apply().connections())) {
         errors.add(Preflight.about(copy, found));
       }
       types(session, found -> Preflight.about(copy, found));
       locale(copy, session);
-      if (!session.holds("SELECT current_setting('fsync')::bool")) {
+      if (!session.queryBoolean("SELECT current_setting('fsync')::bool")) {
         warnings.add(
             new Problem(
                 "fsync is off at " + copy.uri(),
@@ -174,7 +174,7 @@ public record CheckFindings(
     }
 
     private void nodes() {
-      if (config.tls().isEmpty() && !config.members().stream().allMatch(Surveyor::isOnLoopback)) {
+      if (config.tls().isEmpty() && !config.members().stream().allMatch(Collector::isOnLoopback)) {
         warnings.add(
             new Problem(
                 "nodes beyond loopback will not start without TLS",

@@ -143,7 +143,7 @@ public final class ClusterBootstrap {
       if (resync.isPresent()) {
         resync.get().save(target.session()); // The copy is about to forget its set-up and its LSN.
       }
-      Installation.Stored begun = target.beginCopy(id, copy, found, attempt);
+      Installation.Stored begun = target.beginSync(id, copy, found, attempt);
       if (resync.isPresent()) {
         FullResyncRequest.make(target.session());
         resync.get().save(target.session());
@@ -248,8 +248,9 @@ public final class ClusterBootstrap {
     LOG.info("found a replica at {} but no queues; rebuilding them from the source", consistent);
     // The slot can be behind the oldest remaining catalog, whose commit LSN is an equally good
     // start.
-    CatalogVersions.Entry revision = new CatalogVersions(installation.session()).at(released);
-    Setup setup = earlier.withNewQueues(released.max(revision.since()), revision.source());
+    CatalogVersions.Entry catalogNumber = new CatalogVersions(installation.session()).at(released);
+    Setup setup =
+        earlier.withNewQueues(released.max(catalogNumber.since()), catalogNumber.source());
     for (Target target : targets) {
       target.attach(setup);
     }

@@ -78,17 +78,18 @@ public final class FullResync {
     if (promoted.isPresent()) {
       throw new ProblemException(List.of(promoted.get()));
     }
-    FullResyncRequest request = survey(present);
+    FullResyncRequest request = buildRequest(present);
     try (Scope scope = new Scope()) {
       if (request.previous().isPresent()) {
-        source.recopying(scope, request.previous().get().slot()); // Refuses another database.
+        source.tableResyncSource(
+            scope, request.previous().get().slot()); // Refuses another database.
       }
       List<Problem> problems = new ArrayList<>(source.inspect(scope, true).problems());
       request.previous().ifPresent(setup -> problems.addAll(setup.conflictsWith(config)));
       if (!problems.isEmpty()) {
         throw new ProblemException(problems);
       }
-      checkNotBehind(source.gauge(scope, "").read().flushed(), request.floor());
+      checkNotBehind(source.positionProbe(scope, "").read().flushed(), request.floor());
       return request;
     } catch (ConfigException e) {
       throw e.asRetryable();
@@ -118,7 +119,7 @@ public final class FullResync {
     }
   }
 
-  private FullResyncRequest survey(Optional<Setup> present) {
+  private FullResyncRequest buildRequest(Optional<Setup> present) {
     Lsn floor = Lsn.ZERO;
     Optional<Setup> previous = present;
     for (Copy copy : config.copies()) {

@@ -19,7 +19,7 @@ public record FullResyncRequest(Lsn floor, Optional<Setup> previous) {
 
   /** Empty unless one has been made and is not yet fulfilled. */
   public static Optional<FullResyncRequest> on(Session copy) throws SQLException {
-    return !copy.has(TABLE)
+    return !copy.hasRelation(TABLE)
         ? Optional.empty()
         : copy.first(
             "SELECT floor, previous FROM " + TABLE + " WHERE requested",
@@ -37,7 +37,7 @@ public record FullResyncRequest(Lsn floor, Optional<Setup> previous) {
 
   /** Adds what this one knows to the copy's request, if that has one. */
   void save(Session copy) throws SQLException {
-    if (!copy.has(TABLE)) {
+    if (!copy.hasRelation(TABLE)) {
       return;
     }
     copy.call("UPDATE " + TABLE + " SET floor = greatest(floor, ?) WHERE requested", floor.bits());

@@ -127,9 +127,9 @@ public final class Preflight {
 
   private List<Problem> problemsOf(Installation installation) throws SQLException {
     List<Problem> found =
-        new ArrayList<>(installation.fitness().copyProblems(config.apply().connections()));
+        new ArrayList<>(installation.suitability().copyProblems(config.apply().connections()));
     if (sourceEncoding.isPresent()) {
-      found.addAll(installation.fitness().encodingProblems(sourceEncoding.get()));
+      found.addAll(installation.suitability().encodingProblems(sourceEncoding.get()));
     }
     return found;
   }
@@ -182,7 +182,7 @@ public final class Preflight {
   }
 
   private void failed(Exception failure, Problem explained) {
-    boolean away = !(failure instanceof SQLException sql) || Database.isAway(sql);
+    boolean away = !(failure instanceof SQLException sql) || Database.isUnavailable(sql);
     (away ? outages : problems).add(explained);
   }
 }

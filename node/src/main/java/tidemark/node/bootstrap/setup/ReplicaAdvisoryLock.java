@@ -27,7 +27,7 @@ public final class ReplicaAdvisoryLock {
       boolean taken =
           Database.replica(replica)
               .open(scope, "run")
-              .holds("SELECT pg_try_advisory_lock(?)", LOCK);
+              .queryBoolean("SELECT pg_try_advisory_lock(?)", LOCK);
       if (!taken && !resuming) {
         throw refusal(replica);
       }

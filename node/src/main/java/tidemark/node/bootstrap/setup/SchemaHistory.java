@@ -38,7 +38,7 @@ public final class SchemaHistory {
   private static final String DELTA = "+";
 
   /** The schema changes of one commit, and the commit whose catalog they apply to. */
-  record Delta(long previous, List<String> revisions) {}
+  record Delta(long previous, List<String> schemaChanges) {}
 
   /** The entries that this instance has added since its last whole one. */
   private record Chain(long last, int length, long characters) {}
@@ -72,9 +72,11 @@ public final class SchemaHistory {
     }
     Catalog catalog = zooKeeper.read(folder + "/" + since, Catalog.class).orElseThrow();
     for (Delta delta : deltas) {
-      for (String revision : delta.revisions()) {
+      for (String encodedChange : delta.schemaChanges()) {
         catalog =
-            ((SchemaChange) SourceMessageCodec.CODEC.read(revision)).applyTo(catalog).catalog();
+            ((SchemaChange) SourceMessageCodec.CODEC.read(encodedChange))
+                .applyTo(catalog)
+                .catalog();
       }
     }
     return catalog;
@@ -84,19 +86,19 @@ public final class SchemaHistory {
    * Adds a catalog. From time to time this also deletes the entries that were replaced at or below
    * {@code passed}.
    *
-   * @param revisions the schema changes that lead to the catalog from the one that this instance
-   *     was last given
+   * @param schemaChanges the schema changes that lead to the catalog from the one that this
+   *     instance was last given
    */
   public synchronized void add(
-      Lsn commit, Catalog catalog, List<SchemaChange> revisions, Lsn passed) throws Exception {
+      Lsn commit, Catalog catalog, List<SchemaChange> schemaChanges, Lsn passed) throws Exception {
     Optional<Chain> before =
         chain.filter(it -> it.length() < LONGEST_CHAIN && it.last() < commit.bits());
     chain = Optional.empty(); // Until this entry is known to be there.
     if (before.isPresent()) {
       List<String> texts = new ArrayList<>();
       long characters = before.get().characters();
-      for (int i = 0; i < revisions.size() && characters <= MOST_CHAIN_CHARACTERS; i++) {
-        texts.add(SourceMessageCodec.CODEC.write(revisions.get(i)));
+      for (int i = 0; i < schemaChanges.size() && characters <= MOST_CHAIN_CHARACTERS; i++) {
+        texts.add(SourceMessageCodec.CODEC.write(schemaChanges.get(i)));
         characters += texts.get(i).length();
       }
       if (characters <= MOST_CHAIN_CHARACTERS) {

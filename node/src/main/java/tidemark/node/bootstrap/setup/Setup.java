@@ -138,7 +138,7 @@ public record Setup(
     return plan().channels();
   }
 
-  public CapturePartition share(int number) {
+  public CapturePartition partition(int number) {
     return new CapturePartition(number, captures, channels());
   }
 

@@ -34,7 +34,7 @@ final class SetupScript {
     if (!behindHead) {
       script.addAll(new ReaderViews(from(catalog)).create(Lsn.ZERO, ""));
     }
-    script.add(Installation.OPEN_DOOR);
+    script.add(Installation.CREATE_READY_MARKER);
     for (Table table : catalog.tables()) {
       TableLayout layout = new TableLayout(table);
       script.add(layout.indexes().key());

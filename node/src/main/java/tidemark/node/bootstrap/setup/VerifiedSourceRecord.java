@@ -11,13 +11,13 @@ import tidemark.node.io.source.WalFingerprint;
  * Capture's record in ZooKeeper that this incarnation of the source has the WAL that the queues
  * hold. Rows may be read from no other incarnation.
  *
- * @param landmark a recent commit, which the source must still have at the next connection
+ * @param knownCommit a recent commit, which the source must still have at the next connection
  * @param copied how far the copies had applied when they were last asked
  * @param amidLargeTransaction a hint for the next capture, on how best to read
  */
 public record VerifiedSourceRecord(
     Source.Incarnation incarnation,
-    WalFingerprint.Landmark landmark,
+    WalFingerprint.KnownCommit knownCommit,
     Lsn copied,
     boolean amidLargeTransaction) {
   private static final String PATH = "/admission";

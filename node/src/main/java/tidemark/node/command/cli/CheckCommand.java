@@ -28,7 +28,7 @@ final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    CheckFindings findings = CheckFindings.of(databases.readOrRecall(location));
+    CheckFindings findings = CheckFindings.of(databases.readOrLastRun(location));
     System.out.print(json ? Json.write(findings) + "\n" : text(findings));
     return findings.ok() ? 0 : 2;
   }

@@ -38,10 +38,10 @@ final class DatabaseOptions {
    * Reads the settings. If no file or database is named, uses those that {@code run} left in the
    * data directory.
    */
-  Config readOrRecall(LocationOptions location) {
+  Config readOrLastRun(LocationOptions location) {
     boolean unnamed = location.file().isEmpty() && source.isEmpty() && replica.isEmpty();
     return unnamed && DataDir.wasUsed(location.dataDir())
-        ? withDecoding(DataDir.recall(location.dataDir()))
+        ? withDecoding(DataDir.readLastRun(location.dataDir()))
         : read(location);
   }
 

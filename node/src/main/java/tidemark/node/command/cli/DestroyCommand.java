@@ -82,7 +82,7 @@ final class DestroyCommand implements Callable<Integer> {
       Problem cause = Source.of(config).cannotUse(e);
       String gone = " If the source is gone for good, just delete the data directories.";
       throw new ProblemException(
-          cause.message(), cause.detail(), cause.hint() + (Database.isAway(e) ? gone : ""));
+          cause.message(), cause.detail(), cause.hint() + (Database.isUnavailable(e) ? gone : ""));
     }
   }
 

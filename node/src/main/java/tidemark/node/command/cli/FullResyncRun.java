@@ -84,10 +84,10 @@ final class FullResyncRun {
             .names()
             .forEach(name -> System.err.println("running the stopped node " + name + " meanwhile"));
       }
-      scope.runAside("resync", this::awaitCopies);
+      scope.runInterruptibly("resync", this::awaitCopies);
       Lsn start =
           fulfilled().orElseThrow(() -> new IOException("the replica has just gone away")).start();
-      scope.runAside(
+      scope.runInterruptibly(
           "resync",
           () -> LsnWaiter.at(config.sites().get(0), replicator).await(start, Optional.empty()));
       return Optional.of(start);

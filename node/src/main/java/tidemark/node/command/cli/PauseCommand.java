@@ -23,7 +23,7 @@ import tidemark.node.status.PauseClient;
       "%nWhat has passed the gate is applied first, and this waits up to 30 s for that."
     })
 final class PauseCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** {@code reached} is whether the first site has applied up to that LSN and stopped. */
   private record Result(boolean paused, String lsn, boolean reached) {}
@@ -36,7 +36,7 @@ final class PauseCommand implements Callable<Integer> {
     Lsn at = PauseClient.pause(config);
     boolean reached =
         LsnWaiter.at(config.sites().get(0), () -> Optional.of(config))
-            .await(at, Optional.of(PATIENCE))
+            .await(at, Optional.of(TIMEOUT))
             .isPresent();
     if (replicator.json) {
       System.out.println(Json.write(new Result(true, at.toString(), reached)));
@@ -46,7 +46,7 @@ final class PauseCommand implements Callable<Integer> {
               ? "Paused at " + at + "."
               : "Pausing at " + at + ", which the replica has yet to reach.");
       System.err.println(
-          config.queue().copies() > 1
+          config.queue().replicationFactor() > 1
               ? "Changes pile up in the queues, and once those are full, in the source's log."
               : "The source keeps all its log from here on, so do not leave it paused for long.");
     }

@@ -47,7 +47,7 @@ final class PlanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    PlanPreview preview = PlanPreview.of(databases.readOrRecall(location));
+    PlanPreview preview = PlanPreview.of(databases.readOrLastRun(location));
     RoutingPlan plan = preview.plan();
     List<Table> tables =
         preview.catalog().tables().stream()

@@ -64,7 +64,7 @@ final class PromoteCommand implements Callable<Integer> {
             .map(this::servers)
             .orElseGet(() -> Promotion.serversBehind(OptionConverters.replica(replica.get())));
     try (Scope scope = new Scope()) {
-      scope.runAside("promote", () -> promote(scope, config, servers));
+      scope.runInterruptibly("promote", () -> promote(scope, config, servers));
       return 0;
     } catch (SQLException e) {
       throw new ProblemException(
@@ -91,7 +91,7 @@ final class PromoteCommand implements Callable<Integer> {
           "Give --data-dir or --config. If the source is gone, add --source-lost.");
     }
     boolean withQueues = !sourceLost || given.filter(LocalNodes::mayHaveQueues).isPresent();
-    promotion.outlook(withQueues).forEach(System.err::println);
+    promotion.previewWarnings(withQueues).forEach(System.err::println);
     if (!withQueues) {
       confirm("No queues are left: what has not reached the replica will be lost.");
       return PromotionInputs.withoutQueues();
@@ -114,7 +114,7 @@ final class PromoteCommand implements Callable<Integer> {
                   sourceLost
                       ? drain.toGate()
                       : drain.everything(scope, (DatabaseUri) config.source()));
-      scope.runAside("drain", task);
+      scope.runInterruptibly("drain", task);
       return basis.get();
     }
   }

@@ -34,7 +34,7 @@ final class ReplicatorOptions {
    * Finds the replicator again, for a long-running command: a {@code run} may start later, and has
    * a new port each time.
    */
-  Optional<Config> anew(Config earlier) {
+  Optional<Config> findAgain(Config earlier) {
     try {
       return Optional.of(earlier.members().size() > 1 ? earlier : config());
     } catch (ConfigException e) {
@@ -49,7 +49,7 @@ final class ReplicatorOptions {
             .file()
             .map(path -> ConfigFile.read(location.file(), ConfigFile.Flags.NONE))
             .filter(read -> !read.members().isEmpty())
-            .orElseGet(() -> DataDir.recall(location.dataDir()));
+            .orElseGet(() -> DataDir.readLastRun(location.dataDir()));
     config
         .tls()
         .map(CertificateFolder::new)

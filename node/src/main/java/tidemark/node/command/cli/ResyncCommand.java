@@ -45,7 +45,7 @@ import tidemark.node.status.StatusClient;
       "  tidemark resync --all"
     })
 final class ResyncCommand implements Callable<Integer> {
-  private static final long LOOK_MILLIS = 500;
+  private static final long POLL_MILLIS = 500;
   private static final Set<ClosureReason.Cause> LASTING =
       Set.of(
           ClosureReason.Cause.COPY_FAILED,
@@ -82,12 +82,12 @@ final class ResyncCommand implements Callable<Integer> {
       throw new ConfigException(
           "name some tables, or give --all, but not both", "", "See \"tidemark resync --help\".");
     }
-    return all ? copyAll() : copyNamed();
+    return all ? resyncAll() : resyncNamed();
   }
 
-  private int copyAll() throws Exception {
+  private int resyncAll() throws Exception {
     Config config = replicator.databases();
-    FullResyncRun run = new FullResyncRun(config, () -> replicator.anew(config));
+    FullResyncRun run = new FullResyncRun(config, () -> replicator.findAgain(config));
     run.request(confirmation);
     System.err.println("Asked for a new copy of all tables.");
     Optional<Lsn> copied = noWait ? Optional.empty() : run.await();
@@ -105,7 +105,7 @@ final class ResyncCommand implements Callable<Integer> {
     return 0;
   }
 
-  private int copyNamed() throws InterruptedException {
+  private int resyncNamed() throws InterruptedException {
     Config config = replicator.config();
     List<Integer> tables = new ArrayList<>();
     try (Scope scope = new Scope()) {
@@ -156,7 +156,7 @@ final class ResyncCommand implements Callable<Integer> {
     try {
       TableResyncSource resyncSource =
           source
-              .recopying(scope, setup.slot())
+              .tableResyncSource(scope, setup.slot())
               .orElseThrow(
                   () ->
                       new ConfigException("only a PostgreSQL source can be copied again", "", ""));
@@ -191,15 +191,15 @@ final class ResyncCommand implements Callable<Integer> {
                             : status.summary())
                 .orElse("Tidemark is not running.");
         bar.update(
-            (done + shareIn(news)) / tables.size(),
+            (done + fractionDoneIn(news)) / tables.size(),
             "%d of %d tables. %s".formatted(done, tables.size(), news));
-        Thread.sleep(LOOK_MILLIS);
+        Thread.sleep(POLL_MILLIS);
       }
     }
   }
 
   /** The fraction done of the current table, which ends capture's progress message. */
-  private static double shareIn(String news) {
+  private static double fractionDoneIn(String news) {
     Matcher percent = Pattern.compile("(\\d+)%$").matcher(news);
     return percent.find() ? Integer.parseInt(percent.group(1)) / 100.0 : 0;
   }

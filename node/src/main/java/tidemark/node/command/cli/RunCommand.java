@@ -63,7 +63,7 @@ final class RunCommand implements Callable<Integer> {
     Path dataDir = location.dataDir();
     try (DataDir folder = new DataDir(dataDir)) {
       if (resuming) {
-        Preflight.checkMove(DataDir.recall(dataDir).replica(), given.replica());
+        Preflight.checkMove(DataDir.readLastRun(dataDir).replica(), given.replica());
         // A database that is down is waited for: there may be a replica to serve meanwhile.
         Preflight.check(given, true)
             .outages()

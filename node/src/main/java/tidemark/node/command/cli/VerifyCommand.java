@@ -57,16 +57,16 @@ final class VerifyCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       description = "How long a copy may stand still (default: ${DEFAULT-VALUE}).",
       defaultValue = "30")
-  private int patience;
+  private int timeout;
 
   @Override
   public Integer call() throws Exception {
-    if (jobs < 1 || patience < 1 || limit < 1 || limit > MOST_ROWS) {
+    if (jobs < 1 || timeout < 1 || limit < 1 || limit > MOST_ROWS) {
       throw new ConfigException(
           "--jobs and --patience must be at least 1, and --limit from 1 to " + MOST_ROWS, "", "");
     }
     VerifyRequest request =
-        new VerifyRequest(tables, copies, jobs, limit, Duration.ofSeconds(patience));
+        new VerifyRequest(tables, copies, jobs, limit, Duration.ofSeconds(timeout));
     VerifyReport report =
         new Verification(
                 replicator.databases(), request, replicator.json ? step -> {} : System.err::println)

@@ -75,8 +75,8 @@ final class WaitCommand implements Callable<Integer> {
             .map(known -> site.map(known::site).orElse(known.sites().get(0)))
             .orElseGet(
                 () -> Site.ofOneServer(Site.DEFAULT, OptionConverters.replica(replica.get())));
-    Lsn target = lsn.orElseGet(() -> endOfLog(config.orElseThrow()));
-    LsnWaiter waiter = LsnWaiter.at(chosen, () -> config.flatMap(replicator::anew));
+    Lsn target = lsn.orElseGet(() -> endOfWal(config.orElseThrow()));
+    LsnWaiter waiter = LsnWaiter.at(chosen, () -> config.flatMap(replicator::findAgain));
     long began = System.nanoTime();
     Lsn reached =
         waiter
@@ -110,7 +110,7 @@ final class WaitCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static Lsn endOfLog(Config config) {
+  private static Lsn endOfWal(Config config) {
     if (!(config.source() instanceof DatabaseUri uri)) {
       throw new ConfigException("a generator's log has no present end", "", "Give --lsn.");
     }

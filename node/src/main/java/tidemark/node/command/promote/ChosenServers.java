@@ -59,7 +59,7 @@ record ChosenServers(
   }
 
   /** Where clients connect. */
-  SiteServer front() {
+  SiteServer readerEndpoint() {
     return head.orElse(copies.get(0));
   }
 
@@ -93,8 +93,10 @@ record ChosenServers(
             : Instant.EPOCH.plus(decision.micros(), ChronoUnit.MICROS).toString(),
         inputs.gate().equals(Lsn.ZERO) ? null : inputs.gate().toString(),
         !inputs.planned(),
-        front().session().holds("SELECT definitions_proven FROM tidemark.promotion"),
-        front().uri().toString(),
+        readerEndpoint()
+            .session()
+            .queryBoolean("SELECT definitions_proven FROM tidemark.promotion"),
+        readerEndpoint().uri().toString(),
         head.isEmpty() ? List.of() : uris(copies),
         uris(retired),
         List.copyOf(undone.values()),

@@ -61,7 +61,7 @@ final class OldSource {
   private boolean mayStopWriters() throws SQLException {
     try {
       session.execute("BEGIN; " + setting("SET", " = on"));
-      return session.holds(
+      return session.queryBoolean(
           "SELECT pg_has_role('pg_signal_backend', 'USAGE') AND pg_has_role('pg_read_all_stats', 'USAGE')");
     } catch (SQLException e) {
       if (!Database.isDenied(e)) {
@@ -74,7 +74,7 @@ final class OldSource {
   }
 
   /** An LSN that covers all that has committed, and that capture is sure to pass. */
-  Lsn endOfLog() throws SQLException {
+  Lsn endOfWal() throws SQLException {
     return session.lsn("SELECT pg_logical_emit_message(true, 'tidemark promote', '')::text");
   }
 
@@ -86,7 +86,7 @@ final class OldSource {
     }
     stoppedAt = session.text("SELECT clock_timestamp()::text");
     endEarlierSessions();
-    if (session.holds(
+    if (session.queryBoolean(
         "SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())")) {
       throw new ProblemException(
           "the source has prepared transactions",
@@ -98,7 +98,7 @@ final class OldSource {
   /** Returns whether there were any. One that was just connecting may be missed the first time. */
   boolean endEarlierSessions() throws SQLException {
     boolean any = false;
-    while (session.holds(
+    while (session.queryBoolean(
         "SELECT count(pg_terminate_backend(pid::int)) > 0 FROM (" + EARLIER + ") clients",
         stoppedAt)) {
       any = true;
@@ -141,7 +141,7 @@ final class OldSource {
   }
 
   private boolean isReadOnly() throws SQLException {
-    return session.holds(
+    return session.queryBoolean(
         """
         SELECT 'default_transaction_read_only=on' = ANY (setconfig) FROM pg_db_role_setting
         JOIN pg_database d ON d.oid = setdatabase WHERE datname = current_database() AND setrole = 0

@@ -33,10 +33,10 @@ public final class Promotion {
   }
 
   /** A single server, or a head and the copies that it reads. */
-  public static List<DatabaseUri> serversBehind(DatabaseUri front) {
-    Database database = Database.replica(front);
+  public static List<DatabaseUri> serversBehind(DatabaseUri readerEndpoint) {
+    Database database = Database.replica(readerEndpoint);
     try (Scope scope = new Scope()) {
-      List<DatabaseUri> servers = new ArrayList<>(List.of(front));
+      List<DatabaseUri> servers = new ArrayList<>(List.of(readerEndpoint));
       servers.addAll(ForeignServer.copiesRead(database.open(scope, "check")));
       return servers;
     } catch (SQLException e) {
@@ -50,12 +50,12 @@ public final class Promotion {
   }
 
   /** What the operator should know before agreeing. Fails if the site cannot be promoted. */
-  public List<String> outlook(boolean withQueues) throws SQLException {
+  public List<String> previewWarnings(boolean withQueues) throws SQLException {
     ReachableServers.Best best = reachable.best();
     List<String> lines = new ArrayList<>();
     lines.add(
         "To be promoted: %s, now at %s."
-            .formatted(best.head().orElse(best.shards().get(0)).uri(), best.reach().lsn()));
+            .formatted(best.head().orElse(best.shards().get(0)).uri(), best.resolved().lsn()));
     reachable.absent().forEach(problem -> lines.add("Left as it is: " + problem.message() + "."));
     OwnerCheck.warning(best.shards().get(0).session()).ifPresent(lines::add);
     if (best.shards().size() > 1) {
@@ -65,7 +65,7 @@ public final class Promotion {
     }
     if (!withQueues) {
       reachable.check(best, Lsn.ZERO);
-      lines.addAll(best.doubts());
+      lines.addAll(best.caveats());
     }
     return lines;
   }
@@ -99,7 +99,8 @@ public final class Promotion {
     run(ConversionPhase.CONVERT, chosen, runners);
     run(ConversionPhase.OPEN, chosen, runners);
     double conversion = (System.nanoTime() - started) / 1e9;
-    listener.say("%s takes writes, from LSN %s on".formatted(chosen.front().uri(), lsn(chosen)));
+    listener.say(
+        "%s takes writes, from LSN %s on".formatted(chosen.readerEndpoint().uri(), lsn(chosen)));
     // The conversion comes again for what had to wait for an index, such as its comment.
     for (ConversionPhase phase :
         List.of(
@@ -152,7 +153,7 @@ public final class Promotion {
         tasks.add(
             () -> {
               if (untried && phase == ConversionPhase.CONVERT) {
-                server.outlastReaders();
+                server.awaitOrEndReaders();
               }
               runner.run(phase, untried && phase.isUrgent());
             });

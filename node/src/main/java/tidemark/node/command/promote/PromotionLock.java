@@ -19,7 +19,7 @@ import tidemark.node.base.postgres.Session;
 final class PromotionLock {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private static final String RIVALS =
+  private static final String OTHER_PROMOTIONS =
       """
       SELECT pid::text FROM pg_stat_activity, pg_namespace
       WHERE datname = current_database() AND pid <> pg_backend_pid() AND application_name = current_setting('application_name')
@@ -31,7 +31,7 @@ final class PromotionLock {
   static void acquire(Session session, DatabaseUri uri) throws SQLException, InterruptedException {
     for (long since = System.nanoTime(); ; ) {
       session.execute("SET application_name = 'tidemark promote steps'");
-      List<String> rivals = session.texts(RIVALS);
+      List<String> rivals = session.texts(OTHER_PROMOTIONS);
       if (rivals.isEmpty()) {
         return;
       }

@@ -45,7 +45,7 @@ final class PromotionPlanner {
   }
 
   void run() throws SQLException {
-    if (chosen.front().stored("notes", String[].class).isPresent()) {
+    if (chosen.readerEndpoint().stored("notes", String[].class).isPresent()) {
       return;
     }
     for (SiteServer copy : chosen.copies()) {
@@ -55,8 +55,8 @@ final class PromotionPlanner {
     }
     Session first = chosen.copies().get(0).session();
     Setup setup = Setup.on(new Installation(first)).orElseThrow();
-    CatalogVersions.Entry revision = new CatalogVersions(first).latest();
-    Catalog catalog = revision.source();
+    CatalogVersions.Entry catalogNumber = new CatalogVersions(first).latest();
+    Catalog catalog = catalogNumber.source();
     for (SiteServer copy : chosen.copies()) {
       catalog = new QuarantineTable(copy.session()).closeIn(catalog, lsn);
     }
@@ -64,7 +64,7 @@ final class PromotionPlanner {
         inputs.planned()
             ? DefinitionChoice.exact(catalog, inputs.definitions())
             : DefinitionChoice.among(
-                new StoredDefinitions(first).around(lsn), lsn, catalog, revision.since());
+                new StoredDefinitions(first).around(lsn), lsn, catalog, catalogNumber.since());
     List<String> tokens = new ArrayList<>();
     for (SiteServer copy : chosen.copies()) {
       tokens.add(copy.token());
@@ -101,7 +101,7 @@ final class PromotionPlanner {
         chosen.copies().stream()
             .map(each -> new Copy("", each.shard(), 0, each.uri(), true))
             .toList();
-    Site site = new Site("", List.of(chosen.front().uri()), copies, false);
+    Site site = new Site("", List.of(chosen.readerEndpoint().uri()), copies, false);
     return new HeadLayout(site, setup.plan(), setup.id(), setup.queues(), Duration.ZERO);
   }
 

@@ -19,7 +19,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
-import tidemark.node.command.promote.SiteServer.Standing;
+import tidemark.node.command.promote.SiteServer.CopyContents;
 import tidemark.node.command.promote.convert.PromotedRole;
 import tidemark.node.io.replica.Installation;
 
@@ -32,14 +32,14 @@ final class ReachableServers {
    *
    * @param shards the copy to use for each shard
    * @param work changes as long as apply makes progress
-   * @param doubts reasons why a higher LSN may have been published
+   * @param caveats reasons why a higher LSN may have been published
    */
   record Best(
-      TimedLsn reach,
+      TimedLsn resolved,
       List<SiteServer> shards,
       Optional<SiteServer> head,
       long work,
-      List<String> doubts) {}
+      List<String> caveats) {}
 
   private final List<SiteServer> servers = new ArrayList<>();
   private final List<Problem> absent = new ArrayList<>();
@@ -84,13 +84,13 @@ final class ReachableServers {
 
   /** Fails if some shard has no complete copy left, or if there are several shards and no head. */
   Best best() throws SQLException {
-    Map<SiteServer, Standing> copies = standings();
+    Map<SiteServer, CopyContents> copies = contents();
     int count = copies.keySet().stream().mapToInt(c -> c.shard().count()).max().orElse(1);
     List<SiteServer> shards =
         IntStream.range(0, count).mapToObj(shard -> furthest(copies, shard, count)).toList();
-    TimedLsn reach =
+    TimedLsn resolved =
         shards.stream()
-            .map(copy -> copies.get(copy).reach())
+            .map(copy -> copies.get(copy).resolved())
             .min(Comparator.comparing(TimedLsn::lsn))
             .orElseThrow();
     Map<SiteServer, SiteServer.Published> heads = published();
@@ -101,19 +101,19 @@ final class ReachableServers {
           "no head of the site answers",
           "Name one of its heads. If none is left, let Tidemark make one of an empty database.");
     }
-    long fence = copies.values().stream().mapToLong(Standing::fence).max().orElseThrow();
-    List<String> doubts = new ArrayList<>();
+    long fence = copies.values().stream().mapToLong(CopyContents::fence).max().orElseThrow();
+    List<String> caveats = new ArrayList<>();
     if (!shards.get(0).isBehindHead()) {
       if (!copies.get(shards.get(0)).proved()) {
-        doubts.add(
+        caveats.add(
             "The replica has been restarted since Tidemark last checked it. If it was restored"
                 + " from an older disk, readers have seen more than it holds.");
       }
     } else if (head.filter(each -> heads.get(each).epoch() >= fence).isEmpty()) {
-      doubts.add("The last active head did not answer, so what it had published is not known.");
+      caveats.add("The last active head did not answer, so what it had published is not known.");
     }
-    long work = copies.values().stream().mapToLong(Standing::work).sum();
-    return new Best(reach, shards, count > 1 ? head : Optional.empty(), work, doubts);
+    long work = copies.values().stream().mapToLong(CopyContents::work).sum();
+    return new Best(resolved, shards, count > 1 ? head : Optional.empty(), work, caveats);
   }
 
   /** Fails if that state lies below what readers have seen, or below {@code floor}. */
@@ -121,10 +121,10 @@ final class ReachableServers {
     Lsn needed = floor.max(lowestState(best));
     // Until it is fenced the site keeps running, and may have published more since "best" was
     // found.
-    if (!best.reach().lsn().covers(needed) && !best().reach().lsn().covers(needed)) {
+    if (!best.resolved().lsn().covers(needed) && !best().resolved().lsn().covers(needed)) {
       throw lacking(
           "the copies that answer reach only %s, and the site has been at %s"
-              .formatted(best.reach().lsn(), needed),
+              .formatted(best.resolved().lsn(), needed),
           "Bring back a copy that is up to date, or the queues, from which these can catch up.");
     }
   }
@@ -136,7 +136,7 @@ final class ReachableServers {
       lowest = lowest.max(head.lsn());
     }
     for (SiteServer copy : best.shards()) {
-      lowest = lowest.max(copy.standing().orElseThrow().collected());
+      lowest = lowest.max(copy.contents().orElseThrow().collected());
       if (!copy.isBehindHead()) {
         lowest = lowest.max(new Installation(copy.session()).consistent().orElse(Lsn.ZERO));
       }
@@ -148,22 +148,22 @@ final class ReachableServers {
    * The final LSN. A site that waits for closed tables ends at the last LSN with no table closed,
    * if it still has that state.
    */
-  private TimedLsn finalMoment(Best best, List<String> notes) throws SQLException {
-    TimedLsn whole = best.reach();
+  private TimedLsn finalLsn(Best best, List<String> notes) throws SQLException {
+    TimedLsn whole = best.resolved();
     for (SiteServer copy : best.shards()) {
-      if (copy.standing().orElseThrow().waits()) {
-        whole = whole.min(copy.lastWhole(best.reach()));
+      if (copy.contents().orElseThrow().waits()) {
+        whole = whole.min(copy.lastWhole(best.resolved()));
       }
     }
-    if (whole.covers(best.reach())) {
-      return best.reach();
+    if (whole.covers(best.resolved())) {
+      return best.resolved();
     } else if (!whole.lsn().covers(lowestState(best))) {
       notes.add("The site waits for closed tables, but holds no state in which all were whole.");
-      return best.reach();
+      return best.resolved();
     }
     notes.add(
         "The site waits for closed tables, so it ends where every table was whole. What it had applied up to %s is left out."
-            .formatted(best.reach().lsn()));
+            .formatted(best.resolved().lsn()));
     return whole;
   }
 
@@ -180,9 +180,9 @@ final class ReachableServers {
     }
     // Reaching the gate proves that nothing published is missing.
     List<String> notes =
-        new ArrayList<>(inputs.gate().equals(Lsn.ZERO) ? best.doubts() : List.of());
+        new ArrayList<>(inputs.gate().equals(Lsn.ZERO) ? best.caveats() : List.of());
     absent.forEach(problem -> notes.add("Not fenced: " + problem.message() + "."));
-    TimedLsn end = finalMoment(best, notes);
+    TimedLsn end = finalLsn(best, notes);
     return new PromotionDecision(end.lsn(), finalMicros(end, best, inputs, notes), roles, notes);
   }
 
@@ -207,14 +207,14 @@ final class ReachableServers {
     return Math.min(end.micros(), now);
   }
 
-  private Map<SiteServer, Standing> standings() throws SQLException {
-    Map<SiteServer, Standing> copies = new LinkedHashMap<>();
+  private Map<SiteServer, CopyContents> contents() throws SQLException {
+    Map<SiteServer, CopyContents> copies = new LinkedHashMap<>();
     for (SiteServer server : servers) {
       if (!server.isHead()) {
-        server.standing().ifPresent(standing -> copies.put(server, standing));
+        server.contents().ifPresent(contents -> copies.put(server, contents));
       }
     }
-    if (copies.values().stream().map(Standing::replicator).distinct().count() > 1) {
+    if (copies.values().stream().map(CopyContents::replicator).distinct().count() > 1) {
       throw new ConfigException(
           "the site's copies belong to different replicators", "", "Check their URIs.");
     }
@@ -231,10 +231,10 @@ final class ReachableServers {
     return heads;
   }
 
-  private SiteServer furthest(Map<SiteServer, Standing> copies, int shard, int count) {
+  private SiteServer furthest(Map<SiteServer, CopyContents> copies, int shard, int count) {
     return copies.keySet().stream()
         .filter(copy -> copy.shard().number() == shard)
-        .max(Comparator.comparing(copy -> copies.get(copy).reach().lsn()))
+        .max(Comparator.comparing(copy -> copies.get(copy).resolved().lsn()))
         .orElseThrow(
             () ->
                 count == 1

@@ -25,7 +25,7 @@ public final class ReplicationDrain {
   private static final long SETTLE_MILLIS = 500;
   private static final int MOST_ROUNDS = 5;
   private static final long TELL_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final Duration STANDSTILL = Duration.ofSeconds(40);
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(40);
   private static final String WITHOUT_QUEUES =
       "Mend that and try again. To give up what the queues hold, and promote what the replica has,"
           + " run: tidemark promote --source-lost --replica URI";
@@ -47,14 +47,14 @@ public final class ReplicationDrain {
     OldSource source = new OldSource(scope, uri);
     source.checkCanStop();
     listener.say("catching up with the source, which is still taking writes");
-    wholly(source.endOfLog());
+    awaitWithResyncs(source.endOfWal());
     listener.say("making the source read-only, and ending its sessions");
     try {
       source.stopWrites();
       Lsn end;
       do {
-        end = source.endOfLog();
-        wholly(end);
+        end = source.endOfWal();
+        awaitWithResyncs(end);
       } while (source.endEarlierSessions());
       List<String> notes =
           List.of(
@@ -127,7 +127,7 @@ public final class ReplicationDrain {
       Optional<Status> status = StatusClient.ask(config);
       if (!endPause(status) && status.filter(ReplicationDrain::knowsTheGate).isPresent()) {
         return status.get();
-      } else if (System.nanoTime() - since > STANDSTILL.toNanos()) {
+      } else if (System.nanoTime() - since > STALL_TIMEOUT.toNanos()) {
         throw new ProblemException("cannot learn where the queues end", reason(), WITHOUT_QUEUES);
       }
     }
@@ -137,14 +137,14 @@ public final class ReplicationDrain {
    * Waits for the target and also for the tables that are being resynced, without a time limit.
    * Fails if a table will not open by itself, once Tidemark has had time to retry it.
    */
-  private void wholly(Lsn target) throws SQLException, InterruptedException {
+  private void awaitWithResyncs(Lsn target) throws SQLException, InterruptedException {
     to(target);
     long sinceNanos = System.nanoTime();
     for (long toldNanos = sinceNanos - TELL_NANOS; ; Thread.sleep(POLL_MILLIS)) {
       ReachableServers.Best best = reachable.best();
       Map<String, ClosureReason> closed = new TreeMap<>();
       for (SiteServer shard : best.shards()) {
-        closed.putAll(shard.closed(best.reach().lsn()));
+        closed.putAll(shard.closed(best.resolved().lsn()));
       }
       long now = System.nanoTime();
       if (closed.isEmpty()) {
@@ -183,23 +183,23 @@ public final class ReplicationDrain {
     long movedNanos = System.nanoTime();
     for (long toldNanos = movedNanos; ; Thread.sleep(POLL_MILLIS)) {
       ReachableServers.Best best = reachable.best();
-      Lsn reach = best.reach().lsn();
+      Lsn resolved = best.resolved().lsn();
       long now = System.nanoTime();
-      if (reach.covers(target)) {
+      if (resolved.covers(target)) {
         return;
-      } else if (!last.equals(List.of(reach, best.work()))) {
-        last = List.of(reach, best.work());
+      } else if (!last.equals(List.of(resolved, best.work()))) {
+        last = List.of(resolved, best.work());
         movedNanos = now;
-      } else if (now - movedNanos > STANDSTILL.toNanos()) {
+      } else if (now - movedNanos > STALL_TIMEOUT.toNanos()) {
         throw new ProblemException(
-            "the replica stands still at %s, short of %s".formatted(reach, target),
+            "the replica stands still at %s, short of %s".formatted(resolved, target),
             reason(),
             WITHOUT_QUEUES);
       }
       if (now - toldNanos > TELL_NANOS) {
         toldNanos = now;
         endPause(StatusClient.ask(config));
-        listener.say("  at %s of %s. %s".formatted(reach, target, reason()));
+        listener.say("  at %s of %s. %s".formatted(resolved, target, reason()));
       }
     }
   }

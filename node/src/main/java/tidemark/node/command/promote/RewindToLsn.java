@@ -80,7 +80,7 @@ public final class RewindToLsn {
       // Rolled back, so that only the tables that change stay locked.
       session.execute("SAVEPOINT looking");
       boolean changed =
-          session.holds(
+          session.queryBoolean(
               "SELECT EXISTS (SELECT FROM %s WHERE _tm_to > ?)"
                   .formatted(new TableLayout(table).undo()),
               lsn.bits());

@@ -11,7 +11,7 @@ import tidemark.node.base.postgres.Session;
  * terminates the sessions that block an urgent one.
  */
 final class SessionMonitor {
-  private static final long LOOK_MILLIS = 200;
+  private static final long POLL_MILLIS = 200;
   private static final long TELL_NANOS = Duration.ofSeconds(3).toNanos();
 
   private record Watched(String subject, boolean urgent, long sinceNanos) {}
@@ -37,7 +37,7 @@ final class SessionMonitor {
 
   void run() throws SQLException, InterruptedException {
     List<String> earlier = List.of();
-    for (long toldNanos = System.nanoTime(); ; Thread.sleep(LOOK_MILLIS)) {
+    for (long toldNanos = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
       Optional<Watched> step = watched;
       if (step.isEmpty()) {
         continue;

@@ -39,7 +39,7 @@ final class SiteServer {
   private static final Duration SILENCE = Duration.ofSeconds(30);
 
   private static final long READERS_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long READERS_PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long READERS_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
 
   /**
    * What a copy holds: it can give the state at any LSN from {@code collected} to {@code reach}.
@@ -49,10 +49,10 @@ final class SiteServer {
    * @param work changes as long as its slowest channels make progress
    * @param waits whether its site waits for closed tables
    */
-  record Standing(
+  record CopyContents(
       String replicator,
       Lsn collected,
-      TimedLsn reach,
+      TimedLsn resolved,
       long fence,
       boolean proved,
       long work,
@@ -98,12 +98,12 @@ final class SiteServer {
   }
 
   private static Optional<String> place(Session session) throws SQLException {
-    if (PromotedCheck.isSo(session)) {
+    if (PromotedCheck.isPromoted(session)) {
       return Optional.of(session.text("SELECT place FROM tidemark.promotion"));
-    } else if (session.has("tidemark_data.head")) {
+    } else if (session.hasRelation("tidemark_data.head")) {
       return Optional.of(HEAD);
     }
-    return session.has("tidemark_data.setup")
+    return session.hasRelation("tidemark_data.setup")
         ? session.first("SELECT place FROM tidemark_data.setup", row -> row.getString(1))
         : Optional.empty();
   }
@@ -132,12 +132,12 @@ final class SiteServer {
   }
 
   /** Empty for a copy that is still being built. */
-  Optional<Standing> standing() throws SQLException {
+  Optional<CopyContents> contents() throws SQLException {
     return session
         .first(
             Sql.load(SiteServer.class, "standing.sql"),
             row ->
-                new Standing(
+                new CopyContents(
                     row.getString(1),
                     new Lsn(row.getLong(2)),
                     new TimedLsn(new Lsn(row.getLong(3)), row.getLong(7)),
@@ -145,7 +145,7 @@ final class SiteServer {
                     row.getBoolean(5),
                     row.getLong(6),
                     row.getBoolean(8)))
-        .filter(standing -> standing.reach().lsn().covers(standing.collected()));
+        .filter(contents -> contents.resolved().lsn().covers(contents.collected()));
   }
 
   /** The tables that refuse readers at that LSN, by name. */
@@ -157,8 +157,8 @@ final class SiteServer {
   }
 
   /** The last LSN up to this one at which no table was closed; zero if there was none. */
-  TimedLsn lastWhole(TimedLsn reach) throws SQLException {
-    return new CatalogVersions(session).lastWhole(reach);
+  TimedLsn lastWhole(TimedLsn resolved) throws SQLException {
+    return new CatalogVersions(session).lastWhole(resolved);
   }
 
   Published published() throws SQLException {
@@ -171,7 +171,7 @@ final class SiteServer {
 
   /** A column of its row in {@code tidemark.promotion}, if the promotion has got that far. */
   <T> Optional<T> stored(String column, Class<T> type) throws SQLException {
-    return !PromotedCheck.isSo(session)
+    return !PromotedCheck.isPromoted(session)
         ? Optional.empty()
         : session
             .first("SELECT " + column + " FROM tidemark.promotion", row -> row.getString(1))
@@ -191,7 +191,7 @@ final class SiteServer {
    * the old ones are terminated, so afterwards what the server holds is final and durable.
    */
   void fence(PromotionInputs inputs) throws SQLException {
-    if (!PromotedCheck.isSo(session)) {
+    if (!PromotedCheck.isPromoted(session)) {
       begin("the fence", true);
       Map<String, String> values =
           Map.of(
@@ -250,7 +250,7 @@ final class SiteServer {
    * Waits briefly for the snapshots that are open now to end, and then terminates their sessions.
    * They would see the tables as they were before the rewind, with no view to hide that.
    */
-  void outlastReaders() throws SQLException, InterruptedException {
+  void awaitOrEndReaders() throws SQLException, InterruptedException {
     String open =
         """
         SELECT pid || ' ' || virtualxid FROM pg_stat_activity JOIN pg_locks USING (pid)
@@ -260,7 +260,7 @@ final class SiteServer {
     List<String> old = new ArrayList<>(session.texts(open, second.backendPid()));
     for (long started = System.nanoTime(); !old.isEmpty(); ) {
       List<String> pids = old.stream().map(each -> each.split(" ", -1)[0]).toList();
-      if (System.nanoTime() - started > READERS_PATIENCE_NANOS) {
+      if (System.nanoTime() - started > READERS_TIMEOUT_NANOS) {
         throw new ProblemException(
             "readers with old snapshots hold up the promotion of " + uri,
             "They are the processes " + pids + ", and this user may not end them.",

@@ -29,7 +29,7 @@ final class StepRunner {
   }
 
   boolean hasUntried(ConversionPhase phase) throws SQLException {
-    return session.holds(
+    return session.queryBoolean(
         "SELECT EXISTS (SELECT FROM tidemark.promotion_step WHERE phase = ? AND NOT done AND failure IS NULL)",
         phase.name());
   }
@@ -70,7 +70,7 @@ final class StepRunner {
         attempt(step, urgent);
         return true;
       } catch (SQLException e) {
-        if (Database.isAway(e)) {
+        if (Database.isUnavailable(e)) {
           throw e;
         }
         session.execute("ROLLBACK");

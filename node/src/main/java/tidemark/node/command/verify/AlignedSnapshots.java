@@ -59,7 +59,7 @@ final class AlignedSnapshots {
     this.scope = scope;
     wanted = request.copiesIn(config);
     Map<Copy, Waiting> waiting = new ConcurrentHashMap<>();
-    forEachCopy(copy -> waiting.put(copy, announce(copy, request.patience())));
+    forEachCopy(copy -> waiting.put(copy, announce(copy, request.timeout())));
     if (waiting.isEmpty()) {
       throw noCopy();
     }
@@ -77,11 +77,11 @@ final class AlignedSnapshots {
     lsn = export.lsn();
     source = ComparedDatabase.ofSource(scope, database, export, request.jobs());
     relations = source.inSnapshot(session -> SourceRelation.readAll(session, config.selection()));
-    forEachCopy(copy -> waiting.get(copy).snapshot().await(lsn, request.patience()));
+    forEachCopy(copy -> waiting.get(copy).snapshot().await(lsn, request.timeout()));
     for (Site site : request.sitesWithHeadsIn(config)) {
       try {
         if (!failures.keySet().containsAll(site.copies())) {
-          heads.put(site.name(), HeadSnapshot.take(scope, site, lsn, request.patience()));
+          heads.put(site.name(), HeadSnapshot.take(scope, site, lsn, request.timeout()));
         }
       } catch (SQLException e) {
         headFailures.put(site.name(), e);
@@ -90,8 +90,8 @@ final class AlignedSnapshots {
     forEachCopy(
         copy -> {
           Lsn shown = head(copy.site()).map(HeadSnapshot::lsn).orElse(lsn);
-          waiting.get(copy).snapshot().await(shown, request.patience());
-          PastSnapshot.Taken taken = waiting.get(copy).snapshot().takeAt(lsn, request.patience());
+          waiting.get(copy).snapshot().await(shown, request.timeout());
+          PastSnapshot.Taken taken = waiting.get(copy).snapshot().takeAt(lsn, request.timeout());
           ComparedDatabase side =
               new ComparedDatabase(
                   scope, copy.name(), database(copy), taken.begin(), request.jobs());
@@ -133,7 +133,7 @@ final class AlignedSnapshots {
   }
 
   /** Whether a copy or a head is missing for a reason that a later LSN may well resolve. */
-  boolean isUnlucky() {
+  boolean isWorthRetrying() {
     return !headFailures.isEmpty()
         || failures.values().stream().anyMatch(failure -> "40001".equals(failure.getSQLState()));
   }
@@ -145,8 +145,8 @@ final class AlignedSnapshots {
         "Tidemark has to be running, and the replica following the source.");
   }
 
-  private Waiting announce(Copy copy, Duration patience) throws SQLException {
-    Session holder = database(copy).open(scope, "verify").withNetworkTimeout(patience);
+  private Waiting announce(Copy copy, Duration timeout) throws SQLException {
+    Session holder = database(copy).open(scope, "verify").withNetworkTimeout(timeout);
     Setup setup =
         Setup.on(new Installation(holder))
             .orElseThrow(() -> new SQLException("it has not been built yet", "55000"));

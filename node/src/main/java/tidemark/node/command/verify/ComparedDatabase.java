@@ -116,7 +116,7 @@ final class ComparedDatabase {
     } catch (SQLException e) {
       if (watchdog.isEmpty()
           || e.getSQLState() == null
-          || !Database.isAway(e)
+          || !Database.isUnavailable(e)
           || !range.canBeHalved()) {
         throw e;
       } else if (!answered.get()) {

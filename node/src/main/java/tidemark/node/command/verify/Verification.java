@@ -53,7 +53,7 @@ public final class Verification {
         VerifyPass pass = new VerifyPass(snapshots, request.limit());
         if (pass.hasAWholeSite()) {
           compare(pass);
-        } else if (!snapshots.isUnlucky() || number == PASSES - 1) {
+        } else if (!snapshots.isWorthRetrying() || number == PASSES - 1) {
           throw snapshots.noCopy();
         }
       } catch (SQLException | ProblemException e) {

@@ -42,7 +42,7 @@ final class VerifyPass {
   private final List<String> absences;
 
   /** Each team has one copy of every shard of a site. Together the teams include every copy. */
-  private final List<List<Frozen>> teams = new ArrayList<>();
+  private final List<List<Frozen>> copySets = new ArrayList<>();
 
   private final List<ViewCheck> viewChecks = new ArrayList<>();
 
@@ -74,18 +74,18 @@ final class VerifyPass {
         IntStream.range(0, shards.stream().mapToInt(List::size).max().orElseThrow())
             .mapToObj(i -> shards.stream().map(copies -> copies.get(i % copies.size())).toList())
             .toList();
-    teams.addAll(own);
+    copySets.addAll(own);
     if (head.isPresent() || !first.behindHead()) {
       viewChecks.add(new ViewCheck(head, own, hash));
     }
   }
 
   boolean hasAWholeSite() {
-    return !teams.isEmpty();
+    return !copySets.isEmpty();
   }
 
   private Catalog catalog() {
-    return teams.get(0).get(0).snapshot().catalog();
+    return copySets.get(0).get(0).snapshot().catalog();
   }
 
   /** The names of all relations that the source or the replica has, by id. */
@@ -107,7 +107,7 @@ final class VerifyPass {
   /** First its definition, then its stored rows, then what readers get. */
   Result compare(int id, String name) throws Exception {
     Set<Integer> involved = Sets.union(membersOf(id), Set.of(id));
-    for (Frozen each : teams.stream().flatMap(List::stream).toList()) {
+    for (Frozen each : copySets.stream().flatMap(List::stream).toList()) {
       Catalog catalog = each.snapshot().catalog();
       // An unlogged partition closes its parent, and only the replica counts it as a member.
       Stream<Integer> replicatedMembers =
@@ -138,7 +138,7 @@ final class VerifyPass {
     Result stored =
         table.isPresent()
             ? compare(table.get())
-            : new Result(withoutRows(name), !snapshots.isUnlucky());
+            : new Result(withoutRows(name), !snapshots.isWorthRetrying());
     boolean isAlike = stored.outcome().lsn() != null && stored.outcome().differences().isEmpty();
     return isAlike ? checkViews(relation, stored) : stored;
   }
@@ -178,14 +178,14 @@ final class VerifyPass {
     TableScan source = new TableScan(snapshots.source(), original, columns);
     TableScan.Place copied = TableScan.Place.onCopy(table, columns, snapshots.lsn());
     Map<Frozen, TableScan> copies = new LinkedHashMap<>();
-    for (Frozen each : teams.stream().flatMap(List::stream).toList()) {
+    for (Frozen each : copySets.stream().flatMap(List::stream).toList()) {
       copies.put(each, new TableScan(each.side(), copied, columns));
     }
     List<TableScan> all = Stream.concat(Stream.of(source), copies.values().stream()).toList();
     Result result;
     try {
       TableComparison.sideBySide(all, scan -> scan.sums(HashBuckets.ALL));
-      result = new Result(outcome(table, columns, source, copies), !snapshots.isUnlucky());
+      result = new Result(outcome(table, columns, source, copies), !snapshots.isWorthRetrying());
     } catch (SQLException e) {
       result = again(table.qualifiedName(), e.getMessage());
     }
@@ -208,10 +208,11 @@ final class VerifyPass {
       throws Exception {
     Set<VerifyReport.Difference> differences = new LinkedHashSet<>();
     boolean more = false;
-    for (List<Frozen> team : teams) {
-      List<TableScan> shards = team.stream().map(copies::get).toList();
+    for (List<Frozen> copySet : copySets) {
+      List<TableScan> shards = copySet.stream().map(copies::get).toList();
       TableComparison.Found found =
-          new TableComparison(source, shards, columns, key -> home(table, key, team)).find(limit);
+          new TableComparison(source, shards, columns, key -> home(table, key, copySet))
+              .find(limit);
       differences.addAll(found.differences());
       more |= found.more();
     }
@@ -227,10 +228,10 @@ final class VerifyPass {
   }
 
   /** The copy that capture would route this key to. */
-  private static String home(Table table, List<String> key, List<Frozen> team) {
-    List<Integer> slices = team.get(0).plan().slicesOf(table);
+  private static String home(Table table, List<String> key, List<Frozen> copySet) {
+    List<Integer> slices = copySet.get(0).plan().slicesOf(table);
     if (slices.size() > 1 && key.stream().anyMatch(ComparedColumns::mayBeCutShort)) {
-      return team.stream().map(each -> each.copy().name()).collect(Collectors.joining(" or "));
+      return copySet.stream().map(each -> each.copy().name()).collect(Collectors.joining(" or "));
     }
     List<Optional<String>> row =
         new ArrayList<>(Collections.nCopies(table.columns().size(), Optional.empty()));
@@ -238,7 +239,7 @@ final class VerifyPass {
       row.set(table.identity(i), Optional.ofNullable(key.get(i)));
     }
     int channel = new Router.Route(table, new PartitionHash(table), slices).channel(Tuple.of(row));
-    return team.stream()
+    return copySet.stream()
         .map(Frozen::copy)
         .filter(copy -> copy.shard().holds(channel))
         .findAny()

@@ -18,10 +18,10 @@ import tidemark.node.base.config.Site;
  * @param copies names of copies or of sites; all if there are none
  * @param jobs how many queries run at once on each server
  * @param limit how many rows of a table are reported for each copy
- * @param patience how long a copy that is below the LSN may make no progress
+ * @param timeout how long a copy that is below the LSN may make no progress
  */
 public record VerifyRequest(
-    List<String> tables, List<String> copies, int jobs, int limit, Duration patience) {
+    List<String> tables, List<String> copies, int jobs, int limit, Duration timeout) {
 
   /**
    * Only a whole site can show that rows are missing, so at least one copy of every shard is

@@ -30,14 +30,14 @@ final class ViewCheck {
   private record Stored(String copy, int table, List<String> columns) {}
 
   private final Optional<HeadSnapshot> head;
-  private final List<List<Frozen>> teams;
+  private final List<List<Frozen>> copySets;
   private final RowHash hash;
   private final Map<Stored, Sum> sums = new HashMap<>();
 
   /** Each team has one copy of every shard. A head may read any of them. */
-  ViewCheck(Optional<HeadSnapshot> head, List<List<Frozen>> teams, RowHash hash) {
+  ViewCheck(Optional<HeadSnapshot> head, List<List<Frozen>> copySets, RowHash hash) {
     this.head = head;
-    this.teams = teams;
+    this.copySets = copySets;
     this.hash = hash;
   }
 
@@ -57,8 +57,8 @@ final class ViewCheck {
     ComparedColumns columns = ComparedColumns.of(relation, catalog, hash);
     Sum read = asReader(session -> sumOf(relation, columns, session));
     List<Sum> stored = new ArrayList<>();
-    for (List<Frozen> team : teams) {
-      stored.add(stored(relation, catalog, columns, team));
+    for (List<Frozen> copySet : copySets) {
+      stored.add(stored(relation, catalog, columns, copySet));
       if (stored.contains(read)) {
         return Optional.empty();
       }
@@ -83,7 +83,7 @@ final class ViewCheck {
   }
 
   private Frozen first() {
-    return teams.get(0).get(0);
+    return copySets.get(0).get(0);
   }
 
   private <T> T asReader(ComparedDatabase.Query<T> query) throws SQLException {
@@ -117,13 +117,13 @@ final class ViewCheck {
 
   /** A partition is read once for itself and all the parents that have its columns. */
   private Sum stored(
-      SourceRelation relation, Catalog catalog, ComparedColumns columns, List<Frozen> team)
+      SourceRelation relation, Catalog catalog, ComparedColumns columns, List<Frozen> copySet)
       throws Exception {
     Sum total = Sum.NONE;
     for (int member : relation.members()) {
       Table table = catalog.table(member).orElseThrow();
       Map<TableScan, Stored> unread = new HashMap<>();
-      for (Frozen copy : team) {
+      for (Frozen copy : copySet) {
         Stored stored = new Stored(copy.copy().name(), member, columns.all());
         if (!sums.containsKey(stored)) {
           unread.put(
@@ -135,7 +135,7 @@ final class ViewCheck {
         TableComparison.sideBySide(List.copyOf(unread.keySet()), TableScan::total)
             .forEach((scan, sum) -> sums.put(unread.get(scan), sum));
       }
-      for (Frozen copy : team) {
+      for (Frozen copy : copySet) {
         total = total.plus(sums.get(new Stored(copy.copy().name(), member, columns.all())));
       }
     }

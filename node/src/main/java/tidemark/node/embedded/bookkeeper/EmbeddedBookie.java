@@ -65,7 +65,7 @@ final class EmbeddedBookie {
   /** Replays the journal, registers, and then listens. */
   void start() throws Exception {
     for (Journal journal : bookie.getJournals()) {
-      JournalKeys.mend(journal);
+      JournalKeys.repair(journal);
     }
     bookie.start();
     check();

@@ -28,14 +28,14 @@ final class JournalKeys {
   private JournalKeys() {}
 
   /** Must run before the journal is replayed. */
-  static void mend(Journal journal) throws IOException, GeneralSecurityException {
+  static void repair(Journal journal) throws IOException, GeneralSecurityException {
     byte[] key = LedgerClient.key();
     byte[] whole =
         ByteBuffer.allocate(Integer.BYTES + key.length).putInt(key.length).put(key).array();
-    LogMark mark = journal.getLastLogMark().getCurMark();
+    LogMark logMark = journal.getLastLogMark().getCurMark();
     File folder = journal.getJournalDirectory();
-    for (long id : Journal.listJournalIds(folder, each -> each >= mark.getLogFileId())) {
-      Journal.JournalScanner mender =
+    for (long id : Journal.listJournalIds(folder, each -> each >= logMark.getLogFileId())) {
+      Journal.JournalScanner repairer =
           (version, offset, record) -> {
             if (isTorn(record, whole)) {
               File file = new File(folder, Long.toHexString(id) + ".txn");
@@ -43,7 +43,7 @@ final class JournalKeys {
             }
           };
       journal.scanJournal(
-          id, id == mark.getLogFileId() ? mark.getLogFileOffset() : 0, mender, false);
+          id, id == logMark.getLogFileId() ? logMark.getLogFileOffset() : 0, repairer, false);
     }
   }
 

@@ -56,7 +56,7 @@ final class LedgerCopy {
    * ask about. No fence is sent before ZooKeeper records the recovery, so a ledger that is still
    * open in ZooKeeper can go on taking entries.
    */
-  void distrust() throws IOException {
+  void markSuspect() throws IOException {
     bookie.getLedgerStorage().setMasterKey(ledger, key);
     if (metadata.getState() != LedgerMetadata.State.OPEN) {
       bookie.getLedgerStorage().setFenced(ledger);

@@ -33,15 +33,15 @@ import tidemark.node.io.queue.LedgerRepairAssignment;
  */
 final class LedgerRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerRepair.class);
-  private static final long ROUND_MILLIS = 2000;
-  private static final long HURRIED_ROUND_MILLIS = 300;
+  private static final long PASS_MILLIS = 2000;
+  private static final long FAST_PASS_MILLIS = 300;
 
   /**
    * In each pass, every bookie reads the metadata of every ledger. This limits their total rate.
    */
   private static final long RECORDS_PER_SECOND = 500;
 
-  private static final long WRITER_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long WRITER_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final LedgerClient ledgers;
   private final Bookie bookie;
@@ -54,7 +54,7 @@ final class LedgerRepair {
 
   private final long startNanos = System.nanoTime();
   private boolean writerIsGone;
-  private long restMillis = ROUND_MILLIS;
+  private long restMillis = PASS_MILLIS;
   private long fetched;
   private boolean announced;
 
@@ -66,7 +66,7 @@ final class LedgerRepair {
     for (Versioned<LedgerMetadata> found : ledgers.all()) {
       LedgerMetadata ledger = found.getValue();
       if (LedgerRepairAssignment.lists(ledger, self)) {
-        new LedgerCopy(bookie, self, ledger).distrust();
+        new LedgerCopy(bookie, self, ledger).markSuspect();
         if (!ledger.isClosed()) {
           inLimbo.add(ledger.getLedgerId());
         }
@@ -76,13 +76,13 @@ final class LedgerRepair {
 
   void run() throws Exception {
     while (true) {
-      boolean complete = round();
+      boolean complete = repairPass();
       if (complete && (fetched > 0 || !announced)) {
         LOG.info("queue: this node has caught up, fetching {} frames from the others", fetched);
         fetched = 0;
         announced = true;
       }
-      rest(complete ? restMillis : Math.max(HURRIED_ROUND_MILLIS, restMillis / 8));
+      rest(complete ? restMillis : Math.max(FAST_PASS_MILLIS, restMillis / 8));
     }
   }
 
@@ -91,8 +91,8 @@ final class LedgerRepair {
     Set<BookieId> before = ledgers.register().writable();
     for (long left = millis;
         left > 0 && ledgers.register().writable().equals(before);
-        left -= ROUND_MILLIS) {
-      Thread.sleep(Math.min(left, ROUND_MILLIS));
+        left -= PASS_MILLIS) {
+      Thread.sleep(Math.min(left, PASS_MILLIS));
     }
   }
 
@@ -100,13 +100,13 @@ final class LedgerRepair {
    * One repair pass. Returns whether nothing is left to do. Ledgers in limbo come first, since
    * capture may be waiting for them.
    */
-  private boolean round() throws Exception {
+  private boolean repairPass() throws Exception {
     Map<Long, Versioned<LedgerMetadata>> all = new HashMap<>();
     ledgers.all().forEach(ledger -> all.put(ledger.getValue().getLedgerId(), ledger));
     inLimbo.retainAll(all.keySet());
     whole.retainAll(all.keySet());
     writerIsGone |=
-        System.nanoTime() - startNanos > WRITER_PATIENCE_NANOS
+        System.nanoTime() - startNanos > WRITER_TIMEOUT_NANOS
             || inLimbo.stream()
                 .anyMatch(
                     id -> all.get(id).getValue().getState() == LedgerMetadata.State.IN_RECOVERY);
@@ -114,11 +114,11 @@ final class LedgerRepair {
     all.keySet().stream().filter(id -> !inLimbo.contains(id)).sorted().forEach(due::add);
     LedgerRepairAssignment repairAssignment = ledgers.ensembles();
     long records = (long) all.size() * repairAssignment.present().size();
-    restMillis = Math.max(ROUND_MILLIS, 1000 * records / RECORDS_PER_SECOND);
+    restMillis = Math.max(PASS_MILLIS, 1000 * records / RECORDS_PER_SECOND);
     boolean complete = true;
     for (long id : due) {
       try {
-        complete &= mend(all.get(id), repairAssignment);
+        complete &= repair(all.get(id), repairAssignment);
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {
@@ -132,16 +132,16 @@ final class LedgerRepair {
   }
 
   /** Returns false if there is work on the ledger that cannot be done yet. */
-  private boolean mend(Versioned<LedgerMetadata> found, LedgerRepairAssignment repairAssignment)
+  private boolean repair(Versioned<LedgerMetadata> found, LedgerRepairAssignment repairAssignment)
       throws Exception {
     LedgerMetadata ledger = found.getValue();
     long id = ledger.getLedgerId();
     if (inLimbo.contains(id) && ledger.getState() == LedgerMetadata.State.OPEN) {
       LedgerMetadata stopped = LedgerMetadataBuilder.from(ledger).withInRecoveryState().build();
-      return writerIsGone && mend(ledgers.replace(found, stopped), repairAssignment);
+      return writerIsGone && repair(ledgers.replace(found, stopped), repairAssignment);
     }
-    boolean isHeir = repairAssignment.heir(ledger).equals(Optional.of(self));
-    boolean inherits = isHeir && ledger.isClosed();
+    boolean isReplacement = repairAssignment.replacement(ledger).equals(Optional.of(self));
+    boolean inherits = isReplacement && ledger.isClosed();
     boolean unchecked =
         ledger.isClosed() && LedgerRepairAssignment.lists(ledger, self) && !whole.contains(id);
     if (bookie.isReadOnly() && !inLimbo.contains(id)) {
@@ -157,6 +157,6 @@ final class LedgerRepair {
     if (inherits) {
       ledgers.replace(found, repairAssignment.with(ledger, self));
     }
-    return inherits || !isHeir;
+    return inherits || !isReplacement;
   }
 }

@@ -137,7 +137,7 @@ final class PatchedLedgerStorage extends DbLedgerStorage {
         records,
         folders,
         indexFolders,
-        new FusedLog(settings, folders, allocator),
+        new FailStopEntryLogger(settings, folders, allocator),
         statistics,
         allocator,
         0,
@@ -175,8 +175,9 @@ final class PatchedLedgerStorage extends DbLedgerStorage {
    * After a failed write, the entry log has lost track of its position, and would give later
    * entries wrong offsets. Compaction also writes here, outside any checkpoint.
    */
-  private final class FusedLog extends DefaultEntryLogger {
-    FusedLog(ServerConfiguration settings, LedgerDirsManager folders, ByteBufAllocator allocator)
+  private final class FailStopEntryLogger extends DefaultEntryLogger {
+    FailStopEntryLogger(
+        ServerConfiguration settings, LedgerDirsManager folders, ByteBufAllocator allocator)
         throws IOException {
       super(settings, folders, null, NullStatsLogger.INSTANCE, allocator);
     }

@@ -66,7 +66,7 @@ public final class QueueServer {
     EmbeddedBookie server = new EmbeddedBookie(scope, settings);
     UnpackedLibraries.remove();
     BookieCookies.sync(folder);
-    if (config.queue().copies() > 1) {
+    if (config.queue().replicationFactor() > 1) {
       LedgerRepair repair =
           new LedgerRepair(ledgers, server.bookie(), BookieId.parse(settings.getBookieId()));
       server.start();
@@ -103,7 +103,7 @@ public final class QueueServer {
   /** BookKeeper refuses a registered bookie that comes back with an empty disk. */
   private void checkFolder(Path folder, String registeredCookie) throws Exception {
     if (zooKeeper.hasPath(registeredCookie) && BookieCookies.isUnused(folder)) {
-      if (config.queue().copies() > 1) {
+      if (config.queue().replicationFactor() > 1) {
         LOG.warn("queue: this node's disk is empty; it will be filled from the others");
       } else if (zooKeeper.hasPath("/ledgers/idgen")) {
         throw new ProblemException(
@@ -123,7 +123,7 @@ public final class QueueServer {
   private ServerConfiguration settings(Path folder) throws IOException {
     ServerConfiguration settings = new ServerConfiguration();
     settings.setMetadataServiceUri(QueueClient.metadataUri(config));
-    settings.setZkTimeout(ZooKeeperSession.PATIENT_MILLIS);
+    settings.setZkTimeout(ZooKeeperSession.SINGLE_NODE_MILLIS);
     // The default backoff is a whole session timeout, so a node that is back would stay unused.
     settings.setZkRetryBackoffStartMs(100).setZkRetryBackoffMaxMs(500);
     settings.setBookieId(QueueClient.bookieId(config, self));

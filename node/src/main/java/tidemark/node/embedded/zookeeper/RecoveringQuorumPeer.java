@@ -55,18 +55,18 @@ final class RecoveringQuorumPeer extends GuardedQuorumPeer {
   protected Election createElectionAlgorithm(int algorithm) {
     QuorumCnxManager links = createCnxnManager();
     links.listener.start();
-    WaryElection election = new WaryElection(links);
+    RecoveringElection election = new RecoveringElection(links);
     election.start();
     return election;
   }
 
-  private final class WaryElection extends FastLeaderElection {
+  private final class RecoveringElection extends FastLeaderElection {
     private final RecoveryVotes recoveryVotes =
         new RecoveryVotes(getMyId(), getVotingView().size());
     private final RateLimitedLog waiting = new RateLimitedLog(LOG);
     private final long startNanos = System.nanoTime();
 
-    WaryElection(QuorumCnxManager links) {
+    RecoveringElection(QuorumCnxManager links) {
       super(RecoveringQuorumPeer.this, links);
     }
 
@@ -78,7 +78,7 @@ final class RecoveringQuorumPeer extends GuardedQuorumPeer {
         return count;
       }
       recoveryVotes.backed(getVote());
-      if (recoveryVotes.clears(candidate, votes)) {
+      if (recoveryVotes.isSafeToFollow(candidate, votes)) {
         return count;
       }
       if (System.nanoTime() - startNanos > QUIET_NANOS) {

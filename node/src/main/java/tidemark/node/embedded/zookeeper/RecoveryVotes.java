@@ -48,7 +48,7 @@ final class RecoveryVotes {
   }
 
   /** Takes in the members' latest votes, and says whether it is safe to follow the candidate. */
-  boolean clears(Vote candidate, Map<Long, Vote> votes) {
+  boolean isSafeToFollow(Vote candidate, Map<Long, Vote> votes) {
     // That a server follows the candidate is evidence only if our own vote cannot have caused it.
     boolean electedWithoutUs = !backed.contains(new Candidacy(candidate));
     Set<Long> witnesses = new HashSet<>();

@@ -5,10 +5,10 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 
 /** Identifies something that has one leader at a time: the gate, or one capture partition. */
-public record ElectionId(NodeConfig.Role role, int share) {
+public record ElectionId(NodeConfig.Role role, int partitionNumber) {
   /** The election in which this node is a candidate for the role. */
   public static ElectionId of(Config config, NodeConfig node, NodeConfig.Role role) {
-    return new ElectionId(role, role == NodeConfig.Role.CAPTURE ? config.shareOf(node) : 0);
+    return new ElectionId(role, role == NodeConfig.Role.CAPTURE ? config.partitionOf(node) : 0);
   }
 
   public List<NodeConfig> candidates(Config config) {
@@ -20,6 +20,6 @@ public record ElectionId(NodeConfig.Role role, int share) {
   /** Also its name in ZooKeeper. */
   @Override
   public String toString() {
-    return share == 0 ? role.toString() : role + "-" + share;
+    return partitionNumber == 0 ? role.toString() : role + "-" + partitionNumber;
   }
 }

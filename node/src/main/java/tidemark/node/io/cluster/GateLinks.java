@@ -15,19 +15,19 @@ import tidemark.node.base.task.Scope;
 public final class GateLinks {
   /** The exchange of messages with the gate that has the highest term, until that link fails. */
   @FunctionalInterface
-  public interface Talk {
+  public interface Conversation {
     void run(Scope scope, NodeLink link, Message.Welcome welcome) throws Exception;
   }
 
   private record Chosen(Scope scope, int term) {}
 
   private final Message hello;
-  private final Talk talk;
+  private final Conversation talk;
   private final Semaphore floor = new Semaphore(1);
   private Optional<Chosen> chosen = Optional.empty();
 
-  /** Only one {@link Talk} runs at a time. */
-  public GateLinks(Message hello, Talk talk) {
+  /** Only one {@link Conversation} runs at a time. */
+  public GateLinks(Message hello, Conversation talk) {
     this.hello = hello;
     this.talk = talk;
   }

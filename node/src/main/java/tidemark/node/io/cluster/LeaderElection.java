@@ -48,8 +48,9 @@ public final class LeaderElection {
   /** Starts answering the direct heartbeats of leaders. */
   public LeaderElection listen(NodeLinkServer linkServer) {
     linkServer.route(
-        hello -> hello instanceof Message.Pulse pulse && pulse.role().equals(electionId.toString()),
-        (scope, link, hello) -> answer(link, (Message.Pulse) hello));
+        hello ->
+            hello instanceof Message.Heartbeat pulse && pulse.role().equals(electionId.toString()),
+        (scope, link, hello) -> answer(link, (Message.Heartbeat) hello));
     return this;
   }
 
@@ -86,14 +87,14 @@ public final class LeaderElection {
     return candidate.beginTerm(term);
   }
 
-  private void answer(NodeLink link, Message.Pulse first) throws IOException {
-    for (Message.Pulse pulse = first; ; pulse = link.receive(Message.Pulse.class)) {
+  private void answer(NodeLink link, Message.Heartbeat first) throws IOException {
+    for (Message.Heartbeat pulse = first; ; pulse = link.receive(Message.Heartbeat.class)) {
       link.send(heard(pulse));
     }
   }
 
-  private synchronized Message.Pulse heard(Message.Pulse pulse) {
-    return new Message.Pulse(
+  private synchronized Message.Heartbeat heard(Message.Heartbeat pulse) {
+    return new Message.Heartbeat(
         pulse.role(), candidate.acknowledgeHeartbeat(pulse.term(), System.nanoTime()));
   }
 }

@@ -214,11 +214,11 @@ public final class Leadership {
   private void pulse(Scope scope, Config config, NodeConfig rival, Signal due)
       throws IOException, InterruptedException {
     NodeLink link = NodeLink.connect(scope, config, rival);
-    Message.Pulse pulse = new Message.Pulse(electionId.toString(), term.number());
+    Message.Heartbeat pulse = new Message.Heartbeat(electionId.toString(), term.number());
     for (; ; due.await(timeouts.directHeartbeat().toNanos())) {
       long sentNanos = System.nanoTime();
       link.send(pulse);
-      int latest = link.receive(Message.Pulse.class).term();
+      int latest = link.receive(Message.Heartbeat.class).term();
       synchronized (this) {
         lease.rivalAnswered(rival.name(), latest, sentNanos);
         notifyAll();

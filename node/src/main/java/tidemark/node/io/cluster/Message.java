@@ -12,7 +12,7 @@ import tidemark.core.publish.ResolvedLsn;
 /** What travels on a {@link NodeLink}. */
 public sealed interface Message {
   /** Why a channel is not moving. Decisions use the {@code kind}; the reason is for people. */
-  record Trouble(int channel, Kind kind, String reason) {
+  record ChannelProblem(int channel, Kind kind, String reason) {
     public enum Kind {
       OTHER,
       AWAITS_HANDOVER,
@@ -44,7 +44,7 @@ public sealed interface Message {
   record Welcome(int term, long queues) implements Message {}
 
   /** From a role's leader to a rival, which answers with the latest term that it has seen. */
-  record Pulse(String role, int term) implements Message {}
+  record Heartbeat(String role, int term) implements Message {}
 
   /** From {@code tidemark status}; the gate answers with {@link StatusAnswer}. */
   record StatusRequest() implements Message {}
@@ -73,19 +73,19 @@ public sealed interface Message {
    * From capture to the gate: the channels' watermarks.
    *
    * @param read how far the source's WAL has been read
-   * @param vouched the watermark of each of its channels that is not among the {@code ends}. Such a
-   *     channel has had no frame since it was last listed on this link, so idle channels take no
-   *     space.
+   * @param defaultWatermark the watermark of each of its channels that is not among the {@code
+   *     ends}. Such a channel has had no frame since it was last listed on this link, so idle
+   *     channels take no space.
    * @param throttle why reading has stopped; empty if it has not
    * @param trimmedBytes how much has been trimmed from its channels' queues since they began
    * @param holdBefore the commit that closed a table, while the sites that wait for closed tables
    *     should not apply it; otherwise zero
    */
-  record Marks(
+  record Watermarks(
       TimedLsn read,
-      TimedLsn vouched,
+      TimedLsn defaultWatermark,
       List<End> ends,
-      List<Trouble> troubles,
+      List<ChannelProblem> problems,
       Optional<Capture.Throttle> throttle,
       long trimmedBytes,
       TimedLsn holdBefore)
@@ -108,30 +108,34 @@ public sealed interface Message {
   record Placement(String copy, long epoch, List<Integer> channels, int connections) {}
 
   /** The apply limit for one assignment, with the end of each of its channels' queues. */
-  record Cleared(Placement placement, TimedLsn gate, TimedLsn limit, List<QueueEnd> ends) {}
+  record AssignmentLimit(Placement placement, TimedLsn gate, TimedLsn limit, List<QueueEnd> ends) {}
 
   /** From the gate to an apply node: all its assignments, with their apply limits. */
-  record Clearances(List<Cleared> shifts) implements Message {}
+  record ApplyLimits(List<AssignmentLimit> assignments) implements Message {}
 
   /**
    * The resolved LSN of each channel of an assignment.
    *
    * @param commits changes whenever any cursor has moved
    */
-  record Reached(
-      String copy, long epoch, long commits, List<ResolvedLsn> reaches, List<Trouble> troubles) {}
+  record AssignmentProgress(
+      String copy,
+      long epoch,
+      long commits,
+      List<ResolvedLsn> resolved,
+      List<ChannelProblem> problems) {}
 
   /** From an apply node to the gate. */
-  record Reaches(List<Reached> shifts) implements Message {}
+  record ApplyProgress(List<AssignmentProgress> assignments) implements Message {}
 
   /** An apply node's first message to capture, which opens a link for pushed frames. */
-  record FeedHello(long queues) implements Message {}
+  record PushHello(long queues) implements Message {}
 
   /** From an apply node to capture: the channels whose frames it is ready for. */
-  record Wanted(List<Integer> channels) implements Message {}
+  record WantedChannels(List<Integer> channels) implements Message {}
 
   /** From capture to an apply node: frames that have just become durable. */
-  record Fed(List<Frame> frames) implements Message {
+  record PushedFrames(List<Frame> frames) implements Message {
     /** Nothing waits for a frame push link that has died, so both ends may be slow to notice. */
     public static final Duration REPEAT = Duration.ofMillis(500);
   }

@@ -29,8 +29,8 @@ final class MessageCodec {
       out.int8('w');
     } else if (message instanceof Message.Welcome welcome) {
       out.int8('W').int32(welcome.term()).int64(welcome.queues());
-    } else if (message instanceof Message.Pulse pulse) {
-      out.int8('p').text(pulse.role()).int32(pulse.term());
+    } else if (message instanceof Message.Heartbeat heartbeat) {
+      out.int8('p').text(heartbeat.role()).int32(heartbeat.term());
     } else if (message instanceof Message.StatusRequest) {
       out.int8('s');
     } else if (message instanceof Message.StatusAnswer answer) {
@@ -39,23 +39,23 @@ final class MessageCodec {
       out.int8('z').flag(request.pause());
     } else if (message instanceof Message.PauseAnswer answer) {
       out.int8('Z').int64(answer.at().bits()).text(answer.refusal());
-    } else if (message instanceof Message.Marks marks) {
-      write(marks, out.int8('M'));
+    } else if (message instanceof Message.Watermarks watermarks) {
+      write(watermarks, out.int8('M'));
     } else if (message instanceof Message.Durable durable) {
       out.int8('D').int64(durable.consistent().bits());
       out.list(durable.frames(), (frames, to) -> to.varint(frames)).varint(durable.bytes());
-    } else if (message instanceof Message.Clearances clearances) {
-      out.int8('C').list(clearances.shifts(), MessageCodec::write);
-    } else if (message instanceof Message.Reaches reaches) {
-      out.int8('R').list(reaches.shifts(), MessageCodec::write);
-    } else if (message instanceof Message.FeedHello hello) {
+    } else if (message instanceof Message.ApplyLimits applyLimits) {
+      out.int8('C').list(applyLimits.assignments(), MessageCodec::write);
+    } else if (message instanceof Message.ApplyProgress resolved) {
+      out.int8('R').list(resolved.assignments(), MessageCodec::write);
+    } else if (message instanceof Message.PushHello hello) {
       out.int8('f').int64(hello.queues());
-    } else if (message instanceof Message.Wanted wanted) {
+    } else if (message instanceof Message.WantedChannels wanted) {
       out.int8('n').list(wanted.channels(), (channel, to) -> to.int16(channel));
-    } else if (message instanceof Message.Fed fed) {
+    } else if (message instanceof Message.PushedFrames fed) {
       out.int8('F').list(fed.frames(), (frame, to) -> to.block(frame.encode()));
     }
-    return out.sealed();
+    return out.withChecksum();
   }
 
   static Message decode(byte[] bytes) {
@@ -70,41 +70,42 @@ final class MessageCodec {
           case 'a' -> new Message.ApplyHello(in.text(), in.int64());
           case 'w' -> new Message.Wait();
           case 'W' -> new Message.Welcome(in.int32(), in.int64());
-          case 'p' -> new Message.Pulse(in.text(), in.int32());
+          case 'p' -> new Message.Heartbeat(in.text(), in.int32());
           case 's' -> new Message.StatusRequest();
           case 'S' -> new Message.StatusAnswer(in.text());
           case 'z' -> new Message.PauseRequest(in.flag());
           case 'Z' -> new Message.PauseAnswer(new Lsn(in.int64()), in.text());
-          case 'M' -> marks(in);
+          case 'M' -> watermarks(in);
           case 'D' ->
               new Message.Durable(new Lsn(in.int64()), in.list(ByteReader::varint), in.varint());
-          case 'C' -> new Message.Clearances(in.list(MessageCodec::cleared));
-          case 'R' -> new Message.Reaches(in.list(MessageCodec::reached));
-          case 'f' -> new Message.FeedHello(in.int64());
-          case 'n' -> new Message.Wanted(in.list(ByteReader::int16));
-          case 'F' -> new Message.Fed(in.list(from -> Frame.decode(from.block())));
+          case 'C' -> new Message.ApplyLimits(in.list(MessageCodec::assignmentLimit));
+          case 'R' -> new Message.ApplyProgress(in.list(MessageCodec::assignmentProgress));
+          case 'f' -> new Message.PushHello(in.int64());
+          case 'n' -> new Message.WantedChannels(in.list(ByteReader::int16));
+          case 'F' -> new Message.PushedFrames(in.list(from -> Frame.decode(from.block())));
           default -> throw in.corrupt("its tag is unknown: " + tag);
         };
-    in.expectSeal();
+    in.expectChecksum();
     return message;
   }
 
-  private static void write(Message.Marks marks, ByteWriter out) {
-    marks.read().writeTo(out);
-    marks.vouched().writeTo(out);
-    out.list(marks.ends(), MessageCodec::write).list(marks.troubles(), MessageCodec::write);
-    out.flag(marks.throttle().isPresent());
-    marks.throttle().ifPresent(throttle -> out.text(throttle.name()));
-    out.varint(marks.trimmedBytes());
-    marks.holdBefore().writeTo(out);
+  private static void write(Message.Watermarks watermarks, ByteWriter out) {
+    watermarks.read().writeTo(out);
+    watermarks.defaultWatermark().writeTo(out);
+    out.list(watermarks.ends(), MessageCodec::write)
+        .list(watermarks.problems(), MessageCodec::write);
+    out.flag(watermarks.throttle().isPresent());
+    watermarks.throttle().ifPresent(throttle -> out.text(throttle.name()));
+    out.varint(watermarks.trimmedBytes());
+    watermarks.holdBefore().writeTo(out);
   }
 
-  private static Message.Marks marks(ByteReader in) {
-    return new Message.Marks(
+  private static Message.Watermarks watermarks(ByteReader in) {
+    return new Message.Watermarks(
         TimedLsn.read(in),
         TimedLsn.read(in),
         in.list(MessageCodec::end),
-        troubles(in),
+        problems(in),
         in.flag() ? Optional.of(constant(in, Capture.Throttle.class)) : Optional.empty(),
         in.varint(),
         TimedLsn.read(in));
@@ -118,42 +119,43 @@ final class MessageCodec {
     return new Message.End(in.int16(), QueueEnd.read(in));
   }
 
-  private static void write(Message.Trouble trouble, ByteWriter out) {
-    out.int16(trouble.channel()).text(trouble.kind().name()).text(trouble.reason());
+  private static void write(Message.ChannelProblem problem, ByteWriter out) {
+    out.int16(problem.channel()).text(problem.kind().name()).text(problem.reason());
   }
 
-  private static void write(Message.Cleared cleared, ByteWriter out) {
-    Message.Placement placed = cleared.placement();
+  private static void write(Message.AssignmentLimit limit, ByteWriter out) {
+    Message.Placement placed = limit.placement();
     out.text(placed.copy()).varint(placed.epoch());
     out.list(placed.channels(), (channel, to) -> to.int16(channel)).int16(placed.connections());
-    cleared.gate().writeTo(out);
-    cleared.limit().writeTo(out);
-    out.list(cleared.ends(), QueueEnd::writeTo);
+    limit.gate().writeTo(out);
+    limit.limit().writeTo(out);
+    out.list(limit.ends(), QueueEnd::writeTo);
   }
 
-  private static void write(Message.Reached reached, ByteWriter out) {
+  private static void write(Message.AssignmentProgress reached, ByteWriter out) {
     out.text(reached.copy()).varint(reached.epoch()).varint(reached.commits());
-    out.list(reached.reaches(), ResolvedLsn::writeTo).list(reached.troubles(), MessageCodec::write);
+    out.list(reached.resolved(), ResolvedLsn::writeTo)
+        .list(reached.problems(), MessageCodec::write);
   }
 
-  private static Message.Cleared cleared(ByteReader in) {
-    return new Message.Cleared(
+  private static Message.AssignmentLimit assignmentLimit(ByteReader in) {
+    return new Message.AssignmentLimit(
         new Message.Placement(in.text(), in.varint(), in.list(ByteReader::int16), in.int16()),
         TimedLsn.read(in),
         TimedLsn.read(in),
         in.list(QueueEnd::read));
   }
 
-  private static Message.Reached reached(ByteReader in) {
-    return new Message.Reached(
-        in.text(), in.varint(), in.varint(), in.list(ResolvedLsn::read), troubles(in));
+  private static Message.AssignmentProgress assignmentProgress(ByteReader in) {
+    return new Message.AssignmentProgress(
+        in.text(), in.varint(), in.varint(), in.list(ResolvedLsn::read), problems(in));
   }
 
-  private static List<Message.Trouble> troubles(ByteReader in) {
+  private static List<Message.ChannelProblem> problems(ByteReader in) {
     return in.list(
         from ->
-            new Message.Trouble(
-                from.int16(), constant(from, Message.Trouble.Kind.class), from.text()));
+            new Message.ChannelProblem(
+                from.int16(), constant(from, Message.ChannelProblem.Kind.class), from.text()));
   }
 
   private static <T extends Enum<T>> T constant(ByteReader in, Class<T> type) {

@@ -25,11 +25,11 @@ public final class NodeLinkServer {
 
   /** Serves one link, which is closed when it returns or its scope fails. */
   @FunctionalInterface
-  public interface Line {
+  public interface LinkHandler {
     void serve(Scope scope, NodeLink link, Message hello) throws Exception;
   }
 
-  private record Route(Predicate<Message> greeting, Line line) {}
+  private record Route(Predicate<Message> greeting, LinkHandler handler) {}
 
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(256);
@@ -41,7 +41,7 @@ public final class NodeLinkServer {
     identity = ReplicatorIdentity.of(config);
   }
 
-  public void route(Predicate<Message> greeting, Line line) {
+  public void route(Predicate<Message> greeting, LinkHandler line) {
     routes.add(new Route(greeting, line));
   }
 
@@ -66,7 +66,7 @@ public final class NodeLinkServer {
           () -> {
             try (Scope scope = new Scope()) {
               scope.own(socket);
-              scope.runAside("link", () -> serve(scope, socket));
+              scope.runInterruptibly("link", () -> serve(scope, socket));
             } catch (IOException | ProblemException e) {
               LOG.debug("a link has ended", e); // A node reconnects; a stranger is turned away.
             } finally {
@@ -100,7 +100,7 @@ public final class NodeLinkServer {
     handshakeLimiter.leave(socket);
     for (Route route : routes) {
       if (route.greeting().test(hello)) {
-        route.line().serve(scope, link, hello);
+        route.handler().serve(scope, link, hello);
         return;
       }
     }

@@ -20,7 +20,7 @@ import tidemark.node.base.security.ExistingTls;
 /** A node's ZooKeeper client. Values are compressed JSON under {@code /tidemark}. */
 public final class ZooKeeperSession implements AutoCloseable {
   /** The session timeout for a single node, where no other could take over. */
-  public static final int PATIENT_MILLIS = 20_000;
+  public static final int SINGLE_NODE_MILLIS = 20_000;
 
   /** Nothing depends on the session. This only sets how soon the client leaves a silent server. */
   private static final int FAILOVER_MILLIS = 2_500;
@@ -45,7 +45,7 @@ public final class ZooKeeperSession implements AutoCloseable {
                     .filter(name -> !name.isEmpty())
                     .orElse(null))
             .ensembleTracker(false)
-            .sessionTimeoutMs(config.isAlone() ? PATIENT_MILLIS : FAILOVER_MILLIS)
+            .sessionTimeoutMs(config.isAlone() ? SINGLE_NODE_MILLIS : FAILOVER_MILLIS)
             .connectionTimeoutMs(FAILOVER_MILLIS)
             .retryPolicy(new RetryNTimes(3, 100))
             .build();

@@ -65,7 +65,7 @@ public final class DefinitionReader {
         latest = Optional.of(readAll(look));
         fingerprint = look.fingerprint();
       } catch (SQLException e) {
-        if (Database.isAway(e) || (!Database.isLockWait(e) && isStill(look))) {
+        if (Database.isUnavailable(e) || (!Database.isLockWait(e) && isStill(look))) {
           throw e;
         }
         return Optional.empty();
@@ -86,7 +86,7 @@ public final class DefinitionReader {
   private Look look() throws SQLException {
     Lsn lsn = endOfWal();
     long micros = source.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::int8");
-    return new Look(lsn, micros, source.holds(ANY_TABLE_LOCKED), source.text(FINGERPRINT));
+    return new Look(lsn, micros, source.queryBoolean(ANY_TABLE_LOCKED), source.text(FINGERPRINT));
   }
 
   private boolean isStill(Look earlier) throws SQLException {

@@ -50,9 +50,10 @@ public final class DefinitionWatch {
   public static void start(Scope scope, Config config, long queues, UnreadDdl unread) {
     if (config.source() instanceof DatabaseUri source) {
       DefinitionWatch watch = new DefinitionWatch(queues, unread);
-      scope.keepQuietly("reading definitions", own -> watch.read(open(own, source)));
+      scope.spawnQuietlyWithRetry("reading definitions", own -> watch.read(open(own, source)));
       for (Copy copy : config.copies()) {
-        scope.keepQuietly("storing definitions", own -> watch.write(open(own, copy.uri())));
+        scope.spawnQuietlyWithRetry(
+            "storing definitions", own -> watch.write(open(own, copy.uri())));
       }
     }
   }
@@ -82,7 +83,7 @@ public final class DefinitionWatch {
       throws SQLException {
     String[] xids =
         commits.stream().map(each -> Integer.toUnsignedString(each.xid())).toArray(String[]::new);
-    return xids.length == 0 || !source.holds(ANY_STILL_COMMITTING, (Object) xids);
+    return xids.length == 0 || !source.queryBoolean(ANY_STILL_COMMITTING, (Object) xids);
   }
 
   private void rest(long workedMillis) throws InterruptedException {

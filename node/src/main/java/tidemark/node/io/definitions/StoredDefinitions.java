@@ -42,7 +42,7 @@ public final class StoredDefinitions {
   void store(DefinitionReading reading, long queues) throws SQLException {
     long lsn = reading.lsn().bits();
     long until = reading.unchangedUntil().bits();
-    if (copy.holds("SELECT true FROM tidemark.definitions WHERE lsn = ?", lsn)) {
+    if (copy.queryBoolean("SELECT true FROM tidemark.definitions WHERE lsn = ?", lsn)) {
       copy.call(
           """
           UPDATE tidemark.definitions SET unchanged_until = greatest(unchanged_until, ?), seen_micros = ?, missed_ddl = ?
@@ -53,7 +53,7 @@ public final class StoredDefinitions {
           reading.missedDdl().bits(),
           queues,
           lsn);
-    } else if (copy.holds("SELECT queues = ? FROM tidemark_data.setup", queues)) {
+    } else if (copy.queryBoolean("SELECT queues = ? FROM tidemark_data.setup", queues)) {
       copy.execute(insertion(reading) + "; " + PRUNE);
     }
   }

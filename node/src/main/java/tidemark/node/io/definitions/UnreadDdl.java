@@ -34,10 +34,10 @@ public final class UnreadDdl {
 
   /** Has to be given every event of the stream, before unsigned messages are dropped. */
   public void see(WalEvent event) {
-    if (event instanceof WalEvent.Notice notice
-        && notice.prefix().equals(prefix)
-        && notice.content().equals("ddl")) {
-      openTransactions.add(notice.context().xid());
+    if (event instanceof WalEvent.LogicalMessage logicalMessage
+        && logicalMessage.prefix().equals(prefix)
+        && logicalMessage.content().equals("ddl")) {
+      openTransactions.add(logicalMessage.context().xid());
     } else if (event instanceof WalEvent.Abort abort && abort.context().savepoint() == 0) {
       openTransactions.remove(abort.context().xid());
     } else if (event instanceof WalEvent.Commit commit

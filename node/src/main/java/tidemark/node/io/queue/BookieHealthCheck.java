@@ -20,12 +20,12 @@ public final class BookieHealthCheck {
   private static final long CALL_MILLIS = 200;
   private static final long NO_SUCH_LEDGER = Long.MAX_VALUE;
 
-  private static final class Attendance {
+  private static final class BookieProbe {
     boolean asked;
     boolean failed;
   }
 
-  private final Map<BookieId, Attendance> nodes = new HashMap<>();
+  private final Map<BookieId, BookieProbe> nodes = new HashMap<>();
   private long changes;
   private final AtomicLong latestAcknowledgedNanos = new AtomicLong(System.nanoTime());
 
@@ -62,7 +62,7 @@ public final class BookieHealthCheck {
     }
     nodes.keySet().retainAll(writable);
     for (BookieId id : writable) {
-      Attendance node = nodes.computeIfAbsent(id, unused -> new Attendance());
+      BookieProbe node = nodes.computeIfAbsent(id, unused -> new BookieProbe());
       if (!node.asked) {
         node.asked = true;
         bookies.readEntry(
@@ -76,7 +76,7 @@ public final class BookieHealthCheck {
     }
   }
 
-  private synchronized void answered(Attendance node, int code) {
+  private synchronized void answered(BookieProbe node, int code) {
     node.asked = false;
     boolean there = code == BKException.Code.NoSuchLedgerExistsException;
     changes += there && node.failed ? 1 : 0;

@@ -12,17 +12,17 @@ public final class BookieRegistrations {
   private BookieRegistrations() {}
 
   /** For each bookie that accepts no frames, by name, the reason. */
-  public static Map<String, String> troubles(Config config, ZooKeeperSession zooKeeper)
+  public static Map<String, String> problems(Config config, ZooKeeperSession zooKeeper)
       throws Exception {
     List<String> writable = zooKeeper.childrenOfPath("/ledgers/available");
-    Map<String, String> troubles = new HashMap<>();
+    Map<String, String> problems = new HashMap<>();
     for (NodeConfig node : config.membersWith(NodeConfig.Role.QUEUE)) {
       String id = QueueClient.bookieId(config, node);
       if (!writable.contains(id)) {
         boolean full = zooKeeper.hasPath("/ledgers/available/readonly/" + id);
-        troubles.put(node.name(), full ? "its disk is full" : "its queue is not open");
+        problems.put(node.name(), full ? "its disk is full" : "its queue is not open");
       }
     }
-    return troubles;
+    return problems;
   }
 }

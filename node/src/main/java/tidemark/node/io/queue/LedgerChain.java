@@ -22,7 +22,7 @@ record LedgerChain(long attempt, List<Segment> segments, List<Long> dropped) {
    * @param number one more than that of the segment before it
    */
   record Segment(long number, long ledger, QueueOffset start) {
-    QueueEnd.Segment brief() {
+    QueueEnd.Segment summary() {
       return new QueueEnd.Segment(number, ledger, start.frames());
     }
   }

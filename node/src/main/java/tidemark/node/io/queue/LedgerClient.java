@@ -69,11 +69,11 @@ public final class LedgerClient implements AutoCloseable {
    * fewer, down to the ack quorum.
    */
   LedgerHandle create(long attempt) throws Exception {
-    int copies = config.queue().copies();
-    int acknowledged = copies / 2 + 1;
+    int replicationFactor = config.queue().replicationFactor();
+    int acknowledged = replicationFactor / 2 + 1;
     Map<String, byte[]> label =
         Map.of(ATTEMPT, Long.toString(attempt).getBytes(UTF_8), OWNER, owner);
-    for (int nodes = copies; nodes >= acknowledged; nodes--) {
+    for (int nodes = replicationFactor; nodes >= acknowledged; nodes--) {
       try {
         return client().createLedger(nodes, nodes, acknowledged, DIGEST, NO_PASSWORD, label);
       } catch (BKException.BKNotEnoughBookiesException e) {
@@ -171,7 +171,7 @@ public final class LedgerClient implements AutoCloseable {
     connection().catchUp();
     List<Versioned<LedgerMetadata>> all = new ArrayList<>();
     LedgerManager records = client().getLedgerManager();
-    for (var ranges = records.getLedgerRanges(ZooKeeperSession.PATIENT_MILLIS);
+    for (var ranges = records.getLedgerRanges(ZooKeeperSession.SINGLE_NODE_MILLIS);
         ranges.hasNext(); ) {
       for (var read :
           ranges.next().getLedgers().stream().map(records::readLedgerMetadata).toList()) {
@@ -223,7 +223,7 @@ public final class LedgerClient implements AutoCloseable {
     Set<BookieId> writable = register.getWritableBookies().get().getValue();
     Set<BookieId> present = new HashSet<>(register.getReadOnlyBookies().get().getValue());
     present.addAll(writable);
-    return new LedgerRepairAssignment(config.queue().copies(), present, writable);
+    return new LedgerRepairAssignment(config.queue().replicationFactor(), present, writable);
   }
 
   /**
@@ -255,7 +255,7 @@ public final class LedgerClient implements AutoCloseable {
    * Runs the steps of a takeover on a scratch ledger, so that the code is loaded and the
    * connections are open.
    */
-  public void rehearse(BooleanSupplier hasTime) throws Exception {
+  public void warmUpTakeover(BooleanSupplier hasTime) throws Exception {
     LedgerHandle written = create(0);
     try {
       written.addEntry(new byte[1]);

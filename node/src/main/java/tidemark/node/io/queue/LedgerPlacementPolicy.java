@@ -50,7 +50,11 @@ public final class LedgerPlacementPolicy extends RackawareEnsemblePlacementPolic
 
   @Override
   public synchronized PlacementResult<List<BookieId>> newEnsemble(
-      int size, int copies, int acknowledged, Map<String, byte[]> label, Set<BookieId> excluded)
+      int size,
+      int replicationFactor,
+      int acknowledged,
+      Map<String, byte[]> label,
+      Set<BookieId> excluded)
       throws BKNotEnoughBookiesException {
     List<BookieId> absent = absent();
     int present = Math.min(size, writable().size());

@@ -19,8 +19,8 @@ import org.apache.bookkeeper.util.ByteBufList;
  * next is asked as soon as one fails or is slow, and the first good answer counts.
  */
 final class LedgerRead {
-  private static final long FIRST_PATIENCE_MILLIS = 50;
-  private static final long LONGEST_PATIENCE_MILLIS = 400;
+  private static final long FIRST_TIMEOUT_MILLIS = 50;
+  private static final long MAX_TIMEOUT_MILLIS = 400;
 
   /** At least the first entry, and more within both bounds. */
   record Range(long ledger, DigestManager digest, long first, int entries, long bytes) {}
@@ -33,7 +33,7 @@ final class LedgerRead {
   private final CompletableFuture<Answer> answer = new CompletableFuture<>();
   private final List<String> failures = new ArrayList<>();
   private int asked;
-  private long patienceMillis = FIRST_PATIENCE_MILLIS;
+  private long timeoutMillis = FIRST_TIMEOUT_MILLIS;
   private Future<?> timer = CompletableFuture.completedFuture(null);
 
   private LedgerRead(ClientContext client, Range range, List<BookieId> nodes) {
@@ -59,7 +59,7 @@ final class LedgerRead {
     }
     BookieId node = nodes.get(asked++);
     if (asked < nodes.size()) {
-      timer = client.getScheduler().schedule(this::hurry, patienceMillis, TimeUnit.MILLISECONDS);
+      timer = client.getScheduler().schedule(this::hurry, timeoutMillis, TimeUnit.MILLISECONDS);
     }
     client
         .getBookieClient()
@@ -75,7 +75,7 @@ final class LedgerRead {
   }
 
   private synchronized void hurry() {
-    patienceMillis = Math.min(LONGEST_PATIENCE_MILLIS, 2 * patienceMillis);
+    timeoutMillis = Math.min(MAX_TIMEOUT_MILLIS, 2 * timeoutMillis);
     askNext();
   }
 

@@ -15,7 +15,8 @@ import org.apache.bookkeeper.net.BookieId;
  *
  * @param present the registered bookies, including those with a full disk
  */
-public record LedgerRepairAssignment(int copies, Set<BookieId> present, Set<BookieId> writable) {
+public record LedgerRepairAssignment(
+    int replicationFactor, Set<BookieId> present, Set<BookieId> writable) {
   /** Whether the ledger lists the bookie among those that hold it. */
   public static boolean lists(LedgerMetadata ledger, BookieId node) {
     return ledger.getAllEnsembles().values().stream().anyMatch(nodes -> nodes.contains(node));
@@ -25,8 +26,8 @@ public record LedgerRepairAssignment(int copies, Set<BookieId> present, Set<Book
    * The bookie that is to take on a replica of the ledger, if it lacks one. Every bookie computes
    * the same answer, and ledgers are spread among them.
    */
-  public Optional<BookieId> heir(LedgerMetadata ledger) {
-    if (ledger.getEnsembleSize() < copies
+  public Optional<BookieId> replacement(LedgerMetadata ledger) {
+    if (ledger.getEnsembleSize() < replicationFactor
         && ledger.getAllEnsembles().values().stream().anyMatch(nodes -> spare(nodes).isEmpty())) {
       return Optional.empty();
     }
@@ -40,8 +41,8 @@ public record LedgerRepairAssignment(int copies, Set<BookieId> present, Set<Book
   }
 
   /** The ledger with one more replica, on a bookie that holds all its entries already. */
-  public LedgerMetadata with(LedgerMetadata ledger, BookieId heir) {
-    int size = ledger.getEnsembleSize() + (ledger.getEnsembleSize() < copies ? 1 : 0);
+  public LedgerMetadata with(LedgerMetadata ledger, BookieId replacement) {
+    int size = ledger.getEnsembleSize() + (ledger.getEnsembleSize() < replicationFactor ? 1 : 0);
     LedgerMetadataBuilder wider =
         LedgerMetadataBuilder.create()
             .withId(ledger.getLedgerId())
@@ -55,7 +56,7 @@ public record LedgerRepairAssignment(int copies, Set<BookieId> present, Set<Book
             .withAckQuorumSize(ledger.getAckQuorumSize());
     ledger
         .getAllEnsembles()
-        .forEach((first, nodes) -> wider.newEnsembleEntry(first, with(nodes, heir, size)));
+        .forEach((first, nodes) -> wider.newEnsembleEntry(first, with(nodes, replacement, size)));
     return wider
         .withClosedState()
         .withLastEntryId(ledger.getLastEntryId())
@@ -63,22 +64,22 @@ public record LedgerRepairAssignment(int copies, Set<BookieId> present, Set<Book
         .build();
   }
 
-  private List<BookieId> with(List<BookieId> nodes, BookieId heir, int size) {
+  private List<BookieId> with(List<BookieId> nodes, BookieId replacement, int size) {
     List<BookieId> changed = new ArrayList<>(nodes);
     if (nodes.size() < size) {
       // All ensembles of a ledger have one size. A bookie that is listed fetches what it lacks.
-      changed.add(nodes.contains(heir) ? spare(nodes).get(0) : heir);
-    } else if (!nodes.contains(heir)) {
+      changed.add(nodes.contains(replacement) ? spare(nodes).get(0) : replacement);
+    } else if (!nodes.contains(replacement)) {
       nodes.stream()
           .filter(node -> !present.contains(node))
           .findFirst()
-          .ifPresent(gone -> changed.set(nodes.indexOf(gone), heir));
+          .ifPresent(gone -> changed.set(nodes.indexOf(gone), replacement));
     }
     return changed;
   }
 
   private boolean isShort(List<BookieId> nodes) {
-    return nodes.stream().filter(present::contains).count() < copies;
+    return nodes.stream().filter(present::contains).count() < replicationFactor;
   }
 
   private List<BookieId> spare(List<BookieId> nodes) {

@@ -48,7 +48,7 @@ public final class QueueClient implements AutoCloseable {
               ZooKeeperClient.newBuilder()
                   .connectString(metadata.getAuthority().replace(';', ','))
                   .sessionTimeoutMs(
-                      config.isAlone() ? ZooKeeperSession.PATIENT_MILLIS : SESSION_MILLIS)
+                      config.isAlone() ? ZooKeeperSession.SINGLE_NODE_MILLIS : SESSION_MILLIS)
                   .operationRetryPolicy(
                       new BoundExponentialBackoffRetryPolicy(50, 200, Integer.MAX_VALUE))
                   .build());

@@ -58,7 +58,7 @@ public final class QueueWriter implements AutoCloseable {
       Consumer<Frame> acknowledged,
       Consumer<Exception> ended,
       long windowBytes,
-      SpillArea parking) {}
+      SpillArea spillArea) {}
 
   private final Shared shared;
   private final ClaimedLedgerChain chain;
@@ -88,8 +88,8 @@ public final class QueueWriter implements AutoCloseable {
     this.rolloverBytes = rolloverBytes;
     chain = new ClaimedLedgerChain(shared.ledgers(), queue, shared.attempt());
     durable = chain.fence(queue).orElse(QueueOffset.start(start));
-    unsent = new UnsentFrames(shared.parking());
-    segment = chain.chain().last().map(LedgerChain.Segment::brief).orElse(QueueEnd.Segment.NONE);
+    unsent = new UnsentFrames(shared.spillArea());
+    segment = chain.chain().last().map(LedgerChain.Segment::summary).orElse(QueueEnd.Segment.NONE);
     synchronized (this) {
       rollOver(0);
     }
@@ -121,7 +121,7 @@ public final class QueueWriter implements AutoCloseable {
     }
     unsent.add(frame);
     if (isOvertakenWithin(Long.MAX_VALUE)) {
-      unsent.park(); // Spill only if other queues advance: if all stall, reading on is pointless.
+      unsent.spill(); // Spill only if other queues advance: if all stall, reading on is pointless.
     }
     sendMore();
   }
@@ -178,7 +178,7 @@ public final class QueueWriter implements AutoCloseable {
   }
 
   /** Why the queue is not taking frames, if it has not for a while. */
-  public synchronized Optional<String> trouble() {
+  public synchronized Optional<String> problem() {
     if (!isOverdue()) {
       return Optional.empty();
     }
@@ -283,7 +283,7 @@ public final class QueueWriter implements AutoCloseable {
       LedgerWriter writer, LedgerChain.Segment stored) {
     Optional<LedgerWriter> old = current;
     old.ifPresent(LedgerWriter::stop);
-    segment = stored.brief();
+    segment = stored.summary();
     current = Optional.of(writer);
     next = Optional.empty();
     rolling = false;

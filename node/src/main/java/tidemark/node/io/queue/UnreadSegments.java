@@ -31,7 +31,7 @@ final class UnreadSegments {
     Segment latest = last();
     segments.clear();
     stored.segments().stream()
-        .map(LedgerChain.Segment::brief)
+        .map(LedgerChain.Segment::summary)
         .filter(segment -> segment.firstFrame() < latest.firstFrame())
         .forEach(segments::add);
     segments.add(latest);

@@ -41,7 +41,7 @@ final class UnsentFrames implements AutoCloseable {
   }
 
   /** Moves the frames out of memory, as far as the disk takes them. */
-  void park() {
+  void spill() {
     try {
       while (!inMemory.isEmpty() && hasRoom()) {
         byte[] frame = inMemory.getFirst().encode();

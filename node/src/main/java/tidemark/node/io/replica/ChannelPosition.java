@@ -26,7 +26,7 @@ public record ChannelPosition(
 
   public static ChannelPosition read(ResultSet row) throws SQLException {
     QueueOffset frame =
-        new QueueOffset(row.getLong("frames"), row.getLong("bytes"), moment(row, "mark"));
+        new QueueOffset(row.getLong("frames"), row.getLong("bytes"), timedLsn(row, "mark"));
     ChannelProgress.Cursor cursor =
         new ChannelProgress.Cursor(
             frame, row.getInt("item"), row.getLong("passed"), row.getLong("attempt"));
@@ -34,7 +34,7 @@ public record ChannelPosition(
         row.getInt("channel"),
         row.getLong("commits"),
         new ChannelProgress(
-            moment(row, "applied"), row.getLong("ordinal"), moment(row, "reach"), cursor));
+            timedLsn(row, "applied"), row.getLong("ordinal"), timedLsn(row, "reach"), cursor));
   }
 
   /** In the order of the table's columns. */
@@ -47,18 +47,18 @@ public record ChannelPosition(
         progress.applied().lsn().bits(),
         progress.applied().micros(),
         progress.ordinal(),
-        progress.reach().lsn().bits(),
-        progress.reach().micros(),
+        progress.resolved().lsn().bits(),
+        progress.resolved().micros(),
         cursor.frame().frames(),
         cursor.frame().bytes(),
-        cursor.frame().mark().lsn().bits(),
-        cursor.frame().mark().micros(),
+        cursor.frame().watermark().lsn().bits(),
+        cursor.frame().watermark().micros(),
         cursor.item(),
         cursor.passed(),
         cursor.attempt());
   }
 
-  private static TimedLsn moment(ResultSet row, String name) throws SQLException {
+  private static TimedLsn timedLsn(ResultSet row, String name) throws SQLException {
     return new TimedLsn(new Lsn(row.getLong(name + "_lsn")), row.getLong(name + "_micros"));
   }
 }

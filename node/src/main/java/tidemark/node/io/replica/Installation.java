@@ -27,10 +27,10 @@ public final class Installation {
    * empty then looks like one that is still down, so they retry, rather than like one that lacks
    * their table.
    */
-  public static final String DOOR = "tidemark_data.door";
+  public static final String READY_MARKER = "tidemark_data.door";
 
-  public static final String OPEN_DOOR =
-      "CREATE TEXT SEARCH CONFIGURATION " + DOOR + " (COPY = simple)";
+  public static final String CREATE_READY_MARKER =
+      "CREATE TEXT SEARCH CONFIGURATION " + READY_MARKER + " (COPY = simple)";
 
   /**
    * The replica's record.
@@ -42,7 +42,7 @@ public final class Installation {
   public record Stored(String id, int attempt, Optional<String> setup) {}
 
   /** The number of polls to wait for readers: about five seconds. */
-  private static final int GRACE_LOOKS = 250;
+  private static final int GRACE_POLLS = 250;
 
   private final Session session;
 
@@ -60,12 +60,12 @@ public final class Installation {
     return session;
   }
 
-  public ReplicaSuitability fitness() {
+  public ReplicaSuitability suitability() {
     return new ReplicaSuitability(session);
   }
 
   static boolean exists(Session session) throws SQLException {
-    return session.has("tidemark_data.setup");
+    return session.hasRelation("tidemark_data.setup");
   }
 
   /**
@@ -97,7 +97,7 @@ public final class Installation {
   }
 
   public boolean isBeingFed() throws SQLException {
-    return session.holds(
+    return session.queryBoolean(
         "SELECT count(*) > 0 FROM pg_stat_activity"
             + " WHERE datname = current_database() AND application_name = 'tidemark publish'");
   }
@@ -109,12 +109,12 @@ public final class Installation {
    * @param found what {@link #stored} returned when it was decided to fill the database; it must
    *     not have changed
    */
-  public Stored beginCopy(String id, Copy copy, Optional<Stored> found) throws SQLException {
-    return beginCopy(id, copy, found, 1);
+  public Stored beginSync(String id, Copy copy, Optional<Stored> found) throws SQLException {
+    return beginSync(id, copy, found, 1);
   }
 
   /** The same, with an attempt of at least this number. */
-  public Stored beginCopy(String id, Copy copy, Optional<Stored> found, int least)
+  public Stored beginSync(String id, Copy copy, Optional<Stored> found, int least)
       throws SQLException {
     if (found.isEmpty()) {
       session.execute(
@@ -128,7 +128,7 @@ public final class Installation {
     int last = found.map(Stored::attempt).orElse(0);
     Stored begun = new Stored(id, Math.max(least, last + 1), Optional.empty());
     session.execute("BEGIN");
-    if (!session.holds(
+    if (!session.queryBoolean(
         "UPDATE tidemark_data.setup SET attempt = ?, place = ?, queues = NULL, setup = NULL WHERE attempt = ? RETURNING true",
         begun.attempt(),
         copy.place(),
@@ -162,7 +162,7 @@ public final class Installation {
             + " AND (application_name !~ '^tidemark ' OR application_name = 'tidemark reader') AND "
             + old
             + ")";
-    for (int look = 0; look < GRACE_LOOKS && session.holds(readers); look++) {
+    for (int look = 0; look < GRACE_POLLS && session.queryBoolean(readers); look++) {
       session.execute("SELECT pg_sleep(0.02)");
     }
     return old;
@@ -207,8 +207,8 @@ public final class Installation {
             + " INSERT INTO tidemark.consistent VALUES (?, ?);"
             + " UPDATE tidemark_data.shard SET collected = ?; COMMIT",
         rows,
-        any.reach().lsn().bits(),
-        any.reach().micros(),
+        any.resolved().lsn().bits(),
+        any.resolved().micros(),
         floor.bits());
   }
 
@@ -220,7 +220,7 @@ public final class Installation {
 
   private void beginAttaching(Stored expected, String setup, long queues) throws SQLException {
     session.execute("BEGIN");
-    if (!session.holds(
+    if (!session.queryBoolean(
         "UPDATE tidemark_data.setup SET attempt = attempt + 1, queues = ?, setup = ? WHERE attempt = ? RETURNING true",
         queues,
         setup,
@@ -275,7 +275,7 @@ public final class Installation {
             "format",
             Integer.toString(VersionedFormat.LAYOUT.written()),
             "spelling",
-            Database.SPELLING_CLAUSES,
+            Database.TEXT_FORMAT_CLAUSES,
             "readable",
             ReaderSchema.functions(false),
             "status",

@@ -12,12 +12,12 @@ public final class PromotedCheck {
   private PromotedCheck() {}
 
   /** True from the first step of a promotion on. */
-  public static boolean isSo(Session session) throws SQLException {
-    return session.has("tidemark.promotion");
+  public static boolean isPromoted(Session session) throws SQLException {
+    return session.hasRelation("tidemark.promotion");
   }
 
   public static Optional<Problem> problem(Session session, DatabaseUri uri) throws SQLException {
-    return !isSo(session)
+    return !isPromoted(session)
         ? Optional.empty()
         : Optional.of(
             new Problem(

@@ -27,7 +27,7 @@ public final class Replica {
    * with zeros first, and all commits wait. This turns that off. Recycled segments are not
    * affected.
    */
-  private static final String SPARSE_LOG =
+  private static final String SPARSE_WAL =
       "SELECT set_config('wal_init_zero', 'off', false) WHERE has_parameter_privilege('wal_init_zero', 'SET')";
 
   private final Copy copy;
@@ -49,7 +49,7 @@ public final class Replica {
       throws SQLException, CopyNotBuiltException {
     Session session = open(scope, purpose).withNetworkTimeout(SILENCE);
     session.execute(PLANS);
-    session.execute(SPARSE_LOG);
+    session.execute(SPARSE_WAL);
     return session;
   }
 
@@ -57,7 +57,7 @@ public final class Replica {
     Session session = database.open(scope, purpose);
     boolean installed = Installation.exists(session);
     if (installed
-        && session.holds(
+        && session.queryBoolean(
             "SELECT queues = ? AND place = ? FROM tidemark_data.setup", queues, copy.place())) {
       Installation.requireReadable(session, "setup");
       return session;
@@ -65,7 +65,7 @@ public final class Replica {
     PromotedCheck.refuse(session, database.uri(), onlySite);
     if (onlyCopy
         && installed
-        && session.holds(
+        && session.queryBoolean(
             // After "resync --all", whoever still works on the old queues is about to start again.
             "SELECT ? NOT IN (queues, previous_queues) FROM tidemark_data.setup, tidemark_data.full_resync",
             queues)) {

@@ -43,7 +43,7 @@ public record ReplicaSuitability(Session session) {
   public List<Problem> headProblems() throws SQLException {
     List<Problem> problems =
         new ArrayList<>(session.problems(Sql.load(ReplicaSuitability.class, "check-head.sql")));
-    if (!session.has("tidemark_data.head")) {
+    if (!session.hasRelation("tidemark_data.head")) {
       problems.addAll(notEmpty());
     }
     return problems;
@@ -104,7 +104,7 @@ public record ReplicaSuitability(Session session) {
   }
 
   public boolean isWritable() throws SQLException {
-    return session.holds(
+    return session.queryBoolean(
         "SELECT NOT pg_is_in_recovery() AND has_database_privilege(current_database(), 'CREATE')");
   }
 

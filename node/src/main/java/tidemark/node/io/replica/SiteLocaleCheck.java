@@ -66,7 +66,7 @@ public record SiteLocaleCheck(Site site) {
       Map<String, String> login = Map.of("loginTimeout", Long.toString(TIMEOUT.toSeconds()));
       Session session =
           Database.replica(uri).open(scope, "check", login).withNetworkTimeout(TIMEOUT);
-      boolean inUse = session.holds("SELECT to_regnamespace('tidemark_data') IS NOT NULL");
+      boolean inUse = session.queryBoolean("SELECT to_regnamespace('tidemark_data') IS NOT NULL");
       return Optional.of(new Server(uri, DatabaseLocale.of(session), inUse));
     } catch (SQLException e) {
       return Optional.empty();

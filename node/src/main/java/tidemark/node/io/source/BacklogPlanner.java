@@ -20,9 +20,9 @@ final class BacklogPlanner {
    * Stretches begin short, so that the first comes soon. They grow, since for each the source has
    * to read some WAL from before it.
    */
-  private static final long FIRST_STRETCH_BYTES = 32 << 20;
+  private static final long FIRST_RANGE_BYTES = 32 << 20;
 
-  private static final long LONGEST_STRETCH_BYTES = 256 << 20;
+  private static final long MAX_RANGE_BYTES = 256 << 20;
 
   /** A stretch ends with the record that crosses its end, which has to be sendable too. */
   private static final long MARGIN_BYTES = 1 << 20;
@@ -30,12 +30,12 @@ final class BacklogPlanner {
   private static final int SLOTS_FOR_OTHERS = 2;
   private static final String QUERY = Sql.load(BacklogPlanner.class, "backlog.sql");
 
-  record Stretch(Lsn from, Lsn to) {}
+  record WalRange(Lsn from, Lsn to) {}
 
   /** A backlog in stretches. No commit above {@code limit} may be taken in. */
-  record Division(List<Stretch> stretches, int decoders, Lsn limit) {
+  record Division(List<WalRange> ranges, int decoders, Lsn limit) {
     Lsn end() {
-      return stretches.get(stretches.size() - 1).to();
+      return ranges.get(ranges.size() - 1).to();
     }
   }
 
@@ -43,8 +43,8 @@ final class BacklogPlanner {
 
   private final IntSupplier mostDecoders;
   private Lsn planned = Lsn.ZERO;
-  private Lsn shunned = Lsn.ZERO;
-  private long penaltyBytes = LONGEST_STRETCH_BYTES;
+  private Lsn leftToWalsender = Lsn.ZERO;
+  private long penaltyBytes = MAX_RANGE_BYTES;
 
   BacklogPlanner(IntSupplier mostDecoders) {
     this.mostDecoders = mostDecoders;
@@ -57,30 +57,30 @@ final class BacklogPlanner {
   }
 
   /** Whether a walsender that has come this far is so far behind that it should be given up. */
-  synchronized boolean outruns(Session session, String slot, Lsn read) throws SQLException {
-    return read.covers(planned) && plan(session, slot, read, LONGEST_STRETCH_BYTES).isPresent();
+  synchronized boolean isFarBehind(Session session, String slot, Lsn read) throws SQLException {
+    return read.covers(planned) && plan(session, slot, read, MAX_RANGE_BYTES).isPresent();
   }
 
   /**
    * Leaves the WAL just after this LSN to the walsender. Parallel decoders would discover a large
    * transaction there only after decoding all of it.
    */
-  synchronized void shunFrom(Lsn lsn) {
-    shunned = shunned.max(new Lsn(lsn.bits() + LONGEST_STRETCH_BYTES));
+  synchronized void leaveToWalsender(Lsn lsn) {
+    leftToWalsender = leftToWalsender.max(new Lsn(lsn.bits() + MAX_RANGE_BYTES));
   }
 
   /**
    * Leaves that stretch to the walsender, together with an amount of following WAL that doubles
    * with each failure, so that failed tries never cost much.
    */
-  synchronized void failedIn(Stretch stretch) {
-    shunned = new Lsn(stretch.to().bits() + penaltyBytes);
-    penaltyBytes = Math.min(2 * penaltyBytes, 64 * LONGEST_STRETCH_BYTES);
+  synchronized void failedIn(WalRange range) {
+    leftToWalsender = new Lsn(range.to().bits() + penaltyBytes);
+    penaltyBytes = Math.min(2 * penaltyBytes, 64 * MAX_RANGE_BYTES);
   }
 
   private Optional<Division> plan(Session session, String slot, Lsn from, long leastBytes)
       throws SQLException {
-    if (mostDecoders.getAsInt() == 0 || !from.covers(shunned)) {
+    if (mostDecoders.getAsInt() == 0 || !from.covers(leftToWalsender)) {
       return Optional.empty();
     }
     Session.RowReader<State> reader =
@@ -95,13 +95,12 @@ final class BacklogPlanner {
     if (decoders < 1 || end - from.bits() < Math.max(leastBytes, runUpBytes / 2)) {
       return Optional.empty();
     }
-    List<Stretch> stretches = new ArrayList<>();
-    long bytes = FIRST_STRETCH_BYTES;
-    for (long at = from.bits(); at < end; bytes = Math.min(2 * bytes, LONGEST_STRETCH_BYTES)) {
-      stretches.add(new Stretch(new Lsn(at), new Lsn(Math.min(end, at + bytes))));
+    List<WalRange> ranges = new ArrayList<>();
+    long bytes = FIRST_RANGE_BYTES;
+    for (long at = from.bits(); at < end; bytes = Math.min(2 * bytes, MAX_RANGE_BYTES)) {
+      ranges.add(new WalRange(new Lsn(at), new Lsn(Math.min(end, at + bytes))));
       at += bytes;
     }
-    return Optional.of(
-        new Division(stretches, Math.min(decoders, stretches.size()), state.limit()));
+    return Optional.of(new Division(ranges, Math.min(decoders, ranges.size()), state.limit()));
   }
 }

@@ -35,7 +35,7 @@ final class BoundedMessageReader {
   private static final int HEAD_BYTES = 256;
 
   /** Decoding a logical message makes several copies of it. */
-  private static final long LARGEST_NOTICE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long MAX_LOGICAL_MESSAGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   /** Called between the pieces of a large message, which may take longer than the source waits. */
   @FunctionalInterface
@@ -107,7 +107,7 @@ final class BoundedMessageReader {
       return Optional.empty();
     }
     Hasher content = signature.begin(xid);
-    if (length <= LARGEST_NOTICE_BYTES) {
+    if (length <= MAX_LOGICAL_MESSAGE_BYTES) {
       byte[] message = readRest(head, length);
       content.putBytes(message, contentAt, length - contentAt);
       return signature.matches(prefix, content) ? Optional.of(message) : Optional.empty();

@@ -100,9 +100,9 @@ final class GeneratorSource implements Source {
   }
 
   @Override
-  public Log log(Scope scope, Slot slot) throws IOException {
+  public Wal wal(Scope scope, Slot slot) throws IOException {
     Lsn released = released(scope, slot);
-    return new Log() {
+    return new Wal() {
       @Override
       public Incarnation incarnation() {
         return new Incarnation("", 1, Lsn.ZERO);
@@ -128,7 +128,7 @@ final class GeneratorSource implements Source {
   }
 
   @Override
-  public WalPositionProbe gauge(Scope scope, String replicator) {
+  public WalPositionProbe positionProbe(Scope scope, String replicator) {
     return () -> {
       Lsn end = ask(scope, 'N');
       return new WalPositionProbe.Reading(

@@ -20,38 +20,40 @@ final class MessageSignature {
   private static final int SIGNATURE_DIGITS = 64;
 
   private final Database database;
-  private final String footprint;
+  private final String objectsSchema;
   private final String prefix;
   private final byte[] secret;
 
   /** The source is known to have had its secret when it wrote the WAL up to here. */
   private Lsn secretKeptUntil = Lsn.ZERO;
 
-  private MessageSignature(Database database, String footprint, String secret) {
+  private MessageSignature(Database database, String objectsSchema, String secret) {
     this.database = database;
-    this.footprint = footprint;
-    prefix = footprint + "_";
+    this.objectsSchema = objectsSchema;
+    prefix = objectsSchema + "_";
     this.secret = secret.getBytes(UTF_8);
   }
 
-  static MessageSignature read(Database database, Session session, String footprint)
+  static MessageSignature read(Database database, Session session, String objectsSchema)
       throws SQLException {
-    return new MessageSignature(database, footprint, requireSecret(session, footprint));
+    return new MessageSignature(database, objectsSchema, requireSecret(session, objectsSchema));
   }
 
-  private static String requireSecret(Session session, String footprint) throws SQLException {
+  private static String requireSecret(Session session, String objectsSchema) throws SQLException {
     return session
-        .first("SELECT " + footprint + ".secret()", row -> row.getString(1))
-        .orElseThrow(() -> SlotProblems.lost("the secret in " + footprint + ".signing_secret"));
+        .first("SELECT " + objectsSchema + ".secret()", row -> row.getString(1))
+        .orElseThrow(() -> SlotProblems.lost("the secret in " + objectsSchema + ".signing_secret"));
   }
 
-  boolean isOn(WalEvent.Notice notice) throws SQLException {
-    if (notice.prefix().equals(prefix + "unsigned") && !secretKeptUntil.covers(notice.at())) {
+  boolean isOn(WalEvent.LogicalMessage logicalMessage) throws SQLException {
+    if (logicalMessage.prefix().equals(prefix + "unsigned")
+        && !secretKeptUntil.covers(logicalMessage.at())) {
       requireSecretStill();
     }
-    return isClaimedBy(notice.prefix())
+    return isClaimedBy(logicalMessage.prefix())
         && matches(
-            notice.prefix(), begin(notice.context().xid()).putString(notice.content(), UTF_8));
+            logicalMessage.prefix(),
+            begin(logicalMessage.context().xid()).putString(logicalMessage.content(), UTF_8));
   }
 
   /**
@@ -62,7 +64,7 @@ final class MessageSignature {
     try (Scope scope = new Scope()) {
       Session session = database.open(scope, "check").withNetworkTimeout(PostgresSource.SILENCE);
       Lsn written = session.lsn("SELECT pg_current_wal_insert_lsn()");
-      requireSecret(session, footprint);
+      requireSecret(session, objectsSchema);
       secretKeptUntil = written;
     }
   }

@@ -21,8 +21,8 @@ public final class MonotonicCommitClock {
   private WalEvent.Context lastChange = new WalEvent.Context(0, -1);
   private TimedLsn counted;
   private Lsn after;
-  private volatile Optional<WalFingerprint.Landmark> latest = Optional.empty();
-  private volatile Optional<WalFingerprint.Landmark> latestPunctual = Optional.empty();
+  private volatile Optional<WalFingerprint.KnownCommit> latest = Optional.empty();
+  private volatile Optional<WalFingerprint.KnownCommit> latestUnadjusted = Optional.empty();
 
   /** Commits up to {@code start} are repeats, and are not counted. */
   public MonotonicCommitClock(TimedLsn start) {
@@ -37,7 +37,9 @@ public final class MonotonicCommitClock {
   public WalEvent see(WalEvent event) {
     if (event instanceof WalEvent.Content content) {
       WalEvent.Context context =
-          content instanceof WalEvent.Notice notice ? notice.origin() : content.context();
+          content instanceof WalEvent.LogicalMessage logicalMessage
+              ? logicalMessage.origin()
+              : content.context();
       if (!context.equals(lastChange) && !(content instanceof WalEvent.Relation)) {
         lastChange = context;
         changed.merge(context.xid(), context.savepoint(), Math::min);
@@ -59,14 +61,14 @@ public final class MonotonicCommitClock {
     if (after.covers(commit.lsn())) {
       return event;
     }
-    boolean punctual = counts && commit.micros() > counted.micros();
+    boolean unadjusted = counts && commit.micros() > counted.micros();
     if (counts) {
-      counted = punctual ? commit : new TimedLsn(commit.lsn(), counted.micros() + 1);
-      latest = Optional.of(new WalFingerprint.Landmark(after, counted, commit.micros()));
-      latestPunctual = punctual ? latest : latestPunctual;
+      counted = unadjusted ? commit : new TimedLsn(commit.lsn(), counted.micros() + 1);
+      latest = Optional.of(new WalFingerprint.KnownCommit(after, counted, commit.micros()));
+      latestUnadjusted = unadjusted ? latest : latestUnadjusted;
     }
     after = commit.lsn();
-    return punctual
+    return unadjusted
         ? event
         : new WalEvent.Commit(event.xid(), new TimedLsn(after, counted.micros()));
   }
@@ -76,7 +78,7 @@ public final class MonotonicCommitClock {
     return changed.isEmpty();
   }
 
-  public Optional<WalFingerprint.Landmark> latest() {
+  public Optional<WalFingerprint.KnownCommit> latest() {
     return latest;
   }
 
@@ -84,7 +86,7 @@ public final class MonotonicCommitClock {
    * The last commit that kept its own time. The times of all later ones can be worked out from it
    * alone.
    */
-  public Optional<WalFingerprint.Landmark> latestPunctual() {
-    return latestPunctual;
+  public Optional<WalFingerprint.KnownCommit> latestUnadjusted() {
+    return latestUnadjusted;
   }
 }

@@ -115,7 +115,7 @@ final class ObjectNames {
             "SELECT EXISTS (SELECT FROM ONLY %s WHERE ROW(%s)::text COLLATE \"C\" ~ %s)"
                 .formatted(tableReader.relation(), columns, Sql.literal(pattern)),
             List.of("bool"),
-            session::holds);
+            session::queryBoolean);
       } catch (IOException | SQLException e) {
         return true;
       }

@@ -23,10 +23,10 @@ import tidemark.node.base.task.Scope;
  */
 final class ParallelCatchUp implements Source.Stream {
   /** The reader has to show the walsender now and then that it is alive. */
-  private static final Duration PATIENCE = Duration.ofMillis(200);
+  private static final Duration TIMEOUT = Duration.ofMillis(200);
 
   private final BacklogPlanner backlogPlanner;
-  private final List<BacklogPlanner.Stretch> stretches;
+  private final List<BacklogPlanner.WalRange> ranges;
   private final List<SqlDecoder> decoders;
   private final Source.Stream ahead;
   private Iterator<byte[]> messages = Collections.emptyIterator();
@@ -39,14 +39,14 @@ final class ParallelCatchUp implements Source.Stream {
       List<SqlDecoder> decoders,
       Source.Stream ahead) {
     this.backlogPlanner = backlogPlanner;
-    stretches = plan.stretches();
+    ranges = plan.ranges();
     this.decoders = decoders;
     this.ahead = ahead;
     for (int i = 0; i < decoders.size(); i++) {
       SqlDecoder decoder = decoders.get(i);
-      List<BacklogPlanner.Stretch> share =
-          IntStream.iterate(i, n -> n < stretches.size(), n -> n + decoders.size())
-              .mapToObj(stretches::get)
+      List<BacklogPlanner.WalRange> share =
+          IntStream.iterate(i, n -> n < ranges.size(), n -> n + decoders.size())
+              .mapToObj(ranges::get)
               .toList();
       scope.spawn("decoder-" + i, () -> decoder.run(share, plan.limit()));
     }
@@ -55,22 +55,22 @@ final class ParallelCatchUp implements Source.Stream {
   @Override
   public byte[] next() throws IOException, SQLException {
     while (!messages.hasNext()) {
-      if (current == stretches.size()) {
+      if (current == ranges.size()) {
         messages = Collections.emptyIterator();
         return ahead.next();
       }
-      BacklogPlanner.Stretch stretch = stretches.get(current);
+      BacklogPlanner.WalRange range = ranges.get(current);
       Optional<SqlDecoder.Yield> next = await(decoders.get(current % decoders.size()));
       if (next.isEmpty()) {
-        return PgOutput.keepalive(stretch.from());
+        return PgOutput.keepalive(range.from());
       } else if (next.get() instanceof SqlDecoder.Messages batch) {
         messages = batch.messages().iterator();
       } else if (next.get() instanceof SqlDecoder.Failure failure) {
-        backlogPlanner.failedIn(stretch);
+        backlogPlanner.failedIn(range);
         throw new Source.StartAgain("one walsender takes over the backlog: " + failure.reason());
       } else {
         current++;
-        return PgOutput.keepalive(stretch.to());
+        return PgOutput.keepalive(range.to());
       }
     }
     return messages.next();
@@ -79,7 +79,7 @@ final class ParallelCatchUp implements Source.Stream {
   private static Optional<SqlDecoder.Yield> await(SqlDecoder decoder)
       throws InterruptedIOException {
     try {
-      return decoder.next(PATIENCE);
+      return decoder.next(TIMEOUT);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();

@@ -110,7 +110,7 @@ final class PostgresSnapshot implements Source.Snapshot {
     nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
     catalog = Catalog.of(List.of(table));
     if (!session.texts(STAMP, table.oid()).contains(stamp)
-        || !session.holds("SELECT to_regclass(?) = ?::oid", Sql.name(table), table.oid())) {
+        || !session.queryBoolean("SELECT to_regclass(?) = ?::oid", Sql.name(table), table.oid())) {
       throw new TableAlteredException(table);
     }
     storage.put(table.id(), new Storage(PageRanges.of(session, table.oid()), stamp));
@@ -121,7 +121,7 @@ final class PostgresSnapshot implements Source.Snapshot {
     IntStream holder = IntStream.of(export.holder().backendPid());
     int[] pids = IntStream.concat(holder, readers.stream().mapToInt(Integer::intValue)).toArray();
     synchronized (present) {
-      return present.holds(WAITERS, (Object) pids);
+      return present.queryBoolean(WAITERS, (Object) pids);
     }
   }
 
@@ -300,7 +300,9 @@ final class PostgresSnapshot implements Source.Snapshot {
     } catch (IOException | SQLException e) {
       session.connection().abort(Runnable::run);
       checkUnaltered(table);
-      if (!(e instanceof SQLException lost && Database.isAway(lost) && range.canBeHalved())) {
+      if (!(e instanceof SQLException lost
+          && Database.isUnavailable(lost)
+          && range.canBeHalved())) {
         throw e;
       }
       for (PageRanges.Range half : range.halves()) {

@@ -90,7 +90,7 @@ final class PostgresSource implements Source {
 
   @Override
   public boolean remembers(Scope scope, String slot, Lsn snapshot) throws SQLException {
-    return SourceObjects.reaches(database.open(scope, "check"), slot, snapshot);
+    return SourceObjects.hasSlotHistory(database.open(scope, "check"), slot, snapshot);
   }
 
   @Override
@@ -143,7 +143,7 @@ final class PostgresSource implements Source {
   }
 
   @Override
-  public Log log(Scope scope, Slot slot) throws SQLException {
+  public Wal wal(Scope scope, Slot slot) throws SQLException {
     return new PostgresWal(scope, database, slot, backlogPlanner, decoderSwitch);
   }
 
@@ -153,13 +153,13 @@ final class PostgresSource implements Source {
   }
 
   @Override
-  public WalPositionProbe gauge(Scope scope, String replicator) throws SQLException {
+  public WalPositionProbe positionProbe(Scope scope, String replicator) throws SQLException {
     return new PostgresWalPositionProbe(
         database.open(scope, "gauge").withNetworkTimeout(SILENCE), replicator);
   }
 
   @Override
-  public Optional<TableResyncSource> recopying(Scope scope, Slot slot) throws SQLException {
+  public Optional<TableResyncSource> tableResyncSource(Scope scope, Slot slot) throws SQLException {
     return Optional.of(new TableResyncSource(scope, database, slot));
   }
 

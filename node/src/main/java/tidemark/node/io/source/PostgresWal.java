@@ -22,7 +22,7 @@ import tidemark.node.io.source.objects.SourceObjects;
  * until all other connections have been made. With a {@link DecoderSwitch}, that is for as long as
  * the stream lasts.
  */
-final class PostgresWal implements Source.Log {
+final class PostgresWal implements Source.Wal {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresWal.class);
   private static final String STARTED = "SELECT pg_postmaster_start_time()::text";
 
@@ -59,7 +59,7 @@ final class PostgresWal implements Source.Log {
             .open(examining, "check", PostgresSource.REPLICATION)
             .withNetworkTimeout(PostgresSource.SILENCE);
     SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
-    if (session.holds("SELECT pg_is_in_recovery()")) {
+    if (session.queryBoolean("SELECT pg_is_in_recovery()")) {
       throw SlotProblems.standby();
     }
     Position now =
@@ -96,14 +96,14 @@ final class PostgresWal implements Source.Log {
     }
     checkReaches(fingerprint.furthest());
     if (fingerprint.amidLargeTransaction()) {
-      backlogPlanner.shunFrom(resume);
+      backlogPlanner.leaveToWalsender(resume);
     }
     // Up to its confirmed flush LSN we have read this slot, and therefore this WAL.
     Lsn released = PostgresSource.released(session, slot);
-    if (!released.covers(fingerprint.copies().born())) {
+    if (!released.covers(fingerprint.copies().initialSyncLsn())) {
       throw SlotProblems.restored("Its slot begins before the snapshot that was copied.");
     }
-    if (!released.max(fingerprint.noted().after()).covers(fingerprint.lastWitness())) {
+    if (!released.max(fingerprint.noted().after()).covers(fingerprint.lastKnownLsn())) {
       reread(fingerprint, released.max(fingerprint.noted().after().min(resume)), resume, dataDir);
     }
   }
@@ -164,10 +164,10 @@ final class PostgresWal implements Source.Log {
 
   /** Each new connection is followed by a question to {@code witness}, which is older. */
   private final class Access implements SlotAccess {
-    private final Session witness;
+    private final Session checkSession;
 
-    Access(Session witness) {
-      this.witness = witness;
+    Access(Session checkSession) {
+      this.checkSession = checkSession;
     }
 
     @Override
@@ -183,7 +183,7 @@ final class PostgresWal implements Source.Log {
     @Override
     public Session open(Scope owner, String purpose) throws SQLException {
       Session opened = openSame(owner, purpose);
-      witness.ping();
+      checkSession.ping();
       return opened;
     }
 
@@ -195,20 +195,20 @@ final class PostgresWal implements Source.Log {
                   .open(
                       owner, SourceObjects.physicalReader(slot.name()), PostgresSource.REPLICATION)
                   .withNetworkTimeout(PostgresSource.SILENCE));
-      witness.ping();
+      checkSession.ping();
       return opened;
     }
 
     @Override
     public Source.Stream logicalStream(Scope owner, Lsn from) throws SQLException {
-      Source.Stream stream = startLogical(owner, witness, from);
-      SlotProblems.checkNotAhead(PostgresSource.released(witness, slot), from);
+      Source.Stream stream = startLogical(owner, checkSession, from);
+      SlotProblems.checkNotAhead(PostgresSource.released(checkSession, slot), from);
       return stream;
     }
   }
 
   private Source.Stream startLogical(Scope owner, Session control, Lsn from) throws SQLException {
-    SourceObjects.evict(control, slot.name());
+    SourceObjects.terminateWalsender(control, slot.name());
     Optional<BacklogPlanner.Division> plan = backlogPlanner.plan(control, slot.name(), from);
     List<SqlDecoder> decoders = plan.isPresent() ? decoders(owner, plan.get()) : List.of();
     SourceNetworkPath path = SourceNetworkPath.watch(owner, database, control);

@@ -33,7 +33,7 @@ public final class SchemaProbe {
 
   private final Database database;
   private final Session session;
-  private final String footprint;
+  private final String objectsSchema;
   private final SourceCatalog catalog;
 
   SchemaProbe(Scope scope, Database database, Source.Slot slot) throws SQLException {
@@ -43,13 +43,13 @@ public final class SchemaProbe {
     session.execute(
         "SET lock_timeout = '50ms'; SET plan_cache_mode = force_generic_plan; SET synchronous_commit = local");
     this.database = database;
-    footprint = slot.name();
-    catalog = new SourceCatalog(footprint);
+    objectsSchema = slot.name();
+    catalog = new SourceCatalog(objectsSchema);
   }
 
   /** Returns whether the source had another selection. */
   public boolean select(TableSelection selection) throws SQLException {
-    return SourceObjects.select(session, footprint, selection);
+    return SourceObjects.select(session, objectsSchema, selection);
   }
 
   /** See {@link SourceCatalog#versions}. */
@@ -84,11 +84,11 @@ public final class SchemaProbe {
    * Unpublishes those of the tables that are no longer replicated, and gives an identity to those
    * that lack one. Returns those for which that has to be tried again.
    */
-  public Set<Integer> tidy(Collection<Integer> tables) throws SQLException {
+  public Set<Integer> fixPublishing(Collection<Integer> tables) throws SQLException {
     Set<Integer> failed = new HashSet<>();
     for (int table : tables) {
       try {
-        SourceObjects.prepare(session, footprint, table, false);
+        SourceObjects.prepare(session, objectsSchema, table, false);
       } catch (SQLException e) {
         skip(e);
         failed.add(table);
@@ -107,7 +107,7 @@ public final class SchemaProbe {
   }
 
   private static void skip(SQLException failure) throws SQLException {
-    if (Database.isAway(failure)) {
+    if (Database.isUnavailable(failure)) {
       throw failure;
     } else if (!Database.isLockWait(failure)) {
       FAILURES.warn("cannot change a table's publication: " + Database.firstLine(failure));
@@ -116,11 +116,11 @@ public final class SchemaProbe {
 
   /** Returns an LSN above every commit so far, which the walsender is sure to report. */
   public Lsn flush() throws SQLException {
-    session.call("SELECT pg_logical_emit_message(true, ?, '')", footprint);
+    session.call("SELECT pg_logical_emit_message(true, ?, '')", objectsSchema);
     return session.lsn("SELECT pg_current_wal_flush_lsn()");
   }
 
   public Lsn announce(SourceMessage message) throws SQLException {
-    return SourceObjects.announce(session, footprint, message);
+    return SourceObjects.announce(session, objectsSchema, message);
   }
 }

@@ -54,8 +54,9 @@ final class SilentRollbackDetector implements Source.Stream {
       return message;
     }
     byte[] message = walsender.next();
-    Optional<StreamedMessageInfo> glance = decoder.glance(message);
-    Optional<WalEvent.Context> silent = glance.isEmpty() ? Optional.empty() : follow(glance.get());
+    Optional<StreamedMessageInfo> peekStreamed = decoder.peekStreamed(message);
+    Optional<WalEvent.Context> silent =
+        peekStreamed.isEmpty() ? Optional.empty() : follow(peekStreamed.get());
     if (silent.isEmpty()) {
       return message;
     }
@@ -75,8 +76,10 @@ final class SilentRollbackDetector implements Source.Stream {
       ended(abort.context());
     } else if (info instanceof StreamedMessageInfo.Change change) {
       savepoints.streamed(change.context());
-    } else if (info instanceof StreamedMessageInfo.Message message && admits(message.notice())) {
-      savepoints.streamed(message.notice().origin()); // A forged one could name any transaction.
+    } else if (info instanceof StreamedMessageInfo.Message message
+        && admits(message.logicalMessage())) {
+      savepoints.streamed(
+          message.logicalMessage().origin()); // A forged one could name any transaction.
     }
     return silent;
   }

@@ -104,7 +104,7 @@ public interface Source {
   record Incarnation(String started, int timeline, Lsn branched) {}
 
   /** The WAL of the server that answers at the source's address now. */
-  interface Log {
+  interface Wal {
     Incarnation incarnation();
 
     /** The encoding of the names and values in its stream. */
@@ -131,7 +131,7 @@ public interface Source {
     Optional<Problem> look() throws SQLException;
 
     /** Whether a stream that has come this far is so far behind that a new one would be faster. */
-    default boolean outruns(Lsn read) throws SQLException {
+    default boolean isFarBehind(Lsn read) throws SQLException {
       return false;
     }
   }
@@ -165,7 +165,7 @@ public interface Source {
      * one.
      */
     default boolean admits(WalEvent event) throws SQLException {
-      return !(event instanceof WalEvent.Notice);
+      return !(event instanceof WalEvent.LogicalMessage);
     }
 
     /** The event, if there is one and the stream {@link #admits} it. */
@@ -221,12 +221,12 @@ public interface Source {
   Lsn released(Scope scope, Slot slot) throws IOException, SQLException;
 
   /** Fails if this is not the source that the slot was on. */
-  Log log(Scope scope, Slot slot) throws IOException, SQLException;
+  Wal wal(Scope scope, Slot slot) throws IOException, SQLException;
 
   Watch watch(Scope scope, Slot slot);
 
   /** An empty {@code replicator} stands for any Tidemark that reads this source. */
-  WalPositionProbe gauge(Scope scope, String replicator) throws SQLException;
+  WalPositionProbe positionProbe(Scope scope, String replicator) throws SQLException;
 
   /**
    * The same source, whose stream may leave out the rows that are not on the capture partition's
@@ -237,7 +237,8 @@ public interface Source {
   }
 
   /** Nothing, if the schema of this source never changes. */
-  default Optional<TableResyncSource> recopying(Scope scope, Slot slot) throws SQLException {
+  default Optional<TableResyncSource> tableResyncSource(Scope scope, Slot slot)
+      throws SQLException {
     return Optional.empty();
   }
 

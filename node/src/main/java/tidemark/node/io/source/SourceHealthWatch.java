@@ -22,7 +22,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
 
   private static final String RISKS = Sql.load(SourceHealthWatch.class, "check-slot.sql");
 
-  private static final String NUDGE = Sql.load(SourceHealthWatch.class, "nudge.sql");
+  private static final String FORCE_WAL_FLUSH = Sql.load(SourceHealthWatch.class, "nudge.sql");
 
   private final Database database;
   private final Source.Slot slot;
@@ -32,8 +32,11 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   private Optional<Session> kept = Optional.empty();
   private long openedNanos;
 
-  /** Where the WAL ended at the last look; nothing if this session has failed to {@link #nudge}. */
-  private Optional<Lsn> logEnd = Optional.empty();
+  /**
+   * Where the WAL ended at the last look; nothing if this session has failed to {@link
+   * #forceWalFlush}.
+   */
+  private Optional<Lsn> walEnd = Optional.empty();
 
   SourceHealthWatch(Database database, Source.Slot slot, BacklogPlanner backlogPlanner) {
     this.backlogPlanner = backlogPlanner;
@@ -61,10 +64,10 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
           Optional.of(
               database.open(connection, "watch").withNetworkTimeout(PostgresSource.SILENCE));
       openedNanos = System.nanoTime();
-      logEnd = Optional.of(Lsn.ZERO);
+      walEnd = Optional.of(Lsn.ZERO);
       return look(kept.get());
     } catch (SQLException e) {
-      if (Database.isAway(e) || Thread.currentThread().isInterrupted()) {
+      if (Database.isUnavailable(e) || Thread.currentThread().isInterrupted()) {
         throw e;
       }
       return Optional.of(database.cannotUse(e));
@@ -77,7 +80,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
     } catch (ConfigException e) {
       throw e.asRetryable();
     }
-    nudge(session);
+    forceWalFlush(session);
     return session.problems(RISKS, slot.name()).stream().findFirst();
   }
 
@@ -85,23 +88,23 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
    * Someone may be waiting for the LSN at which the WAL ends. On an idle source that can lie in a
    * record which nothing flushes, or just past a page's header, so that it would not be sent.
    */
-  private void nudge(Session session) throws SQLException {
+  private void forceWalFlush(Session session) throws SQLException {
     try {
-      if (logEnd.isPresent()) {
-        logEnd = Optional.of(session.lsn(NUDGE, logEnd.get().toString()));
+      if (walEnd.isPresent()) {
+        walEnd = Optional.of(session.lsn(FORCE_WAL_FLUSH, walEnd.get().toString()));
       }
     } catch (SQLException e) {
-      if (Database.isAway(e)) {
+      if (Database.isUnavailable(e)) {
         throw e;
       }
       // It is a standby, or our role may not write messages. The next commit will do as well.
-      logEnd = Optional.empty();
+      walEnd = Optional.empty();
     }
   }
 
   @Override
-  public boolean outruns(Lsn read) throws SQLException {
-    return kept.isPresent() && backlogPlanner.outruns(kept.get(), slot.name(), read);
+  public boolean isFarBehind(Lsn read) throws SQLException {
+    return kept.isPresent() && backlogPlanner.isFarBehind(kept.get(), slot.name(), read);
   }
 
   @Override

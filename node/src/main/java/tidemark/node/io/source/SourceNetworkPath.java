@@ -69,7 +69,7 @@ final class SourceNetworkPath {
         new SourceNetworkPath(
             isOnThisHost(session) ? new Measurement(Long.MAX_VALUE, 0) : measure(session));
     if (path.windowBytes > 0) {
-      scope.keepQuietly(
+      scope.spawnQuietlyWithRetry(
           "source-clock",
           own -> {
             Thread.sleep(REFRESH_INTERVAL.toMillis());

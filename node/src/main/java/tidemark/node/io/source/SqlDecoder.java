@@ -70,16 +70,16 @@ final class SqlDecoder {
   }
 
   /** Decodes each as soon as the one before has been taken, and then gives the slot back. */
-  void run(List<BacklogPlanner.Stretch> stretches, Lsn limit) throws InterruptedException {
+  void run(List<BacklogPlanner.WalRange> ranges, Lsn limit) throws InterruptedException {
     try {
-      for (BacklogPlanner.Stretch stretch : stretches) {
-        session.call(ADVANCE, stretch.from().toString(), copy, stretch.from().toString());
+      for (BacklogPlanner.WalRange range : ranges) {
+        session.call(ADVANCE, range.from().toString(), copy, range.from().toString());
         read(
             session
                 .copy()
                 .copyOut(
                     CHANGES.formatted(
-                        copy, stretch.to(), String.join(",", SourceObjects.publications(slot)))),
+                        copy, range.to(), String.join(",", SourceObjects.publications(slot)))),
             limit);
         yields.put(new End());
       }
@@ -89,8 +89,8 @@ final class SqlDecoder {
     }
   }
 
-  Optional<Yield> next(Duration patience) throws InterruptedException {
-    return Optional.ofNullable(yields.poll(patience.toNanos(), TimeUnit.NANOSECONDS));
+  Optional<Yield> next(Duration timeout) throws InterruptedException {
+    return Optional.ofNullable(yields.poll(timeout.toNanos(), TimeUnit.NANOSECONDS));
   }
 
   private void read(CopyOut rows, Lsn limit) throws SQLException, InterruptedException {

@@ -49,7 +49,7 @@ public final class StoredValueCheck {
       try {
         differs = tableReader.run(query, List.of("bool"), sql -> hasRows(session, sql));
       } catch (SQLException e) {
-        if (Database.isAway(e) || Database.isLockWait(e)) {
+        if (Database.isUnavailable(e) || Database.isLockWait(e)) {
           throw e;
         }
         throw new MismatchException(column, "fails (%s)".formatted(Database.firstLine(e)));

@@ -36,7 +36,7 @@ public final class TableResyncSource {
   private final Database database;
   private final Source.Slot slot;
   private final Session session;
-  private final String footprint;
+  private final String objectsSchema;
   private final SourceCatalog catalog;
 
   TableResyncSource(Scope scope, Database database, Source.Slot slot) throws SQLException {
@@ -44,8 +44,8 @@ public final class TableResyncSource {
     this.database = database;
     this.slot = slot;
     SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
-    footprint = slot.name();
-    catalog = new SourceCatalog(footprint);
+    objectsSchema = slot.name();
+    catalog = new SourceCatalog(objectsSchema);
     session.execute("SET plan_cache_mode = force_generic_plan");
   }
 
@@ -55,8 +55,8 @@ public final class TableResyncSource {
    * between.
    */
   public Lsn begin(int relation, long token) throws SQLException {
-    SourceObjects.prepare(session, footprint, relation, true);
-    session.call("SELECT " + footprint + ".grant_reading(?::int4::oid)", relation);
+    SourceObjects.prepare(session, objectsSchema, relation, true);
+    session.call("SELECT " + objectsSchema + ".grant_reading(?::int4::oid)", relation);
     List<Integer> relations =
         session.list(
             BELOW.formatted("SELECT ?::int4::oid") + " SELECT oid::int4 FROM below",
@@ -66,7 +66,7 @@ public final class TableResyncSource {
     try {
       SchemaChange.Ddl present =
           catalog.describe(session, SchemaChange.Origin.COMPARISON, relations, List.of());
-      return announce(present.beginningCopy(relation, token));
+      return announce(present.beginningResync(relation, token));
     } finally {
       session.execute("SET lock_timeout = 0");
     }
@@ -118,7 +118,7 @@ public final class TableResyncSource {
   }
 
   public Lsn announce(SourceMessage message) throws SQLException {
-    return SourceObjects.announce(session, footprint, message);
+    return SourceObjects.announce(session, objectsSchema, message);
   }
 
   /** The table of this name, and all below it. Empty if there is none. */
@@ -128,7 +128,7 @@ public final class TableResyncSource {
                 "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
                     + " WHERE ? IN (nspname || '.' || relname, c.oid::regclass::text, CASE nspname WHEN 'public' THEN relname END)")
             + " SELECT oid::int4 FROM below JOIN pg_class USING (oid) WHERE relkind = 'r' AND relpersistence = 'p' AND %s.is_selected(oid)"
-                .formatted(footprint),
+                .formatted(objectsSchema),
         row -> row.getInt(1),
         name);
   }

@@ -15,7 +15,7 @@ import tidemark.core.log.TimedLsn;
  */
 public record WalFingerprint(
     Optional<Source.Incarnation> incarnation,
-    Landmark noted,
+    KnownCommit noted,
     TimedLsn queued,
     Copies copies,
     boolean amidLargeTransaction) {
@@ -27,20 +27,20 @@ public record WalFingerprint(
    * @param commit its LSN, and the time that {@link MonotonicCommitClock} gave it
    * @param micros its own time
    */
-  public record Landmark(Lsn after, TimedLsn commit, long micros) {
+  public record KnownCommit(Lsn after, TimedLsn commit, long micros) {
     /** Stands for no commit: there is nothing to find. */
-    public static Landmark at(Lsn start) {
-      return new Landmark(start, new TimedLsn(start, 0), 0);
+    public static KnownCommit at(Lsn start) {
+      return new KnownCommit(start, new TimedLsn(start, 0), 0);
     }
   }
 
   /**
    * What the copies hold. They are ahead of queues that have been rebuilt.
    *
-   * @param born the LSN of the initial sync, where the slot began
+   * @param initialSyncLsn the LSN of the initial sync, where the slot began
    * @param lastCommit its time may be later than the commit's own
    */
-  public record Copies(Lsn born, TimedLsn lastCommit, Lsn furthest) {}
+  public record Copies(Lsn initialSyncLsn, TimedLsn lastCommit, Lsn furthest) {}
 
   /** Nothing above this has reached a queue or a copy. */
   Lsn furthest() {
@@ -48,7 +48,7 @@ public record WalFingerprint(
   }
 
   /** How far the WAL has to be read again: no commit that we could recognise lies above this. */
-  Lsn lastWitness() {
+  Lsn lastKnownLsn() {
     return queued.lsn().max(noted.commit().lsn()).max(copies.lastCommit().lsn());
   }
 }

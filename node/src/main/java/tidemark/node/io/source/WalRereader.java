@@ -47,7 +47,7 @@ final class WalRereader implements Source.Stream {
     TimedLsn counted = noted;
     MonotonicCommitClock commitClock = new MonotonicCommitClock(noted);
     PgOutput decoder = new PgOutput();
-    for (Lsn at = from; !at.covers(fingerprint.lastWitness()); ) {
+    for (Lsn at = from; !at.covers(fingerprint.lastKnownLsn()); ) {
       Optional<WalEvent> event = stream.admitted(decoder.decode(readAndKeep()));
       Optional<WalEvent> seen = event.map(commitClock::see);
       if (event.orElse(null) instanceof WalEvent.Commit each) {

@@ -96,7 +96,8 @@ final class Walsender implements Source.Stream {
 
   @Override
   public boolean admits(WalEvent event) throws SQLException {
-    return !(event instanceof WalEvent.Notice notice) || signature.isOn(notice);
+    return !(event instanceof WalEvent.LogicalMessage logicalMessage)
+        || signature.isOn(logicalMessage);
   }
 
   @Override

@@ -32,15 +32,15 @@ final class ApplyAssignment implements AutoCloseable {
   private static final long WATCH_MILLIS = 200;
 
   /** What all assignments of a node share; {@code progressed} wakes the node's link to the gate. */
-  record Means(Config config, Setup setup, LedgerClient ledgers, Signal progressed) {}
+  record Resources(Config config, Setup setup, LedgerClient ledgers, Signal progressed) {}
 
-  private final Means means;
+  private final Resources resources;
   private final Scope scope = new Scope();
-  private volatile Optional<ChannelScheduler> dispatcher = Optional.empty();
-  private volatile Message.Cleared latest;
+  private volatile Optional<ChannelScheduler> scheduler = Optional.empty();
+  private volatile Message.AssignmentLimit latest;
 
-  ApplyAssignment(Scope parent, Means means, Message.Cleared first) {
-    this.means = means;
+  ApplyAssignment(Scope parent, Resources resources, Message.AssignmentLimit first) {
+    this.resources = resources;
     latest = first;
     scope.spawn(
         "shift",
@@ -65,40 +65,41 @@ final class ApplyAssignment implements AutoCloseable {
         && placed.connections() == other.connections();
   }
 
-  synchronized void clear(Message.Cleared cleared) {
-    latest = cleared;
-    dispatcher.ifPresent(running -> running.clear(cleared));
+  synchronized void setApplyLimit(Message.AssignmentLimit limit) {
+    latest = limit;
+    scheduler.ifPresent(running -> running.setApplyLimit(limit));
   }
 
-  Optional<Message.Reached> reached() {
-    return dispatcher.map(running -> running.reached(latest.placement().epoch()));
+  Optional<Message.AssignmentProgress> progressReport() {
+    return scheduler.map(running -> running.progressReport(latest.placement().epoch()));
   }
 
   private void work(Scope run) throws IOException, SQLException, InterruptedException {
     Message.Placement placement = latest.placement();
-    Copy copy = means.config().copy(placement.copy());
-    Replica replica = new Replica(means.config(), copy, means.setup().queues());
-    MovedRowFetcher movedRows = run.own(new MovedRowFetcher(means.config(), copy));
-    SchemaChangeBarriers barriers = new SchemaChangeBarriers(means.config(), copy);
+    Copy copy = resources.config().copy(placement.copy());
+    Replica replica = new Replica(resources.config(), copy, resources.setup().queues());
+    MovedRowFetcher movedRows = run.own(new MovedRowFetcher(resources.config(), copy));
+    SchemaChangeBarriers barriers = new SchemaChangeBarriers(resources.config(), copy);
     ReplicaBackends backends = new ReplicaBackends(run, replica, barriers);
     backends.endZombies(placement.epoch());
     awaitSafeLimit(backends);
-    long trayBytes = ChannelScheduler.batchBytes(placement.channels().size()) / 2;
+    long cacheBytes = ChannelScheduler.batchBytes(placement.channels().size()) / 2;
     List<AssignedChannel> channels =
         placement.channels().stream()
             .map(
                 id ->
                     new AssignedChannel(
-                        id, new QueueReader(means.ledgers(), id), new FrameCache(trayBytes)))
+                        id, new QueueReader(resources.ledgers(), id), new FrameCache(cacheBytes)))
             .toList();
     ChannelScheduler fresh =
-        new ChannelScheduler(placement, channels, means.progressed(), means.config().round());
+        new ChannelScheduler(
+            placement, channels, resources.progressed(), resources.config().reportInterval());
     synchronized (this) {
-      dispatcher = Optional.of(fresh);
-      fresh.clear(latest);
+      scheduler = Optional.of(fresh);
+      fresh.setApplyLimit(latest);
     }
-    new FramePushLinks(means.setup().queues(), channels).keep(run, means.config());
-    List<ApplyConnection> lanes = new CopyOnWriteArrayList<>();
+    new FramePushLinks(resources.setup().queues(), channels).keep(run, resources.config());
+    List<ApplyConnection> connections = new CopyOnWriteArrayList<>();
     RateLimitedLog problemLog = new RateLimitedLog(LoggerFactory.getLogger(ApplyConnection.class));
     for (int i = 0; i < placement.connections(); i++) {
       run.spawn(
@@ -108,11 +109,11 @@ final class ApplyAssignment implements AutoCloseable {
                 new ApplyConnection(
                     new ApplySession(run, replica, barriers, movedRows, placement.epoch()),
                     problemLog);
-            lanes.add(applyConnection);
+            connections.add(applyConnection);
             applyConnection.run(fresh);
           });
     }
-    keepWatching(backends, lanes);
+    keepWatching(backends, connections);
   }
 
   /**
@@ -120,7 +121,7 @@ final class ApplyAssignment implements AutoCloseable {
    * The gate's in-step limit then still counts from a consistent LSN that the server has lost.
    */
   private void awaitSafeLimit(ReplicaBackends backends) throws SQLException, InterruptedException {
-    MaxSkew skew = means.config().apply().skew();
+    MaxSkew skew = resources.config().apply().skew();
     while (!skew.permits(latest.limit(), backends.consistent())) {
       Thread.sleep(WATCH_MILLIS);
     }
@@ -129,12 +130,12 @@ final class ApplyAssignment implements AutoCloseable {
   /**
    * Notices a restart of the server even while no connection has work, and explains slow batches.
    */
-  private static void keepWatching(ReplicaBackends backends, List<ApplyConnection> lanes)
+  private static void keepWatching(ReplicaBackends backends, List<ApplyConnection> connections)
       throws SQLException, InterruptedException {
     while (true) {
       Thread.sleep(WATCH_MILLIS);
       backends.ping();
-      for (ApplyConnection applyConnection : lanes) {
+      for (ApplyConnection applyConnection : connections) {
         applyConnection.explainDelay(backends);
       }
     }

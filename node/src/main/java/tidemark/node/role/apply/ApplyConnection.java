@@ -27,7 +27,7 @@ import tidemark.node.role.apply.write.ReplicaBackends;
 /** A thread and a connection: takes some channels, reads their frames, and commits one batch. */
 final class ApplyConnection {
   private static final long FAILURE_REST_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long FEED_NANOS = Duration.ofMillis(3).toNanos();
+  private static final long PUSH_WAIT_NANOS = Duration.ofMillis(3).toNanos();
   private static final long SLOW_NANOS = Duration.ofMillis(300).toNanos();
 
   private record Activity(List<AssignedChannel> channels, long sinceNanos, boolean reading) {}
@@ -44,47 +44,50 @@ final class ApplyConnection {
 
   void run(ChannelScheduler scheduler) throws Exception {
     while (true) {
-      ChannelScheduler.Turn turn = scheduler.take();
-      Optional<CommitPipeline.Leg> leg = Optional.empty();
+      ChannelScheduler.WorkUnit work = scheduler.take();
+      Optional<CommitPipeline.InFlightBatch> inFlight = Optional.empty();
       try {
-        leg = workOrContain(turn);
+        inFlight = workOrContain(work);
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {
-        failed(turn, e);
+        failed(work, e);
       }
-      if (leg.isPresent()) {
-        scheduler.passOn(turn);
-        carry(leg.get());
+      if (inFlight.isPresent()) {
+        scheduler.passOn(work);
+        writeBatch(inFlight.get());
       } else {
         rest();
-        scheduler.finish(turn);
+        scheduler.finish(work);
       }
     }
   }
 
-  private Optional<CommitPipeline.Leg> workOrContain(ChannelScheduler.Turn turn) throws Exception {
+  private Optional<CommitPipeline.InFlightBatch> workOrContain(ChannelScheduler.WorkUnit work)
+      throws Exception {
     try {
-      return work(turn);
+      return work(work);
     } catch (TableFailureException e) {
       session.contain(e);
-      turn.channels().forEach(AssignedChannel::restart);
+      work.channels().forEach(AssignedChannel::restart);
       return Optional.empty();
     }
   }
 
   /** Returns the batch, uncommitted, if another connection may fill the next one meanwhile. */
-  private Optional<CommitPipeline.Leg> work(ChannelScheduler.Turn turn) throws Exception {
-    List<AssignedChannel> channels = turn.channels();
+  private Optional<CommitPipeline.InFlightBatch> work(ChannelScheduler.WorkUnit work)
+      throws Exception {
+    List<AssignedChannel> channels = work.channels();
     activity = Optional.of(new Activity(channels, System.nanoTime(), false));
     if (claim(channels) && channels.size() > 1) {
       // How much work each channel has is known only now, so schedule them again.
       return Optional.empty();
     }
     // The gate may move meanwhile; what is read and what is applied must go by one apply limit.
-    List<AssignedChannel.Grant> grants = channels.stream().map(channel -> channel.grant).toList();
+    List<AssignedChannel.LimitAndEnd> grants =
+        channels.stream().map(channel -> channel.limitAndEnd).toList();
     activity = Optional.of(new Activity(channels, System.nanoTime(), true));
-    boolean hasRead = read(turn, grants);
+    boolean hasRead = read(work, grants);
     activity = Optional.of(new Activity(channels, System.nanoTime(), false));
 
     Batch batch = session.newBatch();
@@ -94,7 +97,7 @@ final class ApplyConnection {
       int steps = batch.stepCount();
       long effort = batch.effort();
       ChannelProgress progress =
-          channel.worker().fill(batch, grants.get(i).clearance(), session, turn.batchBytes());
+          channel.worker().fill(batch, grants.get(i).applyLimit(), session, work.batchBytes());
       channel.filled(progress, batch.effort() - effort);
       // Removing chunks that were wholly rolled back is work that the progress does not show.
       if (!progress.equals(channel.position().progress()) || batch.stepCount() > steps) {
@@ -103,35 +106,37 @@ final class ApplyConnection {
         channel.awaitOthers();
       }
     }
-    return commit(turn, batch, moved);
+    return commit(work, batch, moved);
   }
 
   /**
    * Commits the batch. A channel with pipelined batches is scheduled alone, so only the first
    * channel can have any.
    */
-  private Optional<CommitPipeline.Leg> commit(
-      ChannelScheduler.Turn turn, Batch batch, Map<AssignedChannel, ChannelPosition> moved)
+  private Optional<CommitPipeline.InFlightBatch> commit(
+      ChannelScheduler.WorkUnit work, Batch batch, Map<AssignedChannel, ChannelPosition> moved)
       throws Exception {
-    AssignedChannel first = turn.channels().get(0);
+    AssignedChannel first = work.channels().get(0);
     CommitPipeline pipeline = first.pipeline();
     pipeline.awaitRowsOf(batch);
     pipeline.takeCommitted().ifPresent(first::committed);
     if (moved.isEmpty()) {
       pipeline.last().get();
-    } else if (turn.channels().size() == 1 && first.strikes == 0 && first.worker().mayFillAhead()) {
+    } else if (work.channels().size() == 1
+        && first.consecutiveFailures == 0
+        && first.worker().mayFillAhead()) {
       return Optional.of(pipeline.add(batch, moved.get(first)));
     } else {
       List<ChannelPosition> positions = List.copyOf(moved.values());
       try {
-        session.commit(batch, positions, turn.patient(), pipeline.last());
+        session.commit(batch, positions, work.longLockWait(), pipeline.last());
       } catch (SQLException e) {
         // With batches still in the pipeline, fail now; this batch is analysed when it is retried
         // by itself.
         if (!Database.isRejection(e) || !pipeline.isEmpty() || !session.contain(batch, positions)) {
           throw e;
         }
-        turn.channels().forEach(AssignedChannel::restart);
+        work.channels().forEach(AssignedChannel::restart);
         return Optional.empty();
       }
     }
@@ -144,14 +149,14 @@ final class ApplyConnection {
   }
 
   /** Writes a batch whose channel another connection may have by now. */
-  private void carry(CommitPipeline.Leg leg) throws InterruptedException {
+  private void writeBatch(CommitPipeline.InFlightBatch inFlight) throws InterruptedException {
     try {
-      session.commit(leg.batch(), List.of(leg.position()), false, leg.previous());
+      session.commit(inFlight.batch(), List.of(inFlight.position()), false, inFlight.previous());
       rest();
-      leg.ended().complete(null);
+      inFlight.ended().complete(null);
     } catch (SQLException | ExecutionException | RuntimeException e) {
       rest();
-      leg.ended().completeExceptionally(e);
+      inFlight.ended().completeExceptionally(e);
     }
   }
 
@@ -169,7 +174,7 @@ final class ApplyConnection {
     }
     if (!unclaimed.isEmpty()) {
       for (ChannelPosition stored :
-          session.claim(List.copyOf(unclaimed.keySet()), channels.get(0).strikes > 1)) {
+          session.claim(List.copyOf(unclaimed.keySet()), channels.get(0).consecutiveFailures > 1)) {
         unclaimed.get(stored.channel()).claimed(stored);
       }
     }
@@ -180,24 +185,25 @@ final class ApplyConnection {
    * Takes the pushed frames, and reads the rest from all the queues in parallel. Returns whether
    * any frames came.
    */
-  private boolean read(ChannelScheduler.Turn turn, List<AssignedChannel.Grant> grants)
+  private boolean read(ChannelScheduler.WorkUnit work, List<AssignedChannel.LimitAndEnd> grants)
       throws Exception {
-    long fedByNanos = System.nanoTime() + FEED_NANOS;
+    long fedByNanos = System.nanoTime() + PUSH_WAIT_NANOS;
     Map<AssignedChannel, CompletableFuture<List<Frame>>> reads = new LinkedHashMap<>();
     for (int i = 0; i < grants.size(); i++) {
-      AssignedChannel channel = turn.channels().get(i);
+      AssignedChannel channel = work.channels().get(i);
       QueueEnd end = grants.get(i).end();
       QueueOffset received = channel.worker().received();
       long buffered = received.bytes() - channel.position().progress().cursor().frame().bytes();
       if (received.frames() < end.tail().frames()
-          && (buffered < turn.batchBytes() / 2 || channel.worker().needsFrames())) {
-        List<Frame> fed = channel.tray.take(received.frames(), end.tail().frames(), fedByNanos);
+          && (buffered < work.batchBytes() / 2 || channel.worker().needsFrames())) {
+        List<Frame> fed =
+            channel.frameCache.take(received.frames(), end.tail().frames(), fedByNanos);
         reads.put(
             channel,
             fed.isEmpty()
-                ? channel.tray.race(
+                ? channel.frameCache.race(
                     received.frames(),
-                    channel.queue.read(received.frames(), end, turn.batchBytes()))
+                    channel.queue.read(received.frames(), end, work.batchBytes()))
                 : CompletableFuture.completedFuture(fed));
       }
     }
@@ -207,30 +213,31 @@ final class ApplyConnection {
     return !reads.isEmpty();
   }
 
-  private void failed(ChannelScheduler.Turn turn, Exception failure) throws SQLException {
+  private void failed(ChannelScheduler.WorkUnit work, Exception failure) throws SQLException {
     Throwable cause = Retry.unwrap(failure);
-    if (cause instanceof SQLException sql && Database.isAway(sql)) {
+    if (cause instanceof SQLException sql && Database.isUnavailable(sql)) {
       throw sql;
     }
-    turn.channels().forEach(AssignedChannel::failed);
+    work.channels().forEach(AssignedChannel::failed);
     // With several channels, the one at fault is unknown. A lock wait is reported by explainDelay.
-    if (turn.channels().size() == 1
+    if (work.channels().size() == 1
         && !(cause instanceof SQLException sql && Database.isLockWait(sql))) {
-      AssignedChannel channel = turn.channels().get(0);
-      Message.Trouble.Kind kind =
+      AssignedChannel channel = work.channels().get(0);
+      Message.ChannelProblem.Kind kind =
           cause instanceof SchemaChangeException
-              ? Message.Trouble.Kind.SCHEMA_CHANGE
-              : Message.Trouble.Kind.OTHER;
-      channel.setTrouble(kind, Retry.reason(cause));
-      channel.restUntilNanos = System.nanoTime() + (channel.strikes > 1 ? FAILURE_REST_NANOS : 0);
+              ? Message.ChannelProblem.Kind.SCHEMA_CHANGE
+              : Message.ChannelProblem.Kind.OTHER;
+      channel.setProblem(kind, Retry.reason(cause));
+      channel.restUntilNanos =
+          System.nanoTime() + (channel.consecutiveFailures > 1 ? FAILURE_REST_NANOS : 0);
       warn(channel, " cannot go on: ", kind, Retry.reason(cause));
     }
   }
 
   private void warn(
-      AssignedChannel channel, String verb, Message.Trouble.Kind kind, String trouble) {
-    boolean own = kind != Message.Trouble.Kind.SCHEMA_CHANGE;
-    problemLog.warn(trouble, own ? "channel " + channel.id + verb + trouble : trouble);
+      AssignedChannel channel, String verb, Message.ChannelProblem.Kind kind, String problem) {
+    boolean own = kind != Message.ChannelProblem.Kind.SCHEMA_CHANGE;
+    problemLog.warn(problem, own ? "channel " + channel.id + verb + problem : problem);
   }
 
   /** Records on the channels of a slow batch what it is waiting for. Called from another thread. */
@@ -245,14 +252,14 @@ final class ApplyConnection {
     Optional<ReplicaBackends.Delay> known =
         reading ? Optional.empty() : backends.explain(session.backendPid());
     ReplicaBackends.Delay delay =
-        known.orElse(new ReplicaBackends.Delay(Message.Trouble.Kind.OTHER, usual, false));
+        known.orElse(new ReplicaBackends.Delay(Message.ChannelProblem.Kind.OTHER, usual, false));
     if (delay.blocked()) {
       warn(slow.get().channels().get(0), ": ", delay.kind(), delay.reason());
     }
     synchronized (this) {
       if (activity.equals(slow)) {
         for (AssignedChannel channel : slow.get().channels()) {
-          channel.setTrouble(delay.kind(), delay.reason());
+          channel.setProblem(delay.kind(), delay.reason());
         }
       }
     }

@@ -28,8 +28,8 @@ public final class ApplyRole {
   private final NodeConfig self;
   private final ZooKeeperSession zooKeeper;
   private final LedgerClient ledgers;
-  private final List<ApplyAssignment> shifts = new CopyOnWriteArrayList<>();
-  private volatile long clearedNanos = System.nanoTime();
+  private final List<ApplyAssignment> assignments = new CopyOnWriteArrayList<>();
+  private volatile long lastLimitNanos = System.nanoTime();
 
   public ApplyRole(
       Config config, NodeConfig self, ZooKeeperSession zooKeeper, LedgerClient ledgers) {
@@ -46,70 +46,72 @@ public final class ApplyRole {
   private void follow(Scope role) throws Exception {
     zooKeeper.awaitConnection();
     Setup setup = Setup.await(zooKeeper).inForceFor(role, zooKeeper);
-    ApplyAssignment.Means means = new ApplyAssignment.Means(config, setup, ledgers, new Signal());
+    ApplyAssignment.Resources resources =
+        new ApplyAssignment.Resources(config, setup, ledgers, new Signal());
     // Connect before asking for channels: until then they are better off on their current node.
     ledgers.connect();
-    long queues = means.setup().queues();
+    long queues = resources.setup().queues();
     new GateLinks(
             new Message.ApplyHello(self.name(), queues),
             (scope, link, welcome) -> {
               if (welcome.queues() == queues) {
-                obey(role, scope, link, means);
+                followApplyLimits(role, scope, link, resources);
               }
               role.fail(new IOException("the queues have been made anew"));
             })
         .keep(role, config, "apply");
     try {
       for (; ; Thread.sleep(ORPHANED.toMillis() / 10)) {
-        if (System.nanoTime() - clearedNanos > ORPHANED.toNanos()) {
-          take(role, means, List.of());
+        if (System.nanoTime() - lastLimitNanos > ORPHANED.toNanos()) {
+          take(role, resources, List.of());
         }
       }
     } finally {
-      endShifts();
+      endAssignments();
     }
   }
 
-  private void obey(Scope role, Scope scope, NodeLink link, ApplyAssignment.Means means)
+  private void followApplyLimits(
+      Scope role, Scope scope, NodeLink link, ApplyAssignment.Resources resources)
       throws IOException {
-    scope.spawn("reaches", () -> link.keepSending(means.progressed(), this::reaches));
+    scope.spawn("reaches", () -> link.keepSending(resources.progressed(), this::progressReport));
     while (true) {
-      if (link.receive(Message.class) instanceof Message.Clearances clearances) {
-        clearedNanos = System.nanoTime();
-        take(role, means, clearances.shifts());
+      if (link.receive(Message.class) instanceof Message.ApplyLimits applyLimits) {
+        lastLimitNanos = System.nanoTime();
+        take(role, resources, applyLimits.assignments());
       }
     }
   }
 
-  private Message reaches() {
-    return new Message.Reaches(
-        shifts.stream().flatMap(assignment -> assignment.reached().stream()).toList());
+  private Message progressReport() {
+    return new Message.ApplyProgress(
+        assignments.stream().flatMap(assignment -> assignment.progressReport().stream()).toList());
   }
 
   private synchronized void take(
-      Scope role, ApplyAssignment.Means means, List<Message.Cleared> all) {
+      Scope role, ApplyAssignment.Resources resources, List<Message.AssignmentLimit> all) {
     if (role.hasEnded()) {
       return;
     }
-    for (ApplyAssignment old : List.copyOf(shifts)) {
-      if (all.stream().map(Message.Cleared::placement).noneMatch(old::works)) {
-        shifts.remove(old);
+    for (ApplyAssignment old : List.copyOf(assignments)) {
+      if (all.stream().map(Message.AssignmentLimit::placement).noneMatch(old::works)) {
+        assignments.remove(old);
         // Ending an assignment can be slow if its copy is slow to respond.
         role.spawn("ending a shift", old::close);
       }
     }
-    for (Message.Cleared cleared : all) {
-      shifts.stream()
-          .filter(assignment -> assignment.works(cleared.placement()))
+    for (Message.AssignmentLimit limit : all) {
+      assignments.stream()
+          .filter(assignment -> assignment.works(limit.placement()))
           .findAny()
           .ifPresentOrElse(
-              assignment -> assignment.clear(cleared),
-              () -> shifts.add(new ApplyAssignment(role, means, cleared)));
+              assignment -> assignment.setApplyLimit(limit),
+              () -> assignments.add(new ApplyAssignment(role, resources, limit)));
     }
   }
 
-  private synchronized void endShifts() {
-    shifts.forEach(ApplyAssignment::close);
-    shifts.clear();
+  private synchronized void endAssignments() {
+    assignments.forEach(ApplyAssignment::close);
+    assignments.clear();
   }
 }

@@ -39,30 +39,30 @@ final class AssignedChannel {
   private static final double MOST_EFFORT_PER_BYTE = 1.0 / 8;
 
   /** An apply limit, and the queue's end that goes with it. */
-  record Grant(ApplyLimit clearance, QueueEnd end) {}
+  record LimitAndEnd(ApplyLimit applyLimit, QueueEnd end) {}
 
-  private record Claim(Worker worker, ChannelPosition position, CommitPipeline relay) {}
+  private record Claim(Worker worker, ChannelPosition position, CommitPipeline pipeline) {}
 
   final int id;
   final QueueReader queue;
-  final FrameCache tray;
-  volatile Grant grant = new Grant(ApplyLimit.NONE, QueueEnd.UNKNOWN);
-  volatile ResolvedLsn reach = ResolvedLsn.NONE;
+  final FrameCache frameCache;
+  volatile LimitAndEnd limitAndEnd = new LimitAndEnd(ApplyLimit.NONE, QueueEnd.UNKNOWN);
+  volatile ResolvedLsn resolved = ResolvedLsn.NONE;
   private volatile long finishedBytes;
   private volatile double effortPerByte = 1.0 / 64;
-  volatile Optional<Message.Trouble> trouble = Optional.empty();
+  volatile Optional<Message.ChannelProblem> problem = Optional.empty();
 
-  boolean inLane;
+  boolean onConnection;
 
   /** How many of its batches in a row have failed. */
-  int strikes;
+  int consecutiveFailures;
 
   long restUntilNanos = System.nanoTime();
-  private int rests;
+  private int backoffs;
   private Optional<Claim> claim = Optional.empty();
 
   AssignedChannel(int id, QueueReader queue, FrameCache frameCache) {
-    this.tray = frameCache;
+    this.frameCache = frameCache;
     this.id = id;
     this.queue = queue;
   }
@@ -86,13 +86,13 @@ final class AssignedChannel {
             && stored.progress().ordinal() == before.ordinal();
     claim = Optional.of(new Claim(worker(), stored, pipeline()));
     note(stored.progress());
-    strikes = 0;
-    rests = 0;
-    trouble = onlyArrived ? trouble : Optional.empty();
+    consecutiveFailures = 0;
+    backoffs = 0;
+    problem = onlyArrived ? problem : Optional.empty();
   }
 
   private void note(ChannelProgress stored) {
-    reach = new ResolvedLsn(stored.reach(), stored.applied().lsn());
+    resolved = new ResolvedLsn(stored.resolved(), stored.applied().lsn());
     finishedBytes = stored.cursor().frame().bytes();
   }
 
@@ -100,14 +100,14 @@ final class AssignedChannel {
    * Advances the resolved LSN over WAL in which the channel has no parts. That needs no connection
    * and no commit.
    */
-  void coast() {
-    if (!inLane && claim.isPresent() && pipeline().isEmpty()) {
-      reach = worker().coast(grant.clearance());
+  void advanceWithoutWriting() {
+    if (!onConnection && claim.isPresent() && pipeline().isEmpty()) {
+      resolved = worker().advanceWithoutWriting(limitAndEnd.applyLimit());
     }
   }
 
   boolean isNearEnd() {
-    return grant.end().tail().bytes() - finishedBytes < tray.capacityBytes();
+    return limitAndEnd.end().tail().bytes() - finishedBytes < frameCache.capacityBytes();
   }
 
   /**
@@ -115,20 +115,22 @@ final class AssignedChannel {
    * barrier.
    */
   void awaitOthers() {
-    rests++;
+    backoffs++;
     if (worker().isAtBarrier()) {
       restUntilNanos =
-          System.nanoTime() + Math.min(1 + rests / 8, LONGEST_BARRIER_REST) * HANDOVER_REST_NANOS;
+          System.nanoTime()
+              + Math.min(1 + backoffs / 8, LONGEST_BARRIER_REST) * HANDOVER_REST_NANOS;
       return;
     }
     restUntilNanos = System.nanoTime() + HANDOVER_REST_NANOS;
-    if (rests >= LONG_WAIT_RESTS) {
-      setTrouble(Message.Trouble.Kind.AWAITS_HANDOVER, "it waits for a row from another channel");
+    if (backoffs >= LONG_WAIT_RESTS) {
+      setProblem(
+          Message.ChannelProblem.Kind.AWAITS_HANDOVER, "it waits for a row from another channel");
     }
   }
 
-  void setTrouble(Message.Trouble.Kind kind, String reason) {
-    trouble = Optional.of(new Message.Trouble(id, kind, reason));
+  void setProblem(Message.ChannelProblem.Kind kind, String reason) {
+    problem = Optional.of(new Message.ChannelProblem(id, kind, reason));
   }
 
   /**
@@ -137,7 +139,7 @@ final class AssignedChannel {
    */
   void failed() {
     claim = Optional.empty();
-    strikes++;
+    consecutiveFailures++;
   }
 
   /** Like {@link #failed}, but the cause has been removed, so the failure is not counted. */
@@ -150,7 +152,7 @@ final class AssignedChannel {
   }
 
   CommitPipeline pipeline() {
-    return claim.orElseThrow().relay();
+    return claim.orElseThrow().pipeline();
   }
 
   /** The position from which the next batch starts. */
@@ -159,7 +161,7 @@ final class AssignedChannel {
   }
 
   boolean hasWork() {
-    return claim.isEmpty() || !pipeline().isEmpty() || worker().hasWork(grant.clearance());
+    return claim.isEmpty() || !pipeline().isEmpty() || worker().hasWork(limitAndEnd.applyLimit());
   }
 
   /** Updates the estimate of effort per byte of frames, from the batch that was just filled. */
@@ -188,7 +190,7 @@ final class AssignedChannel {
    * channel.
    */
   long waitingEffort() {
-    return (long) (effortPerByte * Math.max(0, grant.end().tail().bytes() - finishedBytes));
+    return (long) (effortPerByte * Math.max(0, limitAndEnd.end().tail().bytes() - finishedBytes));
   }
 
   /**

@@ -24,16 +24,16 @@ final class ChannelScheduler {
    * Batch#effort}. Below the lower bound, the cost of the transaction would outweigh that of its
    * rows.
    */
-  private static final long LEAST_TURN = 128;
+  private static final long MIN_UNIT_EFFORT = 128;
 
-  private static final long MOST_TURN = 2000;
+  private static final long MAX_UNIT_EFFORT = 2000;
 
   /**
    * More connections than this are used only when the transactions have reached their maximum size.
    */
-  private static final int SHARERS = 16;
+  private static final int USUAL_MAX_CONNECTIONS = 16;
 
-  private static final int TURN_CHANNELS = 256;
+  private static final int UNIT_CHANNELS = 256;
   private static final long READ_AHEAD_BYTES = 48 << 20;
   private static final long SMALLEST_BATCH_BYTES = 32 << 10;
   private static final long LARGEST_BATCH_BYTES = 512 << 10;
@@ -41,40 +41,40 @@ final class ChannelScheduler {
   /**
    * The channels of one transaction.
    *
-   * @param patient the channel has failed even alone, and may now wait long for a lock
+   * @param longLockWait the channel has failed even alone, and may now wait long for a lock
    */
-  record Turn(List<AssignedChannel> channels, boolean patient, long batchBytes) {}
+  record WorkUnit(List<AssignedChannel> channels, boolean longLockWait, long batchBytes) {}
 
   private final Message.Placement placement;
   private final List<AssignedChannel> channels;
   private final Signal progressed;
   private final long batchBytes;
-  private final long roundNanos;
+  private final long reportIntervalNanos;
   private final LargePartPriority priority;
   private final ReentrantLock lock = new ReentrantLock();
 
   private final IdleConnections idle = new IdleConnections(lock);
   private int next;
-  private long turnEffort = LEAST_TURN;
-  private int patientTurns;
+  private long unitEffort = MIN_UNIT_EFFORT;
+  private int longLockWaits;
 
   /**
    * Starts at an arbitrary value, so that the gate sees a change when a new scheduler replaces an
    * old one.
    */
-  private final AtomicLong turns = new AtomicLong(System.nanoTime());
+  private final AtomicLong finishedUnits = new AtomicLong(System.nanoTime());
 
-  private TimedLsn lowestReach = TimedLsn.ZERO;
+  private TimedLsn lowestResolved = TimedLsn.ZERO;
 
   /** Since when an advance of the lowest resolved LSN has gone unreported to the gate. */
-  private OptionalLong untoldNanos = OptionalLong.empty();
+  private OptionalLong unreportedSinceNanos = OptionalLong.empty();
 
   ChannelScheduler(
       Message.Placement placement,
       List<AssignedChannel> channels,
       Signal progressed,
       Duration round) {
-    roundNanos = round.toNanos();
+    reportIntervalNanos = round.toNanos();
     this.placement = placement;
     this.channels = channels;
     this.progressed = progressed;
@@ -87,30 +87,32 @@ final class ChannelScheduler {
         SMALLEST_BATCH_BYTES, Math.min(LARGEST_BATCH_BYTES, READ_AHEAD_BYTES / channels));
   }
 
-  void clear(Message.Cleared cleared) {
+  void setApplyLimit(Message.AssignmentLimit limit) {
     lock.lock();
     try {
       long waiting = 0;
       for (int i = 0; i < channels.size(); i++) {
-        QueueEnd end = cleared.ends().get(i);
-        channels.get(i).grant =
-            new AssignedChannel.Grant(
-                new ApplyLimit(cleared.gate(), cleared.limit(), end.tail()), end);
-        channels.get(i).coast();
+        QueueEnd end = limit.ends().get(i);
+        channels.get(i).limitAndEnd =
+            new AssignedChannel.LimitAndEnd(
+                new ApplyLimit(limit.gate(), limit.limit(), end.tail()), end);
+        channels.get(i).advanceWithoutWriting();
         waiting += channels.get(i).waitingEffort();
       }
-      turnEffort =
+      unitEffort =
           Math.max(
-              LEAST_TURN,
-              Math.min(MOST_TURN, waiting / Math.min(SHARERS, placement.connections())));
+              MIN_UNIT_EFFORT,
+              Math.min(
+                  MAX_UNIT_EFFORT,
+                  waiting / Math.min(USUAL_MAX_CONNECTIONS, placement.connections())));
       announce();
-      callLanes(System.nanoTime());
+      wakeConnections(System.nanoTime());
     } finally {
       idle.unlock();
     }
   }
 
-  Turn take() throws InterruptedException {
+  WorkUnit take() throws InterruptedException {
     lock.lock();
     try {
       while (true) {
@@ -120,33 +122,34 @@ final class ChannelScheduler {
                 .next(channel -> isReady(channel, now))
                 .map(List::of)
                 .orElseGet(() -> gather(now));
-        group.forEach(channel -> channel.inLane = true);
+        group.forEach(channel -> channel.onConnection = true);
         if (!group.isEmpty()) {
-          boolean patient = group.get(0).strikes > 1;
-          patientTurns += patient ? 1 : 0;
+          boolean longLockWait = group.get(0).consecutiveFailures > 1;
+          longLockWaits += longLockWait ? 1 : 0;
           // This connection may stay busy for long, so wake others. The shorter the transactions,
           // the sooner a page's dead rows make room for updates.
-          callLanes(now);
+          wakeConnections(now);
           boolean staged = group.get(0).isAmidPart();
-          return new Turn(group, patient, staged ? FrameItem.Chunk.FULL_BYTES : batchBytes);
+          return new WorkUnit(
+              group, longLockWait, staged ? FrameItem.Chunk.FULL_BYTES : batchBytes);
         }
-        idle.await(untilRested(now));
+        idle.await(untilBackoffEnds(now));
       }
     } finally {
       idle.unlock();
     }
   }
 
-  void finish(Turn turn) {
+  void finish(WorkUnit work) {
     lock.lock();
     try {
-      for (AssignedChannel channel : turn.channels()) {
-        channel.inLane = false;
-        channel.coast();
+      for (AssignedChannel channel : work.channels()) {
+        channel.onConnection = false;
+        channel.advanceWithoutWriting();
         priority.finished(channel);
       }
-      patientTurns -= turn.patient() ? 1 : 0;
-      turns.incrementAndGet();
+      longLockWaits -= work.longLockWait() ? 1 : 0;
+      finishedUnits.incrementAndGet();
       announce();
     } finally {
       idle.unlock();
@@ -157,26 +160,26 @@ final class ChannelScheduler {
    * Releases the channel of a connection that is still writing, and wakes another connection to
    * take it.
    */
-  void passOn(Turn turn) {
+  void passOn(WorkUnit work) {
     lock.lock();
     try {
-      finish(turn);
-      callLanes(System.nanoTime());
+      finish(work);
+      wakeConnections(System.nanoTime());
     } finally {
       idle.unlock();
     }
   }
 
-  Message.Reached reached(long epoch) {
+  Message.AssignmentProgress progressReport(long epoch) {
     // Read first, so that a later resolved LSN always comes with a later count.
-    long sofar = turns.get();
-    List<ResolvedLsn> reaches = new ArrayList<>();
-    List<Message.Trouble> troubles = new ArrayList<>();
+    long sofar = finishedUnits.get();
+    List<ResolvedLsn> resolved = new ArrayList<>();
+    List<Message.ChannelProblem> problems = new ArrayList<>();
     for (AssignedChannel channel : channels) {
-      reaches.add(channel.reach);
-      channel.trouble.ifPresent(troubles::add);
+      resolved.add(channel.resolved);
+      channel.problem.ifPresent(problems::add);
     }
-    return new Message.Reached(placement.copy(), epoch, sofar, reaches, troubles);
+    return new Message.AssignmentProgress(placement.copy(), epoch, sofar, resolved, problems);
   }
 
   /**
@@ -186,17 +189,17 @@ final class ChannelScheduler {
   private void announce() {
     TimedLsn lowest = TimedLsn.MAX;
     for (AssignedChannel channel : channels) {
-      lowest = lowest.floor(channel.reach.moment());
+      lowest = lowest.floor(channel.resolved.timedLsn());
     }
-    if (lowest.equals(lowestReach)) {
+    if (lowest.equals(lowestResolved)) {
       return;
     }
     long now = System.nanoTime();
-    untoldNanos = OptionalLong.of(untoldNanos.orElse(now));
-    if (now - untoldNanos.getAsLong() >= roundNanos
-        || channels.stream().noneMatch(channel -> channel.inLane || isReady(channel, now))) {
-      lowestReach = lowest;
-      untoldNanos = OptionalLong.empty();
+    unreportedSinceNanos = OptionalLong.of(unreportedSinceNanos.orElse(now));
+    if (now - unreportedSinceNanos.getAsLong() >= reportIntervalNanos
+        || channels.stream().noneMatch(channel -> channel.onConnection || isReady(channel, now))) {
+      lowestResolved = lowest;
+      unreportedSinceNanos = OptionalLong.empty();
       progressed.raise();
     }
   }
@@ -205,28 +208,29 @@ final class ChannelScheduler {
    * Wakes enough connections for the ready channels, and at least one if any channel is backing
    * off.
    */
-  private void callLanes(long now) {
+  private void wakeConnections(long now) {
     boolean ready = false;
     long effort = 0;
     for (AssignedChannel channel : channels) {
       if (isReady(channel, now)) {
         ready = true;
-        effort += Math.min(turnEffort, channel.backlog());
+        effort += Math.min(unitEffort, channel.backlog());
       }
     }
-    idle.call(ready || untilRested(now) < Long.MAX_VALUE ? Math.max(1, effort / turnEffort) : 0);
+    idle.call(
+        ready || untilBackoffEnds(now) < Long.MAX_VALUE ? Math.max(1, effort / unitEffort) : 0);
   }
 
   private List<AssignedChannel> gather(long now) {
     List<AssignedChannel> group = new ArrayList<>();
     long effort = 0;
     for (int seen = 0;
-        seen < channels.size() && effort < turnEffort && group.size() < TURN_CHANNELS;
+        seen < channels.size() && effort < unitEffort && group.size() < UNIT_CHANNELS;
         seen++) {
       AssignedChannel channel = channels.get(next);
       if (isReady(channel, now)) {
-        long size = channel.strikes > 0 ? turnEffort : channel.backlog();
-        if (!group.isEmpty() && (size >= turnEffort || effort + size / 2 > turnEffort)) {
+        long size = channel.consecutiveFailures > 0 ? unitEffort : channel.backlog();
+        if (!group.isEmpty() && (size >= unitEffort || effort + size / 2 > unitEffort)) {
           break;
         }
         group.add(channel);
@@ -239,16 +243,17 @@ final class ChannelScheduler {
 
   /** Channels that wait for locks get half of the connections at most. */
   private boolean isReady(AssignedChannel channel, long now) {
-    return !channel.inLane
+    return !channel.onConnection
         && now - channel.restUntilNanos >= 0
-        && (channel.strikes <= 1 || patientTurns < Math.max(1, placement.connections() / 2))
+        && (channel.consecutiveFailures <= 1
+            || longLockWaits < Math.max(1, placement.connections() / 2))
         && channel.hasWork();
   }
 
-  private long untilRested(long now) {
+  private long untilBackoffEnds(long now) {
     long shortest = Long.MAX_VALUE;
     for (AssignedChannel channel : channels) {
-      if (!channel.inLane && channel.restUntilNanos - now > 0) {
+      if (!channel.onConnection && channel.restUntilNanos - now > 0) {
         shortest = Math.min(shortest, channel.restUntilNanos - now);
       }
     }

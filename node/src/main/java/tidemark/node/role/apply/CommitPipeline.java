@@ -19,37 +19,37 @@ import tidemark.node.io.replica.ChannelPosition;
  */
 final class CommitPipeline {
   /** A batch that may commit once {@code previous} has. */
-  record Leg(
+  record InFlightBatch(
       Batch batch, ChannelPosition position, Future<?> previous, CompletableFuture<Void> ended) {}
 
   /** What a batch waits for when none is ahead of it. */
   static final Future<?> NOTHING = CompletableFuture.completedFuture(true);
 
-  private final Deque<Leg> legs = new ArrayDeque<>(0);
+  private final Deque<InFlightBatch> inFlight = new ArrayDeque<>(0);
 
   boolean isEmpty() {
-    return legs.isEmpty();
+    return inFlight.isEmpty();
   }
 
-  Leg add(Batch batch, ChannelPosition position) {
-    legs.add(new Leg(batch, position, last(), new CompletableFuture<>()));
-    return legs.getLast();
+  InFlightBatch add(Batch batch, ChannelPosition position) {
+    inFlight.add(new InFlightBatch(batch, position, last(), new CompletableFuture<>()));
+    return inFlight.getLast();
   }
 
   /** Done when all batches have committed. */
   Future<?> last() {
-    return legs.isEmpty() ? NOTHING : legs.getLast().ended();
+    return inFlight.isEmpty() ? NOTHING : inFlight.getLast().ended();
   }
 
   Optional<ChannelPosition> lastPosition() {
-    return Optional.ofNullable(legs.peekLast()).map(Leg::position);
+    return Optional.ofNullable(inFlight.peekLast()).map(InFlightBatch::position);
   }
 
   /** Waits until every pipelined batch that shares a row with this one has committed. */
   void awaitRowsOf(Batch batch) throws ExecutionException, InterruptedException {
-    for (Leg leg : legs) {
-      if (leg.ended().isDone() || leg.batch().sharesRowsWith(batch)) {
-        leg.ended().get();
+    for (InFlightBatch inFlight : inFlight) {
+      if (inFlight.ended().isDone() || inFlight.batch().sharesRowsWith(batch)) {
+        inFlight.ended().get();
       }
     }
   }
@@ -57,9 +57,9 @@ final class CommitPipeline {
   /** Removes the batches that have committed, and returns the position that they reached. */
   Optional<ChannelPosition> takeCommitted() throws ExecutionException, InterruptedException {
     Optional<ChannelPosition> reached = Optional.empty();
-    while (!legs.isEmpty() && legs.getFirst().ended().isDone()) {
-      legs.getFirst().ended().get();
-      reached = Optional.of(legs.removeFirst().position());
+    while (!inFlight.isEmpty() && inFlight.getFirst().ended().isDone()) {
+      inFlight.getFirst().ended().get();
+      reached = Optional.of(inFlight.removeFirst().position());
     }
     return reached;
   }

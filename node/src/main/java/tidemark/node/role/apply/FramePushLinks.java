@@ -34,7 +34,7 @@ final class FramePushLinks {
   void keep(Scope scope, Config config) {
     for (NodeConfig capture : config.membersWith(NodeConfig.Role.CAPTURE)) {
       if (channels.keySet().stream()
-          .anyMatch(id -> id % config.captures() == config.shareOf(capture))) {
+          .anyMatch(id -> id % config.captures() == config.partitionOf(capture))) {
         scope.spawn("feed from " + capture.name(), () -> keepCalling(config, capture));
       }
     }
@@ -48,37 +48,37 @@ final class FramePushLinks {
     for (; ; Thread.sleep(PAUSE_MILLIS)) {
       Set<AssignedChannel> fed = ConcurrentHashMap.newKeySet();
       try (Scope scope = new Scope()) {
-        scope.runAside("feed", () -> listen(scope, config, capture, fed));
+        scope.runInterruptibly("feed", () -> listen(scope, config, capture, fed));
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {
         LOG.debug("no feed from {}", capture.name(), e);
       }
       // The queues may come back from an old disk, and then have other frames at these indexes.
-      fed.forEach(channel -> channel.tray.clear());
+      fed.forEach(channel -> channel.frameCache.clear());
     }
   }
 
   private void listen(Scope scope, Config config, NodeConfig capture, Set<AssignedChannel> fed)
       throws IOException {
     NodeLink link = NodeLink.connect(scope, config, capture);
-    link.send(new Message.FeedHello(queues));
+    link.send(new Message.PushHello(queues));
     link.expectRegularly(false);
     scope.spawn("wanted", () -> keepAsking(link));
     while (true) {
-      for (Frame frame : link.receive(Message.Fed.class).frames()) {
+      for (Frame frame : link.receive(Message.PushedFrames.class).frames()) {
         AssignedChannel channel = channels.get(frame.queue());
         fed.add(channel);
-        channel.tray.put(frame);
+        channel.frameCache.put(frame);
       }
     }
   }
 
   /** A channel that is far behind would have no room for the newest frames. */
   private void keepAsking(NodeLink link) throws IOException, InterruptedException {
-    for (; ; Thread.sleep(Message.Fed.REPEAT.toMillis())) {
+    for (; ; Thread.sleep(Message.PushedFrames.REPEAT.toMillis())) {
       link.send(
-          new Message.Wanted(
+          new Message.WantedChannels(
               channels.values().stream()
                   .filter(AssignedChannel::isNearEnd)
                   .map(each -> each.id)

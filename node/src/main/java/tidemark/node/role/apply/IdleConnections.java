@@ -40,8 +40,8 @@ final class IdleConnections {
   /**
    * Ensures that this many connections will be woken, counting those that have already been called.
    */
-  void call(long lanes) {
-    for (; onTheirWay < lanes && !waiting.isEmpty(); onTheirWay++) {
+  void call(long connections) {
+    for (; onTheirWay < connections && !waiting.isEmpty(); onTheirWay++) {
       toWake.add(waiting.pop());
     }
   }

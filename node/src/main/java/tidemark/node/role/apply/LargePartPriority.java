@@ -29,23 +29,23 @@ final class LargePartPriority {
    * The ordinals of the channels that were in the middle of a part when a connection last released
    * them.
    */
-  private final Map<AssignedChannel, Long> amid = new HashMap<>();
+  private final Map<AssignedChannel, Long> midPart = new HashMap<>();
 
   LargePartPriority(List<AssignedChannel> channels) {
     this.channels = channels;
   }
 
   void finished(AssignedChannel channel) {
-    if (channel.strikes == 0 && channel.isAmidPart()) {
-      amid.put(channel, channel.position().progress().ordinal());
-    } else if (!amid.isEmpty()) {
-      amid.remove(channel);
+    if (channel.consecutiveFailures == 0 && channel.isAmidPart()) {
+      midPart.put(channel, channel.position().progress().ordinal());
+    } else if (!midPart.isEmpty()) {
+      midPart.remove(channel);
     }
   }
 
   /** Nothing if no such channel is ready, or if another one that is ready has earlier work. */
   Optional<AssignedChannel> next(Predicate<AssignedChannel> isReady) {
-    if (amid.isEmpty()) {
+    if (midPart.isEmpty()) {
       return Optional.empty();
     }
     Optional<AssignedChannel> first = Optional.empty();
@@ -53,22 +53,22 @@ final class LargePartPriority {
     long least = Long.MAX_VALUE;
     for (int nth = 0; nth < channels.size(); nth++) {
       AssignedChannel channel = channels.get(nth);
-      Lsn reach = channel.reach.moment().lsn();
-      if (!lowest.covers(reach) || !isReady.test(channel)) {
+      Lsn resolved = channel.resolved.timedLsn().lsn();
+      if (!lowest.covers(resolved) || !isReady.test(channel)) {
         continue;
       }
       long rank = rank(channel, nth);
-      if (!reach.equals(lowest) || rank < least) {
+      if (!resolved.equals(lowest) || rank < least) {
         first = Optional.of(channel);
-        lowest = reach;
+        lowest = resolved;
         least = rank;
       }
     }
-    return first.filter(amid::containsKey);
+    return first.filter(midPart::containsKey);
   }
 
   private long rank(AssignedChannel channel, int nth) {
-    Long ordinal = amid.get(channel);
-    return ordinal == null ? -1 : ordinal + nth % GROUPS * DISTANCE_ROWS / amid.size();
+    Long ordinal = midPart.get(channel);
+    return ordinal == null ? -1 : ordinal + nth % GROUPS * DISTANCE_ROWS / midPart.size();
   }
 }

@@ -49,7 +49,7 @@ final class CaptureAttempt {
   private static final long TRIM_MILLIS = 500;
   private static final int RENEWALS = 12;
   private static final long HELD_BYTES = 8 << 20;
-  private static final long CUT_BYTES = 1 << 20;
+  private static final long FLUSH_BYTES = 1 << 20;
 
   /**
    * Counts only frames in memory. A stalled channel spills its frames to disk, so the others go on.
@@ -78,29 +78,31 @@ final class CaptureAttempt {
   private final CaptureLoop captureLoop;
   private final FramePush framePush;
   private final Path dataDir;
-  private final TimedLsn highestMark;
+  private final TimedLsn highestWatermark;
 
   /** What all attempts of a node use; {@code folder} is its data directory. */
-  record Means(Config config, LedgerClient ledgers, Path folder, FramePush feed, int share) {}
+  record Resources(
+      Config config, LedgerClient ledgers, Path folder, FramePush framePush, int partitionNumber) {}
 
-  CaptureAttempt(Scope scope, Means means, SchemaHistory schemaHistory, long epoch)
+  CaptureAttempt(Scope scope, Resources resources, SchemaHistory schemaHistory, long epoch)
       throws Exception {
-    Config config = means.config();
-    LedgerClient ledgers = means.ledgers();
+    Config config = resources.config();
+    LedgerClient ledgers = resources.ledgers();
     setup = schemaHistory.setup();
-    partition = setup.share(means.share());
+    partition = setup.partition(resources.partitionNumber());
     number = partition.attempt(epoch);
-    framePush = means.feed();
-    dataDir = means.folder();
+    framePush = resources.framePush();
+    dataDir = resources.folder();
     SpillArea spillArea = new SpillArea(dataDir);
     long began = System.nanoTime();
-    writers = takeOver(scope, config.queue(), sharedByWriters(scope, means, spillArea));
+    writers = takeOver(scope, config.queue(), sharedByWriters(scope, resources, spillArea));
     List<QueueOffset> ends = writers.stream().map(QueueWriter::end).toList();
-    highestMark = ends.stream().map(QueueOffset::mark).reduce(TimedLsn.ZERO, TimedLsn::max);
-    if (config.queue().copies() == 1 && config.copies().size() == 1) {
+    highestWatermark =
+        ends.stream().map(QueueOffset::watermark).reduce(TimedLsn.ZERO, TimedLsn::max);
+    if (config.queue().replicationFactor() == 1 && config.copies().size() == 1) {
       checkNotRolledBack(scope, config, ends);
     }
-    ChannelWatermarks watermarks = recoverMarks(ledgers, ends);
+    ChannelWatermarks watermarks = recoverWatermarks(ledgers, ends);
     LOG.info("took the queues over in {} ms", (System.nanoTime() - began) / 1_000_000);
     Capture capture =
         newCapture(config, schemaHistory, new Capture.Recovered(number, ends, watermarks));
@@ -109,24 +111,25 @@ final class CaptureAttempt {
             capture,
             acknowledgements,
             spillArea,
-            Collections.max(List.of(config.tick(), config.round())));
+            Collections.max(List.of(config.flushInterval(), config.reportInterval())));
     captureLoop.trimmed(trimmedBytes());
     scope.spawn("pacer", captureLoop::run);
     scope.spawnWithRetry(new Retry("trimming the queues"), unused -> keepTrimming());
-    scope.keepSoon(
+    scope.spawnSoonWithRetry(
         new Retry("sweeping the queues"), unused -> ledgers.sweep(partition, number, writers));
   }
 
-  private QueueWriter.Shared sharedByWriters(Scope scope, Means means, SpillArea spillArea) {
+  private QueueWriter.Shared sharedByWriters(
+      Scope scope, Resources resources, SpillArea spillArea) {
     ScheduledExecutorService background = Executors.newScheduledThreadPool(PARALLELISM);
     scope.own(background::shutdownNow);
     BookieHealthCheck nodes = new BookieHealthCheck();
-    if (means.config().queue().copies() > 1) {
+    if (resources.config().queue().replicationFactor() > 1) {
       scope.spawnWithRetry(
-          new Retry("watching the queue nodes"), unused -> nodes.run(means.ledgers()));
+          new Retry("watching the queue nodes"), unused -> nodes.run(resources.ledgers()));
     }
     return new QueueWriter.Shared(
-        means.ledgers(),
+        resources.ledgers(),
         nodes,
         number,
         background,
@@ -142,15 +145,16 @@ final class CaptureAttempt {
         new Capture(
             new Capture.Settings(
                 HELD_BYTES,
-                CUT_BYTES,
+                FLUSH_BYTES,
                 UNACKNOWLEDGED_BYTES,
                 config.queue().capBytes() / partition.count(),
                 config.queue().manifests()),
-            new Capture.Subject(
-                schemaHistory.at(recovered.marks().lowest().lsn()),
+            new Capture.Input(
+                schemaHistory.at(recovered.watermarks().lowest().lsn()),
                 setup.plan(),
                 SourceMessageCodec.CODEC,
-                (commit, catalog, revisions) -> keep(schemaHistory, commit, catalog, revisions)),
+                (commit, catalog, schemaChanges) ->
+                    keep(schemaHistory, commit, catalog, schemaChanges)),
             recovered,
             frame -> writers.get(partition.indexOf(frame.queue())).append(frame));
     // Until the gate reports a higher figure, count what has been trimmed as applied.
@@ -168,9 +172,9 @@ final class CaptureAttempt {
   }
 
   private void keep(
-      SchemaHistory schemaHistory, Lsn commit, Catalog catalog, List<SchemaChange> revisions) {
+      SchemaHistory schemaHistory, Lsn commit, Catalog catalog, List<SchemaChange> schemaChanges) {
     try {
-      schemaHistory.add(commit, catalog, revisions, captureLoop.durable().consistent());
+      schemaHistory.add(commit, catalog, schemaChanges, captureLoop.durable().consistent());
     } catch (Exception e) {
       throw new CompletionException(e);
     }
@@ -185,8 +189,8 @@ final class CaptureAttempt {
   }
 
   /** The highest watermark of any queue when this attempt took the queues over. */
-  TimedLsn highestMark() {
-    return highestMark;
+  TimedLsn highestWatermark() {
+    return highestWatermark;
   }
 
   /**
@@ -201,7 +205,7 @@ final class CaptureAttempt {
 
   private void report(Scope scope, NodeLink link) throws IOException {
     CaptureReporter reporter = new CaptureReporter(partition, captureLoop, framePush, writers);
-    scope.spawn("marks", () -> link.keepSending(captureLoop.marksChanged(), reporter));
+    scope.spawn("marks", () -> link.keepSending(captureLoop.watermarksChanged(), reporter));
     while (true) {
       captureLoop.durable(link.receive(Message.Durable.class));
     }
@@ -250,17 +254,20 @@ final class CaptureAttempt {
     }
   }
 
-  private ChannelWatermarks recoverMarks(LedgerClient ledgers, List<QueueOffset> ends)
+  private ChannelWatermarks recoverWatermarks(LedgerClient ledgers, List<QueueOffset> ends)
       throws Exception {
     int queue = partition.manifests();
     QueueOffset end = ends.get(partition.size());
     QueueOffset next = manifests().start();
     ChannelWatermarks watermarks =
         new ChannelWatermarks(
-            partition, channels().mapToObj(i -> ends.get(i).mark()).toList(), next.mark());
+            partition,
+            channels().mapToObj(i -> ends.get(i).watermark()).toList(),
+            next.watermark());
     QueueEnd known =
         new QueueEnd(
-            new DurableWatermark(end.frames(), end.bytes(), end.mark()), manifests().segment());
+            new DurableWatermark(end.frames(), end.bytes(), end.watermark()),
+            manifests().segment());
     QueueReader reader = new QueueReader(ledgers, queue);
     while (next.frames() < end.frames()) {
       for (Frame manifest : reader.read(next.frames(), known, Frame.MAX_BODY_BYTES).get()) {
@@ -276,8 +283,8 @@ final class CaptureAttempt {
     while (true) {
       Thread.sleep(TRIM_MILLIS);
       renewSome();
-      TimedLsn gate = captureLoop.lowestMark();
-      manifests().trim(end -> gate.covers(end.mark()));
+      TimedLsn gate = captureLoop.lowestWatermark();
+      manifests().trim(end -> gate.covers(end.watermark()));
       List<Long> finished = captureLoop.durable().frames();
       for (int index = 0; index < finished.size(); index++) {
         long frames = finished.get(index);

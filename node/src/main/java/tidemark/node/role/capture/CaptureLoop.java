@@ -29,7 +29,7 @@ import tidemark.node.io.queue.SpillArea;
  */
 final class CaptureLoop {
   private static final long GAP_PER_FRAME_NANOS = 120_000;
-  private static final long PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long MAX_WAIT_NANOS = Duration.ofMillis(10).toNanos();
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
@@ -41,7 +41,7 @@ final class CaptureLoop {
 
   record State(
       TimedLsn read,
-      TimedLsn vouched,
+      TimedLsn defaultWatermark,
       List<DurableWatermark> tails,
       Optional<Capture.Throttle> throttle,
       TimedLsn holdBefore) {}
@@ -49,9 +49,9 @@ final class CaptureLoop {
   private final Capture capture;
   private final QueueAcknowledgements acknowledgements;
   private final SpillArea spillArea;
-  private final long tickNanos;
-  private final Signal marksChanged = new Signal();
-  private volatile TimedLsn lowestMark;
+  private final long flushIntervalNanos;
+  private final Signal watermarksChanged = new Signal();
+  private volatile TimedLsn lowestWatermark;
   private volatile Message.Durable durable = Message.Durable.UNKNOWN;
 
   private volatile long trimmedBytes;
@@ -59,7 +59,7 @@ final class CaptureLoop {
   /** The commit that closed a table, once the sites that wait for closed tables must apply it. */
   private TimedLsn holdLifted = TimedLsn.ZERO;
 
-  private TimedLsn lastCut = TimedLsn.ZERO;
+  private TimedLsn lastFlush = TimedLsn.ZERO;
   private long lastCutNanos = System.nanoTime();
   private long lastHeartbeatNanos = lastCutNanos;
   private long lastReportNanos = lastCutNanos;
@@ -71,8 +71,8 @@ final class CaptureLoop {
     this.capture = capture;
     this.acknowledgements = acknowledgements;
     this.spillArea = spillArea;
-    tickNanos = Math.max(1, tick.toNanos());
-    lowestMark = capture.lowestMark();
+    flushIntervalNanos = Math.max(1, tick.toNanos());
+    lowestWatermark = capture.lowestWatermark();
   }
 
   void run() throws InterruptedException {
@@ -96,24 +96,24 @@ final class CaptureLoop {
 
   /** Returns the nanoseconds until the next step is due, unless the loop is woken earlier. */
   private synchronized long step(long now) {
-    capture.parked(spillArea.bytes());
+    capture.spilled(spillArea.bytes());
     if (acknowledgements.drain(capture::acknowledged)) {
-      TimedLsn lowest = capture.lowestMark();
+      TimedLsn lowest = capture.lowestWatermark();
       // Chunks move no watermark, yet the workers should stage them while the transaction is open.
-      if (!lowestMark.covers(lowest) || now - lastReportNanos > PATIENCE_NANOS) {
-        lowestMark = lowest;
+      if (!lowestWatermark.covers(lowest) || now - lastReportNanos > MAX_WAIT_NANOS) {
+        lowestWatermark = lowest;
         lastReportNanos = now;
-        marksChanged.raise();
+        watermarksChanged.raise();
       }
     }
     if (now - lastCutNanos >= gapNanos()) {
-      idleNanos = capture.hasItems() ? tickNanos : Math.min(IDLE_NANOS, idleNanos * 2);
+      idleNanos = capture.hasItems() ? flushIntervalNanos : Math.min(IDLE_NANOS, idleNanos * 2);
       boolean heartbeat = now - lastHeartbeatNanos >= HEARTBEAT_NANOS;
       lastHeartbeatNanos = heartbeat ? now : lastHeartbeatNanos;
-      lastCut = capture.read();
+      lastFlush = capture.read();
       long sent = capture.framesSent();
-      capture.cut(heartbeat);
-      busyNanos = Math.max(tickNanos, (capture.framesSent() - sent) * GAP_PER_FRAME_NANOS);
+      capture.flush(heartbeat);
+      busyNanos = Math.max(flushIntervalNanos, (capture.framesSent() - sent) * GAP_PER_FRAME_NANOS);
       lastCutNanos = now;
     }
     return lastCutNanos + gapNanos() - now;
@@ -123,7 +123,7 @@ final class CaptureLoop {
     if (!capture.hasItems()) {
       return Math.max(idleNanos, busyNanos);
     }
-    return lowestMark.covers(lastCut) ? busyNanos : Math.max(busyNanos, PATIENCE_NANOS);
+    return lowestWatermark.covers(lastFlush) ? busyNanos : Math.max(busyNanos, MAX_WAIT_NANOS);
   }
 
   synchronized void durable(Message.Durable news) {
@@ -138,10 +138,10 @@ final class CaptureLoop {
   }
 
   synchronized State state() {
-    CapturePartition partition = capture.share();
+    CapturePartition partition = capture.partition();
     List<DurableWatermark> tails =
         IntStream.range(0, partition.size()).map(partition::queue).mapToObj(capture::tail).toList();
-    return new State(capture.read(), capture.vouched(), tails, throttle(), holdBefore());
+    return new State(capture.read(), capture.defaultWatermark(), tails, throttle(), holdBefore());
   }
 
   /**
@@ -196,11 +196,11 @@ final class CaptureLoop {
     return capture.read().lsn();
   }
 
-  TimedLsn lowestMark() {
-    return lowestMark;
+  TimedLsn lowestWatermark() {
+    return lowestWatermark;
   }
 
-  Signal marksChanged() {
-    return marksChanged;
+  Signal watermarksChanged() {
+    return watermarksChanged;
   }
 }

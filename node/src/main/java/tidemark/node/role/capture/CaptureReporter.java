@@ -45,7 +45,7 @@ final class CaptureReporter implements Supplier<Message> {
     framePush.flush(); // Push the frames before the watermarks that announce them.
 
     List<Message.End> ends = new ArrayList<>();
-    List<Message.Trouble> troubles = new ArrayList<>();
+    List<Message.ChannelProblem> problems = new ArrayList<>();
 
     for (int index = 0; index < frames.length; index++) {
       DurableWatermark watermark = state.tails().get(index);
@@ -54,24 +54,25 @@ final class CaptureReporter implements Supplier<Message> {
       if (first
           || watermark.frames() != frames[index]
           || segment.number() != segments[index]
-          || !watermark.mark().covers(state.vouched())) {
+          || !watermark.watermark().covers(state.defaultWatermark())) {
         ends.add(new Message.End(partition.queue(index), new QueueEnd(watermark, segment)));
         frames[index] = watermark.frames();
         segments[index] = segment.number();
       }
 
-      Optional<String> trouble = writers.get(index).trouble();
-      if (trouble.isPresent()) {
-        troubles.add(
-            new Message.Trouble(partition.queue(index), Message.Trouble.Kind.OTHER, trouble.get()));
+      Optional<String> problem = writers.get(index).problem();
+      if (problem.isPresent()) {
+        problems.add(
+            new Message.ChannelProblem(
+                partition.queue(index), Message.ChannelProblem.Kind.OTHER, problem.get()));
       }
     }
     first = false;
-    return new Message.Marks(
+    return new Message.Watermarks(
         state.read(),
-        state.vouched(),
+        state.defaultWatermark(),
         ends,
-        troubles,
+        problems,
         state.throttle(),
         captureLoop.trimmedBytes(),
         state.holdBefore());

@@ -78,14 +78,14 @@ public final class CaptureRole {
           zooKeeper.awaitConnection();
           ledgers.connect();
           if (electionId.candidates(config).size() > 1) {
-            rehearse(scope, leading);
+            warmUp(scope, leading);
           }
         });
     Leadership leadership = election.lead(term);
     leading.set(true);
     CaptureWarnings warnings = new CaptureWarnings();
     Source source = Source.of(config, decoderSwitch(warnings));
-    if (electionId.share() == 0) {
+    if (electionId.partitionNumber() == 0) {
       term.spawnWithRetry(new Retry("capture's notes"), scope -> warnings.keepWriting(zooKeeper));
       FullResyncWatch.start(term, config, selection, zooKeeper, leadership);
     }
@@ -109,7 +109,7 @@ public final class CaptureRole {
       throws Exception {
     Config selected = config.withSelection(selection.get());
     Setup setup =
-        electionId.share() == 0
+        electionId.partitionNumber() == 0
             ? new ClusterBootstrap(selected, Source.of(selected), warnings)
                 .prepare(scope, zooKeeper, leadership)
             : Setup.await(zooKeeper).checkFits(config);
@@ -121,21 +121,21 @@ public final class CaptureRole {
     CaptureAttempt attempt =
         new CaptureAttempt(
             scope,
-            new CaptureAttempt.Means(
-                config, ledgers, self.dataDir(), framePush, electionId.share()),
+            new CaptureAttempt.Resources(
+                config, ledgers, self.dataDir(), framePush, electionId.partitionNumber()),
             new SchemaHistory(zooKeeper, setup),
             leadership.nextEpoch());
     attempt.report(scope, config, self);
     SourceDivergenceCheck divergenceCheck =
         new SourceDivergenceCheck(config, setup, zooKeeper, leadership, attempt);
-    Source own = source.limitedTo(setup.plan(), setup.share(electionId.share()));
+    Source own = source.limitedTo(setup.plan(), setup.partition(electionId.partitionNumber()));
     // With several captures, each knows only its own watermarks, not the gate. So it confirms the
     // slot's flush LSN only up to the consistent LSN, as with a replication factor of one.
     new SourceReader(own, setup, attempt.captureLoop(), divergenceCheck, warnings, unreadDdl)
-        .start(scope, config.queue().copies() > 1 && config.captures() == 1);
+        .start(scope, config.queue().replicationFactor() > 1 && config.captures() == 1);
     // A leader that was replaced during an initial sync can wake up later and still create its
     // slot.
-    scope.keepQuietly(
+    scope.spawnQuietlyWithRetry(
         "removing earlier attempts' slots",
         sweep -> {
           Thread.sleep(SWEEP_MILLIS);
@@ -155,12 +155,12 @@ public final class CaptureRole {
    * Warms up a standby capture: in a fresh JVM, much of a takeover's time goes into loading the
    * code for these steps.
    */
-  private void rehearse(Scope scope, AtomicBoolean leading) throws Exception {
+  private void warmUp(Scope scope, AtomicBoolean leading) throws Exception {
     Setup setup = Setup.await(zooKeeper);
     Json.write(setup);
     QueueReader.firstFrame(zooKeeper, 0);
     VerifiedSourceRecord.read(zooKeeper);
     Source.of(config).released(scope, setup.slot());
-    ledgers.rehearse(() -> !leading.get());
+    ledgers.warmUpTakeover(() -> !leading.get());
   }
 }

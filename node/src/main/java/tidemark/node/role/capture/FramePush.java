@@ -30,8 +30,8 @@ final class FramePush {
 
   FramePush(NodeLinkServer linkServer) {
     linkServer.route(
-        Message.FeedHello.class::isInstance,
-        (scope, link, hello) -> serve(scope, link, (Message.FeedHello) hello));
+        Message.PushHello.class::isInstance,
+        (scope, link, hello) -> serve(scope, link, (Message.PushHello) hello));
   }
 
   /** Takes a frame that is durable in these queues. It never waits for a listener. */
@@ -50,7 +50,7 @@ final class FramePush {
     listeners.forEach(Listener::flush);
   }
 
-  private void serve(Scope scope, NodeLink link, Message.FeedHello hello) throws IOException {
+  private void serve(Scope scope, NodeLink link, Message.PushHello hello) throws IOException {
     Listener listener = new Listener(hello.queues());
     listeners.add(listener);
     scope.own(() -> listeners.remove(listener));
@@ -60,12 +60,12 @@ final class FramePush {
         () -> {
           while (true) {
             link.send(listener.take());
-            listener.due.await(Message.Fed.REPEAT.toNanos());
+            listener.due.await(Message.PushedFrames.REPEAT.toNanos());
           }
         });
     while (true) {
       BitSet wanted = new BitSet();
-      link.receive(Message.Wanted.class).channels().forEach(wanted::set);
+      link.receive(Message.WantedChannels.class).channels().forEach(wanted::set);
       listener.wanted = wanted;
     }
   }
@@ -95,7 +95,7 @@ final class FramePush {
     }
 
     synchronized Message take() {
-      Message fed = new Message.Fed(pending);
+      Message fed = new Message.PushedFrames(pending);
       pending = new ArrayList<>();
       pendingBytes = 0;
       return fed;

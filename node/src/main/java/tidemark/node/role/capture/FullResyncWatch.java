@@ -32,7 +32,7 @@ final class FullResyncWatch {
     if (!(config.source() instanceof DatabaseUri)) {
       return;
     }
-    term.keepQuietly(
+    term.spawnQuietlyWithRetry(
         "copying all tables again",
         scope -> {
           Session first =

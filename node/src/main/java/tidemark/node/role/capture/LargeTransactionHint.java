@@ -10,25 +10,25 @@ final class LargeTransactionHint {
   private static final int LARGE_EVENTS = 100_000;
 
   private long eventsWhileOpen;
-  private volatile Optional<Boolean> amidLarge = Optional.empty();
+  private volatile Optional<Boolean> inLargeTransaction = Optional.empty();
 
   /** Counts an event after which some transaction is open. For the reader's thread only. */
   void sawOpenTransaction() {
     if (++eventsWhileOpen == LARGE_EVENTS) {
-      amidLarge = Optional.of(true);
+      inLargeTransaction = Optional.of(true);
     }
   }
 
   /** Until a new commit has been read, a large transaction may be just about to be sent again. */
   void sawNoOpenTransaction(boolean hasReadNewCommit) {
     eventsWhileOpen = 0;
-    if (hasReadNewCommit && amidLarge.orElse(true)) {
-      amidLarge = Optional.of(false);
+    if (hasReadNewCommit && inLargeTransaction.orElse(true)) {
+      inLargeTransaction = Optional.of(false);
     }
   }
 
   /** Not known until many changes, or a new commit, have been seen. */
   Optional<Boolean> amidLargeTransaction() {
-    return amidLarge;
+    return inLargeTransaction;
   }
 }

@@ -47,7 +47,7 @@ final class SchemaComparison {
   private static final Duration FULL_COMPARISON = Duration.ofMinutes(10);
 
   /** Each try can hold up a busy table's statements for a moment. */
-  private static final Duration TIDY_RETRY = Duration.ofSeconds(10);
+  private static final Duration PUBLISHING_RETRY = Duration.ofSeconds(10);
 
   private final Source source;
   private final Source.Slot slot;
@@ -58,9 +58,9 @@ final class SchemaComparison {
   private final Map<Integer, Long> agreed = new HashMap<>();
 
   /** The tables that were locked when their publication or identity was to be changed. */
-  private final Set<Integer> untidy = new TreeSet<>();
+  private final Set<Integer> publishingPending = new TreeSet<>();
 
-  private long tidiedNanos = System.nanoTime();
+  private long publishingTriedNanos = System.nanoTime();
   private long agreedSinceNanos = System.nanoTime();
   private Optional<TableSelection> selected = Optional.empty();
   private TableSelection lastConfigured;
@@ -86,7 +86,7 @@ final class SchemaComparison {
         }
         for (long opened = System.nanoTime(); isWithin(SESSION_LIFE, opened); ) {
           select(probe.get());
-          tidyAgain(probe.get());
+          retryPublishing(probe.get());
           Duration pause = compare(probe.get()).multipliedBy(PAUSE_FACTOR);
           for (long since = System.nanoTime();
               isWithin(SHORTEST_INTERVAL, since) || isWithin(pause, since); ) {
@@ -113,10 +113,10 @@ final class SchemaComparison {
     lastConfigured = now;
   }
 
-  private void tidyAgain(SchemaProbe probe) throws SQLException {
-    if (!isWithin(TIDY_RETRY, tidiedNanos)) {
-      untidy.retainAll(probe.tidy(untidy));
-      tidiedNanos = System.nanoTime();
+  private void retryPublishing(SchemaProbe probe) throws SQLException {
+    if (!isWithin(PUBLISHING_RETRY, publishingTriedNanos)) {
+      publishingPending.retainAll(probe.fixPublishing(publishingPending));
+      publishingTriedNanos = System.nanoTime();
     }
   }
 
@@ -156,11 +156,13 @@ final class SchemaComparison {
       // A table may be unsupported only because of its schema's name, so a rename can fix it.
       relations.addAll(captureLoop.catalog().closed().keySet());
     }
-    untidy.addAll(probe.tidy(relations.stream().filter(id -> !untidy.contains(id)).toList()));
+    publishingPending.addAll(
+        probe.fixPublishing(
+            relations.stream().filter(id -> !publishingPending.contains(id)).toList()));
     SchemaChange.Ddl present = probe.describe(relations, withTypes ? types : List.of());
     awaitRead(probe, probe.flush());
     Catalog catalog = captureLoop.catalog();
-    Optional<SchemaChange.Ddl> news = present.newsFor(catalog);
+    Optional<SchemaChange.Ddl> news = present.changesTo(catalog);
     if (news.isPresent()) {
       LOG.debug("the comparison of the catalogs found news of {}", news.get().examined());
       awaitRead(probe, probe.announce(news.get()));

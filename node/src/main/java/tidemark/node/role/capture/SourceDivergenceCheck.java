@@ -64,7 +64,7 @@ final class SourceDivergenceCheck {
    */
   private Optional<Refusal> refusal = Optional.empty();
 
-  private Optional<WalFingerprint.Landmark> awaited = Optional.empty();
+  private Optional<WalFingerprint.KnownCommit> awaited = Optional.empty();
   private Lsn releasable = Lsn.ZERO;
 
   SourceDivergenceCheck(
@@ -77,8 +77,8 @@ final class SourceDivergenceCheck {
     this.config = config;
     this.setup = setup;
     this.leadership = leadership;
-    resume = attempt.captureLoop().lowestMark();
-    queued = attempt.highestMark();
+    resume = attempt.captureLoop().lowestWatermark();
+    queued = attempt.highestWatermark();
     dataDir = attempt.dataDir();
     noted = VerifiedSourceRecord.read(zooKeeper);
     commitClock = new MonotonicCommitClock(resume);
@@ -88,8 +88,8 @@ final class SourceDivergenceCheck {
    * Throws unless this WAL continues what was read before. Called before this attempt reads
    * anything.
    */
-  synchronized void admit(Scope scope, Source.Log log) throws Exception {
-    Source.Incarnation now = log.incarnation();
+  synchronized void admit(Scope scope, Source.Wal wal) throws Exception {
+    Source.Incarnation now = wal.incarnation();
     if (refusal.isPresent() && refusal.get().holdsFor(now)) {
       throw refusal.get().reason();
     }
@@ -99,8 +99,8 @@ final class SourceDivergenceCheck {
     boolean ask = !before.equals(Optional.of(now)) || !queued.lsn().covers(noted.get().copied());
     WalFingerprint.Copies copies = copies(ask ? extents(scope) : List.of());
     try {
-      log.checkContinues(
-          new WalFingerprint(before, landmark(), queued, copies, amidLargeTransaction()),
+      wal.checkContinues(
+          new WalFingerprint(before, knownCommit(), queued, copies, amidLargeTransaction()),
           resume.lsn(),
           dataDir);
     } catch (ProblemException e) {
@@ -130,11 +130,11 @@ final class SourceDivergenceCheck {
    * commit from which the next check could start. For the reader's thread.
    */
   Lsn releasable(TimedLsn gate) {
-    if (gate.micros() <= notedLandmark().commit().micros()) {
+    if (gate.micros() <= recordedCommit().commit().micros()) {
       releasable = gate.lsn();
     } else if (awaited.isEmpty() || gate.covers(awaited.get().commit())) {
-      releasable = releasable.max(awaited.map(WalFingerprint.Landmark::after).orElse(Lsn.ZERO));
-      awaited = commitClock.latestPunctual();
+      releasable = releasable.max(awaited.map(WalFingerprint.KnownCommit::after).orElse(Lsn.ZERO));
+      awaited = commitClock.latestUnadjusted();
     }
     return releasable;
   }
@@ -156,15 +156,15 @@ final class SourceDivergenceCheck {
 
   private void note(Source.Incarnation incarnation, Lsn copied) throws Exception {
     VerifiedSourceRecord next =
-        new VerifiedSourceRecord(incarnation, landmark(), copied, amidLargeTransaction());
+        new VerifiedSourceRecord(incarnation, knownCommit(), copied, amidLargeTransaction());
     if (!noted.equals(Optional.of(next))) {
       next.write(leadership);
       noted = Optional.of(next);
     }
   }
 
-  private WalFingerprint.Landmark landmark() {
-    WalFingerprint.Landmark known = notedLandmark();
+  private WalFingerprint.KnownCommit knownCommit() {
+    WalFingerprint.KnownCommit known = recordedCommit();
     return commitClock.latest().filter(seen -> !known.commit().covers(seen.commit())).orElse(known);
   }
 
@@ -174,10 +174,10 @@ final class SourceDivergenceCheck {
         .orElse(false);
   }
 
-  private WalFingerprint.Landmark notedLandmark() {
+  private WalFingerprint.KnownCommit recordedCommit() {
     return noted
-        .map(VerifiedSourceRecord::landmark)
-        .orElse(WalFingerprint.Landmark.at(setup.start()));
+        .map(VerifiedSourceRecord::knownCommit)
+        .orElse(WalFingerprint.KnownCommit.at(setup.start()));
   }
 
   private WalFingerprint.Copies copies(Collection<ReceivedWalExtent> extents) {

@@ -39,7 +39,7 @@ final class SourceReader {
   private static final long BESIDE_LARGE_BYTES = 8 << 20;
   private static final long THROTTLED_MILLIS = 5;
   private static final long WATCH_MILLIS = 1000;
-  private static final int LOOKS_BEHIND = 5;
+  private static final int POLLS_BEHIND = 5;
 
   private final Source source;
   private final Setup setup;
@@ -54,7 +54,7 @@ final class SourceReader {
   /** False all through a large transaction, which a new stream would have to decode again. */
   private volatile boolean couldStop;
 
-  private volatile boolean outrun;
+  private volatile boolean farBehind;
   private RowTranscoder transcoder = RowTranscoder.NONE;
   private long lastReleaseNanos = System.nanoTime();
 
@@ -103,15 +103,15 @@ final class SourceReader {
 
   private Source.Stream connect(Scope connection, Source.Watch watch) throws Exception {
     try {
-      Source.Log log = source.log(connection, setup.slot());
+      Source.Wal wal = source.wal(connection, setup.slot());
       look(watch); // Its warning may explain why the next step takes long.
-      divergenceCheck.admit(connection, log);
-      transcoder = new RowTranscoder(log.encoding(), CopyDataReader.LARGEST_ROW_BYTES);
-      return log.from(captureLoop.read());
+      divergenceCheck.admit(connection, wal);
+      transcoder = new RowTranscoder(wal.encoding(), CopyDataReader.LARGEST_ROW_BYTES);
+      return wal.from(captureLoop.read());
     } catch (ConfigException e) {
       throw e.asRetryable();
     } catch (SQLException e) {
-      throw Database.isAway(e) ? e : new ProblemException(List.of(source.cannotUse(e)));
+      throw Database.isUnavailable(e) ? e : new ProblemException(List.of(source.cannotUse(e)));
     }
   }
 
@@ -136,7 +136,7 @@ final class SourceReader {
   }
 
   private void considerStartingAgain() throws Source.StartAgain {
-    if (outrun) {
+    if (farBehind) {
       throw new Source.StartAgain("the source is too far ahead for one walsender");
     } else if (!couldStop) {
       couldStop = true;
@@ -150,7 +150,7 @@ final class SourceReader {
     Optional<WalEvent> decoded = decoder.decode(message);
     decoded.ifPresent(unreadDdl::see);
     Optional<WalEvent> event =
-        stream.admitted(decoded).map(divergenceCheck::see).map(transcoder::convertNotice);
+        stream.admitted(decoded).map(divergenceCheck::see).map(transcoder::convertLogicalMessage);
     boolean free = true;
     if (message.length >= LargeValue.LEAST_BYTES / transcoder.maxGrowth()
         && event.orElse(null) instanceof WalEvent.Row row) {
@@ -200,7 +200,7 @@ final class SourceReader {
     long now = System.nanoTime();
     if (asked || now - lastReleaseNanos > RELEASE_NANOS) {
       lastReleaseNanos = now;
-      Lsn gate = divergenceCheck.releasable(captureLoop.lowestMark());
+      Lsn gate = divergenceCheck.releasable(captureLoop.lowestWatermark());
       stream.release(walRelease.advance(gate, captureLoop.durable().consistent()));
     }
   }
@@ -210,12 +210,12 @@ final class SourceReader {
    * reading.
    */
   private void keepWatching(Source.Watch watch) throws SQLException, InterruptedException {
-    for (int behind = 0; ; outrun = behind >= LOOKS_BEHIND) {
+    for (int behind = 0; ; farBehind = behind >= POLLS_BEHIND) {
       wasThrottled = false;
       couldStop = false;
       Thread.sleep(WATCH_MILLIS);
       look(watch);
-      behind = couldStop && !wasThrottled && watch.outruns(captureLoop.read()) ? behind + 1 : 0;
+      behind = couldStop && !wasThrottled && watch.isFarBehind(captureLoop.read()) ? behind + 1 : 0;
     }
   }
 

@@ -70,7 +70,7 @@ final class TableResync {
   /** What the steps work with. Nothing that was queued up to {@code safe} can be lost any more. */
   record Context(
       TableResyncSource source,
-      CaptureLoop pacer,
+      CaptureLoop captureLoop,
       Lsn safe,
       TableResyncWorker small,
       TableResyncWorker large) {}
@@ -86,7 +86,7 @@ final class TableResync {
   private String name = "";
   private Optional<Situation> situation = Optional.empty();
   private Optional<TableResyncSource.Storage> storage = Optional.empty();
-  private Optional<TableResyncWorker> lane = Optional.empty();
+  private Optional<TableResyncWorker> resyncWorker = Optional.empty();
   private Optional<TableTransfer> transfer = Optional.empty();
   private CompletableFuture<Sent> sent = new CompletableFuture<>();
   private long token;
@@ -149,7 +149,7 @@ final class TableResync {
     step = Step.AWAITING_EARLIER_WRITERS;
     writers = new WriterWait();
     storage = Optional.empty();
-    lane = Optional.empty();
+    resyncWorker = Optional.empty();
   }
 
   /** Fails only if the source cannot be reached. */
@@ -162,44 +162,45 @@ final class TableResync {
       begin(context);
     } else if (step == Step.READING) {
       collect(context);
-    } else if (step != Step.AWAITING_EARLIER_WRITERS && context.pacer().read().covers(announced)) {
-      goOn(context);
+    } else if (step != Step.AWAITING_EARLIER_WRITERS
+        && context.captureLoop().read().covers(announced)) {
+      proceed(context);
     }
   }
 
   private void begin(Context context) throws SQLException {
-    if (lane.filter(TableResyncWorker::isFull).isPresent()) {
+    if (resyncWorker.filter(TableResyncWorker::isFull).isPresent()) {
       return;
     }
     try {
       storage = context.source().storageOf(relation);
-      lane =
+      resyncWorker =
           Optional.of(
               storage.filter(TableResyncWorker::isLarge).isPresent()
                   ? context.large()
                   : context.small());
-      if (!lane.get().isFull()) {
+      if (!resyncWorker.get().isFull()) {
         token = 1 + (RANDOM.nextLong() >>> 2);
         begunNanos = System.nanoTime();
-        context.source().recordNames(context.pacer().catalog(), relation);
+        context.source().recordNames(context.captureLoop().catalog(), relation);
         announced = context.source().begin(relation, token);
         step = Step.AWAITING_WRITERS;
         writers = new WriterWait();
-        lane.get().admit();
+        resyncWorker.get().admit();
       }
     } catch (SQLException e) {
-      if (Database.isAway(e)) {
+      if (Database.isUnavailable(e)) {
         throw e;
       }
       failed(context, e);
     }
   }
 
-  private void goOn(Context context) throws SQLException {
-    Catalog catalog = context.pacer().catalog();
-    if (!catalog.isCopying(relation, token)) {
+  private void proceed(Context context) throws SQLException {
+    Catalog catalog = context.captureLoop().catalog();
+    if (!catalog.isResyncing(relation, token)) {
       backOff("", SHORT_BACKOFF);
-    } else if (step == Step.READY && !lane.orElseThrow().isReading()) {
+    } else if (step == Step.READY && !resyncWorker.orElseThrow().isReading()) {
       read(context, catalog.table(relation).orElseThrow());
     } else if (step == Step.SENT && context.safe().covers(announced)) {
       announced =
@@ -214,8 +215,8 @@ final class TableResync {
   }
 
   private void read(Context context, Table table) throws SQLException {
-    TableResyncWorker reader = lane.orElseThrow();
-    TableTransfer rows = new TableTransfer(context.pacer(), reader.session(), table, token);
+    TableResyncWorker reader = resyncWorker.orElseThrow();
+    TableTransfer rows = new TableTransfer(context.captureLoop(), reader.session(), table, token);
     String stamp = storage.map(TableResyncSource.Storage::stamp).orElse("");
     transfer = Optional.of(rows);
     step = Step.READING;
@@ -264,7 +265,7 @@ final class TableResync {
     // 42P01: the table was dropped or renamed. A reader that was terminated to let another
     // statement proceed looks as if the source were unreachable.
     if (Database.isLockWait(cause)
-        || Database.isAway(cause)
+        || Database.isUnavailable(cause)
         || Set.of("40001", "42P01").contains(cause.getSQLState())) {
       stopDeferring(context);
       backOff(reason, SHORT_BACKOFF);
@@ -304,7 +305,7 @@ final class TableResync {
   }
 
   private Optional<ClosureReason> closure(Context context) {
-    return Optional.ofNullable(context.pacer().catalog().closed().get(relation));
+    return Optional.ofNullable(context.captureLoop().catalog().closed().get(relation));
   }
 
   private void backOff(String reason, Duration longest) {
@@ -323,7 +324,7 @@ final class TableResync {
    * rows.
    */
   boolean occupies(TableResyncWorker other) {
-    return lane.equals(Optional.of(other)) && (step == Step.READY || step == Step.READING);
+    return resyncWorker.equals(Optional.of(other)) && (step == Step.READY || step == Step.READING);
   }
 
   /** What an operator should know about it now. Empty if that is nothing. */

@@ -59,7 +59,7 @@ final class TableResyncScheduler {
     this.slot = slot;
     this.captureLoop = captureLoop;
     this.warnings = warnings;
-    walRelease = new WalReleasePolicy(config.queue().copies() > 1);
+    walRelease = new WalReleasePolicy(config.queue().replicationFactor() > 1);
   }
 
   void run() throws Exception {
@@ -69,7 +69,7 @@ final class TableResyncScheduler {
     for (; ; Thread.sleep(LONGEST_POLL_MILLIS)) {
       if (hasWork()) {
         try (Scope scope = new Scope()) {
-          scope.runAside("resync", () -> work(scope));
+          scope.runInterruptibly("resync", () -> work(scope));
         } finally {
           captureLoop.withdrawPieces();
         }
@@ -78,17 +78,19 @@ final class TableResyncScheduler {
   }
 
   private void work(Scope scope) throws Exception {
-    TableResyncSource resyncSource = source.recopying(scope, slot).orElseThrow();
+    TableResyncSource resyncSource = source.tableResyncSource(scope, slot).orElseThrow();
     TableResyncWorker small = TableResyncWorker.forSmallTables(scope, source, slot);
     TableResyncWorker large = TableResyncWorker.forLargeTables(scope, source, slot);
     for (long poll = SHORTEST_POLL_MILLIS; hasWork(); Thread.sleep(poll)) {
       List<TableResync.Step> before = steps();
       lookAtWriters(resyncSource);
-      for (TableResyncWorker lane : List.of(small, large)) {
-        lane.recount(closed.values().stream().filter(table -> table.occupies(lane)).count());
+      for (TableResyncWorker resyncWorker : List.of(small, large)) {
+        resyncWorker.recount(
+            closed.values().stream().filter(table -> table.occupies(resyncWorker)).count());
       }
       Lsn safe =
-          walRelease.advance(captureLoop.lowestMark().lsn(), captureLoop.durable().consistent());
+          walRelease.advance(
+              captureLoop.lowestWatermark().lsn(), captureLoop.durable().consistent());
       TableResync.Context context =
           new TableResync.Context(resyncSource, captureLoop, safe, small, large);
       for (TableResync table : closed.values()) {
@@ -107,12 +109,13 @@ final class TableResyncScheduler {
     Catalog catalog = captureLoop.catalog();
     if (catalog != observed) {
       observed = catalog;
-      Set<Integer> copyable = new LinkedHashSet<>(catalog.closed().keySet());
+      Set<Integer> resyncable = new LinkedHashSet<>(catalog.closed().keySet());
       // The catalog gives such a table another cause once it can be replicated.
-      copyable.removeIf(id -> catalog.closed().get(id).cause() == ClosureReason.Cause.UNSUPPORTED);
-      closed.keySet().retainAll(copyable);
-      Map<Integer, Table> tables = copyable.isEmpty() ? Map.of() : catalog.tablesById();
-      for (int relation : copyable) {
+      resyncable.removeIf(
+          id -> catalog.closed().get(id).cause() == ClosureReason.Cause.UNSUPPORTED);
+      closed.keySet().retainAll(resyncable);
+      Map<Integer, Table> tables = resyncable.isEmpty() ? Map.of() : catalog.tablesById();
+      for (int relation : resyncable) {
         closed
             .computeIfAbsent(relation, TableResync::new)
             .observe(catalog, Optional.ofNullable(tables.get(relation)));

@@ -76,7 +76,7 @@ final class TableResyncWorker {
   /** The session on which this worker's reader announces its pieces. */
   TableResyncSource session() throws SQLException {
     if (session.isEmpty()) {
-      session = source.recopying(scope, slot);
+      session = source.tableResyncSource(scope, slot);
     }
     return session.orElseThrow();
   }
@@ -89,7 +89,7 @@ final class TableResyncWorker {
         () -> {
           AtomicReference<T> result = new AtomicReference<>();
           try (Scope own = new Scope()) {
-            own.runAside("recopy", () -> result.set(work.run(own)));
+            own.runInterruptibly("recopy", () -> result.set(work.run(own)));
           } catch (InterruptedException e) {
             throw e;
           } catch (Exception e) {

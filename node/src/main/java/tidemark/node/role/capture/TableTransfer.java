@@ -97,9 +97,9 @@ final class TableTransfer {
         awaitApplied(unapplied.removeFirst(), snapshot);
       }
       checkToken();
-      SourceMessage.Piece notice = new SourceMessage.Piece(table.id(), token, pieces++);
-      captureLoop.offer(notice, piece);
-      lastPiece = resyncSource.announce(notice);
+      SourceMessage.Piece logicalMessage = new SourceMessage.Piece(table.id(), token, pieces++);
+      captureLoop.offer(logicalMessage, piece);
+      lastPiece = resyncSource.announce(logicalMessage);
       unapplied.add(lastPiece);
       rows.addAndGet(piece instanceof ResyncPiece.Rows some ? some.rows().size() : 0);
     } catch (SQLException e) {
@@ -147,7 +147,7 @@ final class TableTransfer {
   }
 
   private void checkToken() throws OvertakenException {
-    if (!captureLoop.catalog().isCopying(table.id(), token)) {
+    if (!captureLoop.catalog().isResyncing(table.id(), token)) {
       throw new OvertakenException();
     }
   }

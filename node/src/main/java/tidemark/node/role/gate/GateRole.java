@@ -94,7 +94,7 @@ public final class GateRole {
 
   private void lead(Scope scope) throws Exception {
     if (config.membersWith(NodeConfig.Role.GATE).size() > 1) {
-      scope.spawnWithRetry(new Retry("getting ready to be the gate"), this::rehearse);
+      scope.spawnWithRetry(new Retry("getting ready to be the gate"), this::warmUp);
     }
     Leadership leadership = election.lead(scope);
     UpstreamPoller poller = new UpstreamPoller(config, self);
@@ -108,7 +108,7 @@ public final class GateRole {
       poller.identify(controller.setup().id());
       StatusBuilder statusBuilder = new StatusBuilder(config, controller, poller);
       OperatorPause pause = new OperatorPause(term);
-      startKeepers(scope, term);
+      startPublishers(scope, term);
       synchronized (this) {
         open = Optional.of(new Open(scope, term, statusBuilder, pause));
         notifyAll();
@@ -116,7 +116,9 @@ public final class GateRole {
       scope.spawnWithRetry(new Retry("watching the lag"), unused -> statusBuilder.keepObserving());
       statusBuilder
           .textColumnWatches()
-          .forEach(watch -> scope.keepQuietly("watching types", unused -> watch.keepWatching()));
+          .forEach(
+              watch ->
+                  scope.spawnQuietlyWithRetry("watching types", unused -> watch.keepWatching()));
       if (config.sites().stream().anyMatch(Site::waitsForClosedTables)) {
         SchemaHistory schemaHistory = new SchemaHistory(zooKeeper, controller.setup());
         scope.spawnWithRetry(
@@ -135,12 +137,12 @@ public final class GateRole {
    * together, once all threads exist: otherwise the first ones at work would delay the last by a
    * second.
    */
-  private static void startKeepers(Scope scope, LeaderTerm term) {
-    ChannelAssigner assigner = term.hub().assigner();
+  private static void startPublishers(Scope scope, LeaderTerm term) {
+    ChannelAssigner assigner = term.controller().assigner();
     scope.spawnWithRetry(
         new Retry("placing channels"), unused -> assigner.run(term.leadership()::nextEpoch));
     CountDownLatch together = new CountDownLatch(1);
-    for (SiteState site : term.hub().sites()) {
+    for (SiteState site : term.controller().sites()) {
       if (!site.site().heads().isEmpty()) {
         new HeadPublisher(term, site).start(scope); // At once, since it has the most steps to take.
       }
@@ -156,7 +158,7 @@ public final class GateRole {
    * code for these steps, which it runs for every copy at once. The more copies, the more of that
    * is worth doing now.
    */
-  private void rehearse(Scope scope) throws Exception {
+  private void warmUp(Scope scope) throws Exception {
     zooKeeper.awaitConnection();
     Setup setup = Setup.await(zooKeeper);
     Json.write(setup);
@@ -214,16 +216,16 @@ public final class GateRole {
     }
   }
 
-  private Optional<StatusPoster.News> news(int site, boolean withChannels)
+  private Optional<StatusPoster.StatusUpdate> news(int site, boolean withChannels)
       throws InterruptedException {
     Optional<Leading> proven = provenLead();
     Optional<Open> ready = open;
     if (proven.isEmpty() || ready.isEmpty()) {
-      return proven.map(now -> new StatusPoster.News(0, now.poller().preparing()));
+      return proven.map(now -> new StatusPoster.StatusUpdate(0, now.poller().preparing()));
     }
-    long queues = ready.get().term().hub().setup().queues();
+    long queues = ready.get().term().controller().setup().queues();
     return Optional.of(
-        new StatusPoster.News(queues, ready.get().diagnosis().status(site, withChannels)));
+        new StatusPoster.StatusUpdate(queues, ready.get().diagnosis().status(site, withChannels)));
   }
 
   private void serve(Scope scope, NodeLink link, Message hello) throws Exception {

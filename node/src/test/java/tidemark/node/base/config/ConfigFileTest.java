@@ -25,7 +25,7 @@ class ConfigFileTest {
   void twoDatabasesAreEnough() throws IOException {
     Config config = read("");
     assertThat(config.channels()).isEmpty();
-    assertThat(config.queue().copies()).isEqualTo(1);
+    assertThat(config.queue().replicationFactor()).isEqualTo(1);
     assertThat(config.apply().skew()).isEqualTo(MaxSkew.UNLIMITED);
   }
 
@@ -56,7 +56,7 @@ class ConfigFileTest {
     assertThat(config.plan())
         .isEqualTo(Map.of("p.a", List.of(1, 2, 3), "p.b", List.of(0, 39), "p.c", List.of(5)));
     assertThat(config.queue().capBytes()).isEqualTo(2L << 30);
-    assertThat(config.queue().copies()).isEqualTo(3);
+    assertThat(config.queue().replicationFactor()).isEqualTo(3);
     assertThat(config.apply().skew()).isEqualTo(MaxSkew.ofMicros(250_000));
     assertThat(config.member("a").dataDir()).isEqualTo(folder.resolve("a"));
     assertThat(config.member("b").dataDir()).isEqualTo(folder.resolve("disks/b"));

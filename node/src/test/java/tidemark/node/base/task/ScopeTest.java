@@ -15,10 +15,12 @@ class ScopeTest {
     AtomicBoolean ranTooLate = new AtomicBoolean();
     CountDownLatch ran = new CountDownLatch(1);
     try (Scope ended = new Scope()) {
-      ended.keepAfter(Duration.ofMillis(500), new Retry("first"), unused -> ranTooLate.set(true));
+      ended.spawnAfterWithRetry(
+          Duration.ofMillis(500), new Retry("first"), unused -> ranTooLate.set(true));
     }
     try (Scope lasting = new Scope()) {
-      lasting.keepAfter(Duration.ofMillis(700), new Retry("second"), unused -> ran.countDown());
+      lasting.spawnAfterWithRetry(
+          Duration.ofMillis(700), new Retry("second"), unused -> ran.countDown());
       ran.await();
     }
     assertThat(ranTooLate).isFalse();

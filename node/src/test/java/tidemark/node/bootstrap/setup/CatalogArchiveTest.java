@@ -49,7 +49,7 @@ class CatalogArchiveTest {
     Table table = new Table(1, "s", "t", List.of(), List.of(), List.of(), List.of(), 0);
     List<Catalog> catalogs = new ArrayList<>(List.of(Catalog.of(List.of(table))));
     for (int commit = 1; commit <= COMMITS; commit++) {
-      catalogs.add(revision(commit).applyTo(catalogs.get(commit - 1)).catalog());
+      catalogs.add(schemaChange(commit).applyTo(catalogs.get(commit - 1)).catalog());
     }
     Setup setup =
         new Setup(
@@ -88,12 +88,12 @@ class CatalogArchiveTest {
       schemaHistory.add(
           new Lsn(commit),
           catalogs.get(commit),
-          List.of(revision(commit)),
+          List.of(schemaChange(commit)),
           new Lsn(Math.max(0, commit - 20)));
     }
   }
 
-  private static SchemaChange revision(int commit) {
+  private static SchemaChange schemaChange(int commit) {
     return new SchemaChange.Close(List.of(1), ClosureReason.Cause.REQUESTED, "commit " + commit);
   }
 }

@@ -17,28 +17,31 @@ class RecoveryVotesTest {
   @Test
   void oneOtherMemberIsNotEnough() {
     Vote third = vote(3, 10, LOOKING);
-    assertThat(recoveryVotes.clears(third, Map.of(1L, third, 3L, third))).isFalse();
-    assertThat(recoveryVotes.clears(third, Map.of(1L, third, 2L, vote(2, 9, LOOKING)))).isTrue();
+    assertThat(recoveryVotes.isSafeToFollow(third, Map.of(1L, third, 3L, third))).isFalse();
+    assertThat(recoveryVotes.isSafeToFollow(third, Map.of(1L, third, 2L, vote(2, 9, LOOKING))))
+        .isTrue();
   }
 
   @Test
   void aMemberWithMoreDoesNotVouchForOneWithLess() {
     Vote third = vote(3, 10, LOOKING);
-    assertThat(recoveryVotes.clears(third, Map.of(2L, vote(2, 11, LOOKING), 3L, third))).isFalse();
+    assertThat(recoveryVotes.isSafeToFollow(third, Map.of(2L, vote(2, 11, LOOKING), 3L, third)))
+        .isFalse();
   }
 
   @Test
   void aFollowerVouchesOnlyForALeaderThatWasElectedWithoutUs() {
     Map<Long, Vote> votes = Map.of(2L, vote(3, 10, FOLLOWING), 3L, vote(3, 10, LEADING));
-    assertThat(recoveryVotes.clears(vote(3, 10, FOLLOWING), votes)).isTrue();
+    assertThat(recoveryVotes.isSafeToFollow(vote(3, 10, FOLLOWING), votes)).isTrue();
     recoveryVotes.backed(vote(3, 10, LOOKING));
-    assertThat(recoveryVotes.clears(vote(3, 10, FOLLOWING), votes)).isFalse();
+    assertThat(recoveryVotes.isSafeToFollow(vote(3, 10, FOLLOWING), votes)).isFalse();
   }
 
   @Test
   void aLeadersVoteDoesNotTellWhatItHasCommittedSince() {
     Vote third = vote(3, 10, LOOKING);
-    assertThat(recoveryVotes.clears(third, Map.of(2L, vote(2, 5, LEADING), 3L, third))).isFalse();
+    assertThat(recoveryVotes.isSafeToFollow(third, Map.of(2L, vote(2, 5, LEADING), 3L, third)))
+        .isFalse();
   }
 
   private static Vote vote(long candidate, long zxid, ServerState state) {

@@ -108,10 +108,10 @@ class LeaderElectionTest {
     NodeLinkServer linkServer = new NodeLinkServer(config);
     AtomicInteger seenTerm = new AtomicInteger(leader.number());
     linkServer.route(
-        Message.Pulse.class::isInstance,
+        Message.Heartbeat.class::isInstance,
         (unused, link, hello) -> {
-          for (; ; link.receive(Message.Pulse.class)) {
-            link.send(new Message.Pulse(((Message.Pulse) hello).role(), seenTerm.get()));
+          for (; ; link.receive(Message.Heartbeat.class)) {
+            link.send(new Message.Heartbeat(((Message.Heartbeat) hello).role(), seenTerm.get()));
           }
         });
     linkServer.open(rival, config.member("b"));

@@ -23,15 +23,16 @@ import tidemark.core.publish.ResolvedLsn;
 
 class MessageFuzzTest {
   private static final int SEEDS = 2000;
-  private static final TimedLsn MOMENT =
+  private static final TimedLsn TIMED_LSN =
       new TimedLsn(Lsn.parse("16/B374D848"), 1_800_000_000_000_000L);
   private static final List<QueueEnd> ENDS =
       List.of(
           new QueueEnd(
-              new DurableWatermark(300, 1L << 40, MOMENT), new QueueEnd.Segment(2, 9, 250)),
+              new DurableWatermark(300, 1L << 40, TIMED_LSN), new QueueEnd.Segment(2, 9, 250)),
           QueueEnd.UNKNOWN);
-  private static final List<Message.Trouble> TROUBLES =
-      List.of(new Message.Trouble(999, Message.Trouble.Kind.OTHER, "its queue is slow"));
+  private static final List<Message.ChannelProblem> TROUBLES =
+      List.of(
+          new Message.ChannelProblem(999, Message.ChannelProblem.Kind.OTHER, "its queue is slow"));
 
   static List<Message> messages() {
     return List.of(
@@ -41,39 +42,41 @@ class MessageFuzzTest {
         new Message.ApplyHello("a1", 5),
         new Message.Wait(),
         new Message.Welcome(3, -5),
-        new Message.Pulse("gate", 3),
+        new Message.Heartbeat("gate", 3),
         new Message.StatusRequest(),
         new Message.PauseRequest(true),
-        new Message.PauseAnswer(MOMENT.lsn(), "no"),
+        new Message.PauseAnswer(TIMED_LSN.lsn(), "no"),
         new Message.StatusAnswer("{}"),
-        new Message.Marks(
-            MOMENT,
+        new Message.Watermarks(
+            TIMED_LSN,
             TimedLsn.ZERO,
             List.of(new Message.End(999, ENDS.get(0))),
             TROUBLES,
             Optional.of(Capture.Throttle.QUEUES_FULL),
             1L << 40,
-            MOMENT),
-        new Message.Durable(MOMENT.lsn(), List.of(0L, 1L << 33), 1L << 41),
-        new Message.Clearances(
+            TIMED_LSN),
+        new Message.Durable(TIMED_LSN.lsn(), List.of(0L, 1L << 33), 1L << 41),
+        new Message.ApplyLimits(
             List.of(
-                new Message.Cleared(
+                new Message.AssignmentLimit(
                     new Message.Placement("main/0/1", 3, List.of(998, 999), 16),
-                    MOMENT,
+                    TIMED_LSN,
                     TimedLsn.MAX,
                     ENDS))),
-        new Message.Reaches(
+        new Message.ApplyProgress(
             List.of(
-                new Message.Reached(
+                new Message.AssignmentProgress(
                     "main/0/1",
                     3,
                     200,
-                    List.of(new ResolvedLsn(MOMENT, Lsn.ZERO), ResolvedLsn.NONE),
+                    List.of(new ResolvedLsn(TIMED_LSN, Lsn.ZERO), ResolvedLsn.NONE),
                     TROUBLES))),
-        new Message.FeedHello(-5),
-        new Message.Wanted(List.of(0, 999)),
-        new Message.Fed(
-            List.of(new Frame(3, 7, QueueOffset.start(MOMENT), MOMENT, false, new byte[] {1, 2}))));
+        new Message.PushHello(-5),
+        new Message.WantedChannels(List.of(0, 999)),
+        new Message.PushedFrames(
+            List.of(
+                new Frame(
+                    3, 7, QueueOffset.start(TIMED_LSN), TIMED_LSN, false, new byte[] {1, 2}))));
   }
 
   @Test
@@ -106,7 +109,7 @@ class MessageFuzzTest {
   void damageUnderAGoodChecksumGivesAClearErrorOrAMessageThatEncodesToItself(Message message) {
     byte[] whole = message.encode();
     for (byte[] body : damaged(Arrays.copyOf(whole, whole.length - Integer.BYTES))) {
-      byte[] sealed = new ByteWriter(body.length).bytes(body, 0, body.length).sealed();
+      byte[] sealed = new ByteWriter(body.length).bytes(body, 0, body.length).withChecksum();
 
       decoded(sealed).ifPresent(read -> assertThat(Message.decode(read.encode())).isEqualTo(read));
     }

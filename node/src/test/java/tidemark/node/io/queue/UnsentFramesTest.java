@@ -20,18 +20,18 @@ class UnsentFramesTest {
     try (UnsentFrames backlog = new UnsentFrames(spillArea)) {
       WeakReference<Frame> first = add(backlog, 0);
       add(backlog, 1);
-      backlog.park();
+      backlog.spill();
       add(backlog, 2);
       System.gc();
       assertThat(first.get()).isNull();
       assertThat(spillArea.bytes()).isPositive();
       assertThat(backlog.take().body()).containsExactly(0);
-      backlog.park();
+      backlog.spill();
       add(backlog, 3);
 
       assertThat(rest(backlog)).containsExactly(1, 2, 3);
       add(backlog, 4);
-      backlog.park();
+      backlog.spill();
       assertThat(folder).isEmptyDirectory();
       assertThat(rest(backlog)).containsExactly(4);
       assertThat(spillArea.bytes()).isZero();
@@ -42,7 +42,7 @@ class UnsentFramesTest {
   void framesThatCannotBeParkedAreKept(@TempDir Path folder) throws IOException {
     try (UnsentFrames backlog = new UnsentFrames(new SpillArea(folder.resolve("missing")))) {
       add(backlog, 0);
-      backlog.park();
+      backlog.spill();
 
       assertThat(rest(backlog)).containsExactly(0);
     }

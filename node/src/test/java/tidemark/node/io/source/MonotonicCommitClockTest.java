@@ -17,8 +17,8 @@ class MonotonicCommitClockTest {
     assertThat(changeAndCommit(30, 400)).isEqualTo(501);
     assertThat(changeAndCommit(40, 501)).isEqualTo(502);
     assertThat(commitClock.latest())
-        .contains(new WalFingerprint.Landmark(new Lsn(30), new TimedLsn(new Lsn(40), 502), 501));
-    assertThat(commitClock.latestPunctual().orElseThrow().after()).isEqualTo(new Lsn(10));
+        .contains(new WalFingerprint.KnownCommit(new Lsn(30), new TimedLsn(new Lsn(40), 502), 501));
+    assertThat(commitClock.latestUnadjusted().orElseThrow().after()).isEqualTo(new Lsn(10));
   }
 
   @Test
@@ -46,7 +46,8 @@ class MonotonicCommitClockTest {
   /** A notice is streamed under the whole transaction, and names its savepoint itself. */
   private void change(int xid, int savepoint) {
     commitClock.see(
-        new WalEvent.Notice(new WalEvent.Context(xid, 0), Lsn.ZERO, "", savepoint + " Close {}"));
+        new WalEvent.LogicalMessage(
+            new WalEvent.Context(xid, 0), Lsn.ZERO, "", savepoint + " Close {}"));
   }
 
   private long commit(int xid, long lsn, long micros) {

@@ -51,7 +51,7 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
       }
     }
     if (!imitated.isEmpty()) {
-      sql.add(imitate(relation, table, imitated));
+      sql.add(generatedColumnTrigger(relation, table, imitated));
     }
     spread.keepRowsOnShard(table).ifPresent(sql::add);
     return String.join(";\n", sql);
@@ -94,7 +94,7 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
   /** A source may spell a type in another way than this server does. */
   private boolean isOfType(Column column, Stored stored) throws SQLException {
     return column.type().startsWith(stored.type())
-        || session.holds(
+        || session.queryBoolean(
             "SELECT format_type(to_regtype(?), NULL) = ?",
             column.type().replaceFirst(" COLLATE .*", ""),
             stored.type());
@@ -111,7 +111,8 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
   }
 
   /** Triggers fire in the order of their names, and generated columns are computed last. */
-  private static String imitate(Relation relation, Table table, List<Column> columns) {
+  private static String generatedColumnTrigger(
+      Relation relation, Table table, List<Column> columns) {
     String body =
         "#variable_conflict use_column\nBEGIN SELECT %s INTO %s FROM (SELECT new.*) r; RETURN new; END"
             .formatted(

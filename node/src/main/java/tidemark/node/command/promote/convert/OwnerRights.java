@@ -85,7 +85,7 @@ final class OwnerRights {
   /** Wraps a statement that can do no harm as long as no other role's code exists. */
   String alter(int object, String sql) {
     return wrap(object, promotedTables.withDescendants(object), sql, "")
-        .map(wrapped -> lend(object) + wrapped + takeBack(object))
+        .map(wrapped -> grantOwnership(object) + wrapped + restoreOwnership(object))
         .orElse(sql);
   }
 
@@ -94,13 +94,13 @@ final class OwnerRights {
    * run as Tidemark.
    */
   String define(int object, String sql) {
-    return lend(object) + defineNew(object, sql);
+    return grantOwnership(object) + defineNew(object, sql);
   }
 
   /** Like {@link #define}, for a statement that creates the view or function. */
   String defineNew(int object, String sql) {
     return wrap(object, promotedTables.withDescendants(object), sql, ", code => true")
-        .map(wrapped -> wrapped + takeBack(object))
+        .map(wrapped -> wrapped + restoreOwnership(object))
         .orElse("SELECT tidemark.run(" + Sql.literal(sql) + ")");
   }
 
@@ -141,13 +141,13 @@ final class OwnerRights {
   }
 
   /** Tables are lent by {@code run_as} itself, with their partitions. */
-  private Optional<Author> borrower(int object) {
+  private Optional<Author> temporaryOwner(int object) {
     return author(object)
         .filter(author -> !author.owns() && promotedTables.relation(object).isEmpty());
   }
 
-  private String lend(int object) {
-    return borrower(object)
+  private String grantOwnership(int object) {
+    return temporaryOwner(object)
         .map(
             author ->
                 TableSteps.call(
@@ -160,8 +160,8 @@ final class OwnerRights {
         .orElse("");
   }
 
-  private String takeBack(int object) {
-    return borrower(object)
+  private String restoreOwnership(int object) {
+    return temporaryOwner(object)
         .map(author -> "; ALTER %s OWNER TO %s".formatted(author.target(), author.owningRole()))
         .orElse("");
   }

@@ -95,7 +95,7 @@ public final class SequencePlanner {
   }
 
   private static boolean isQuick(Session shard, Table table, Sequence.Use use) throws SQLException {
-    return shard.holds(
+    return shard.queryBoolean(
         """
         SELECT pg_relation_size(storage) <= ? OR EXISTS (
           SELECT FROM pg_index JOIN pg_opclass c ON c.oid = indclass[0] JOIN pg_am m ON m.oid = opcmethod

@@ -26,7 +26,7 @@ final class Compaction {
   private static final Logger LOG = LoggerFactory.getLogger(Compaction.class);
 
   private static final long LEAST_BYTES = 64 << 20;
-  private static final long INSIST_ABOVE_BYTES = 128 << 20;
+  private static final long BLOCKING_ABOVE_BYTES = 128 << 20;
   private static final long MOST_BYTES_COPIED = 256 << 20;
   private static final long BYTES_READ_IN_A_SECOND = 256 << 20;
   private static final int PAGES_FOR_EACH_USED = 4;
@@ -35,7 +35,7 @@ final class Compaction {
    * A table of current rows is considered for compaction only after this many scans since it last
    * was.
    */
-  private static final int SCANS_THAT_PAY = 20;
+  private static final int MIN_SCANS = 20;
 
   private static final long POLL_MILLIS = 20;
   private static final Duration PAUSE = Duration.ofSeconds(10);
@@ -58,14 +58,14 @@ final class Compaction {
    * @param watch within which the table's present readers must finish, before anyone is held up
    * @param limit on the wait for the lock and the copying together
    */
-  private record Manner(Duration watch, Duration lockWait, Duration limit, int mostUndoRows) {}
+  private record Limits(Duration watch, Duration lockWait, Duration limit, int mostUndoRows) {}
 
-  private static final Manner POLITE =
-      new Manner(
+  private static final Limits NONBLOCKING_LIMITS =
+      new Limits(
           Duration.ofMillis(POLL_MILLIS), Duration.ofMillis(100), Duration.ofSeconds(5), 200_000);
 
   private final Session session;
-  private final Manner insistent;
+  private final Limits blockingLimits;
   private final Map<String, Long> scansAtLastLook = new HashMap<>();
   private final Map<String, Long> restUntilNanos = new HashMap<>();
   private Duration pauseAfterFailure = Duration.ofMinutes(1);
@@ -79,24 +79,24 @@ final class Compaction {
   /** With a {@code limit} of zero it never insists. */
   Compaction(Session session, Duration limit) {
     this.session = session;
-    insistent = new Manner(limit, limit.dividedBy(4).plusMillis(1), limit, 500_000);
+    blockingLimits = new Limits(limit, limit.dividedBy(4).plusMillis(1), limit, 500_000);
   }
 
   void trimUndo(String undo, TableStatistics statistics) throws SQLException, InterruptedException {
     if (statistics.bytes() < LEAST_BYTES || isResting(undo)) {
       return;
     }
-    if (statistics.bytes() > INSIST_ABOVE_BYTES && !insistent.limit().isZero()) {
+    if (statistics.bytes() > BLOCKING_ABOVE_BYTES && !blockingLimits.limit().isZero()) {
       rest(undo, PAUSE);
-      if (isSparse(undo, insistent)) {
-        insist(undo, byIndex(undo));
+      if (isSparse(undo, blockingLimits)) {
+        compactBlocking(undo, byIndex(undo));
       }
-    } else if (readersFinish(undo, POLITE)) {
-      if (!isSparse(undo, POLITE)) {
+    } else if (readersFinish(undo, NONBLOCKING_LIMITS)) {
+      if (!isSparse(undo, NONBLOCKING_LIMITS)) {
         rest(undo, PAUSE);
-      } else if (readersFinish(undo, POLITE)) {
+      } else if (readersFinish(undo, NONBLOCKING_LIMITS)) {
         rest(undo, PAUSE);
-        rewrite(undo, byIndex(undo), POLITE);
+        rewrite(undo, byIndex(undo), NONBLOCKING_LIMITS);
       }
     }
   }
@@ -104,19 +104,19 @@ final class Compaction {
   void trimCurrent(String current, TableStatistics statistics)
       throws SQLException, InterruptedException {
     long before = scansAtLastLook.computeIfAbsent(current, name -> statistics.scans());
-    if (Math.abs(statistics.scans() - before) < SCANS_THAT_PAY || isResting(current)) {
+    if (Math.abs(statistics.scans() - before) < MIN_SCANS || isResting(current)) {
       return;
     }
     scansAtLastLook.put(current, statistics.scans());
-    long mostBytes = insistent.limit().toSeconds() * BYTES_READ_IN_A_SECOND;
-    if (session.holds(
+    long mostBytes = blockingLimits.limit().toSeconds() * BYTES_READ_IN_A_SECOND;
+    if (session.queryBoolean(
         IS_BLOATED,
-        INSIST_ABOVE_BYTES,
+        BLOCKING_ABOVE_BYTES,
         mostBytes,
         PAGES_FOR_EACH_USED,
         MOST_BYTES_COPIED,
         current)) {
-      insist(current, "VACUUM FULL " + current);
+      compactBlocking(current, "VACUUM FULL " + current);
     }
   }
 
@@ -129,20 +129,21 @@ final class Compaction {
     restUntilNanos.put(table, System.nanoTime() + pause.toNanos());
   }
 
-  private void insist(String table, String statement) throws SQLException, InterruptedException {
+  private void compactBlocking(String table, String statement)
+      throws SQLException, InterruptedException {
     // Makes an autovacuum cancel itself, which would otherwise count as a long reader.
     session.execute(
         "DO $$ BEGIN SET LOCAL lock_timeout = '2s'; LOCK %s IN SHARE UPDATE EXCLUSIVE MODE; END $$"
             .formatted(table));
-    if (readersFinish(table, insistent)) {
-      rewrite(table, statement, insistent);
+    if (readersFinish(table, blockingLimits)) {
+      rewrite(table, statement, blockingLimits);
       caughtUpNanos = System.nanoTime() + PAUSE.toNanos();
     } else {
-      rest(table, insistent.watch().multipliedBy(3));
+      rest(table, blockingLimits.watch().multipliedBy(3));
     }
   }
 
-  private void rewrite(String table, String statement, Manner manner) throws SQLException {
+  private void rewrite(String table, String statement, Limits limits) throws SQLException {
     if (!PastSnapshot.keepOut(session)) {
       return;
     }
@@ -152,11 +153,11 @@ final class Compaction {
       // read the empty pages.
       session.execute(
           "SET lock_timeout = %d; SET statement_timeout = %d; SET seq_page_cost = 1000"
-              .formatted(manner.lockWait().toMillis(), manner.limit().toMillis()));
+              .formatted(limits.lockWait().toMillis(), limits.limit().toMillis()));
       session.execute(statement);
       LOG.info("compacted {}, which was locked for {} ms", table, millisSince(started));
     } catch (SQLException e) {
-      boolean heldUp = Database.isLockWait(e) && manner.equals(insistent);
+      boolean heldUp = Database.isLockWait(e) && limits.equals(blockingLimits);
       if (!heldUp && !QUERY_CANCELED.equals(e.getSQLState())) {
         throw e;
       }
@@ -165,7 +166,7 @@ final class Compaction {
     } finally {
       session.execute(
           "RESET statement_timeout; RESET seq_page_cost; SELECT pg_advisory_unlock_all(); "
-              + OldVersionCollector.PATIENCE);
+              + OldVersionCollector.SET_LOCK_TIMEOUT);
     }
   }
 
@@ -191,13 +192,14 @@ final class Compaction {
         .orElse("VACUUM FULL " + undo);
   }
 
-  private boolean isSparse(String undo, Manner manner) throws SQLException {
-    return session.holds(IS_SPARSE.formatted(undo, manner.mostUndoRows(), PAGES_FOR_EACH_USED));
+  private boolean isSparse(String undo, Limits limits) throws SQLException {
+    return session.queryBoolean(
+        IS_SPARSE.formatted(undo, limits.mostUndoRows(), PAGES_FOR_EACH_USED));
   }
 
-  private boolean readersFinish(String table, Manner manner)
+  private boolean readersFinish(String table, Limits limits)
       throws SQLException, InterruptedException {
-    long end = System.nanoTime() + manner.watch().toNanos();
+    long end = System.nanoTime() + limits.watch().toNanos();
     Set<String> left = readers(table);
     while (!left.isEmpty() && System.nanoTime() - end < 0) {
       Thread.sleep(POLL_MILLIS);

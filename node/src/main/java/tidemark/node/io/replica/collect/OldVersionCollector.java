@@ -34,7 +34,7 @@ public final class OldVersionCollector {
   private static final long PAUSE_MILLIS = 1000;
   private static final long LONGEST_PAUSE_MILLIS = 5000;
 
-  static final String PATIENCE = "SET lock_timeout = '1s'";
+  static final String SET_LOCK_TIMEOUT = "SET lock_timeout = '1s'";
 
   /** For the tables that hold other things than undo, and are quiet between their bursts. */
   private static final long SHRINK_ABOVE_BYTES = 64 << 20;
@@ -69,7 +69,7 @@ public final class OldVersionCollector {
       throws SQLException, CopyNotBuiltException {
     session = replica.open(scope, "collect");
     session.execute(
-        PATIENCE
+        SET_LOCK_TIMEOUT
             + "; SET synchronous_commit = off; SET client_min_messages = error;"
             + " SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0");
     catalogVersions = new CatalogVersions(session);
@@ -77,14 +77,14 @@ public final class OldVersionCollector {
   }
 
   public void run(Supplier<Bounds> allowed) throws SQLException, InterruptedException {
-    CatalogVersions.Entry revision = catalogVersions.latest();
+    CatalogVersions.Entry catalogNumber = catalogVersions.latest();
     // A PastSnapshot may have begun to wait before this collector's first pass.
     recent.add(new Installation(session).floor());
     for (List<?> last = List.of(); ; ) {
       long started = System.nanoTime();
       Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);
       Bounds bounds = allowed.get();
-      Lsn versions = bounds.versions().min(unwanted(consistent));
+      Lsn versions = bounds.versions().min(removableUpTo(consistent));
       readStatistics();
       snapshotWatch.look(session, statistics);
       List<?> state = List.of(consistent, versions, bounds.handovers(), snapshotWatch.holds());
@@ -96,13 +96,13 @@ public final class OldVersionCollector {
             "VACUUM (SKIP_LOCKED) tidemark.consistent"
                 + (snapshotWatch.holds() ? "" : ", tidemark_data.channel"));
       }
-      revision = catalogVersions.latestAfter(revision.number()).orElse(revision);
+      catalogNumber = catalogVersions.latestAfter(catalogNumber.number()).orElse(catalogNumber);
       sweep(versions, bounds.handovers());
       collect("inserted", versions);
       collect("handover", bounds.handovers().min(consistent));
       collect("fragment", bounds.handovers().min(consistent));
-      for (Table table : revision.catalog().tables()) {
-        tend(new TableLayout(table), versions);
+      for (Table table : catalogNumber.catalog().tables()) {
+        maintain(new TableLayout(table), versions);
       }
       // Use about half a core at most. But a long pass means that the collector is behind, and a
       // long pause would add to that.
@@ -125,7 +125,7 @@ public final class OldVersionCollector {
         });
   }
 
-  private void tend(TableLayout layout, Lsn bound) throws SQLException, InterruptedException {
+  private void maintain(TableLayout layout, Lsn bound) throws SQLException, InterruptedException {
     // A barrier may have renamed or retired it a moment ago.
     if (statistics.containsKey(layout.name("undo"))) {
       collect(layout.name("undo"), bound);
@@ -133,7 +133,7 @@ public final class OldVersionCollector {
         seemFilled(layout.undo()); // After an autovacuum.
       }
       analyze(layout);
-      leaveRoom(layout);
+      setFillfactor(layout);
       compact(layout);
     }
   }
@@ -142,7 +142,7 @@ public final class OldVersionCollector {
    * The LSN up to which versions may be removed. It stays back while a {@link PastSnapshot} waits
    * for its LSN, but never far.
    */
-  private Lsn unwanted(Lsn consistent) throws SQLException {
+  private Lsn removableUpTo(Lsn consistent) throws SQLException {
     recent.addLast(consistent);
     if (recent.size() > ROUNDS_HELD_BACK) {
       recent.removeFirst();
@@ -228,7 +228,7 @@ public final class OldVersionCollector {
    * Sets the fillfactor. The lock wait is long enough for an autovacuum to cancel itself, and
    * blocks no reader or worker.
    */
-  private void leaveRoom(TableLayout layout) throws SQLException {
+  private void setFillfactor(TableLayout layout) throws SQLException {
     TableStatistics now = statistics.get(layout.name("current"));
     int wanted = snapshotWatch.fillfactor(layout.name("current"), now);
     if (wanted != now.fillfactor()) {

@@ -54,21 +54,21 @@ public final class PastSnapshot {
    * the session releases its advisory locks.
    */
   static boolean keepOut(Session collector) throws SQLException {
-    return collector.holds("SELECT pg_try_advisory_lock(?)", PLACES_LOCK);
+    return collector.queryBoolean("SELECT pg_try_advisory_lock(?)", PLACES_LOCK);
   }
 
   static boolean isWanted(Session collector) throws SQLException {
-    return collector.holds("SELECT NOT pg_try_advisory_xact_lock(?)", LOCK);
+    return collector.queryBoolean("SELECT NOT pg_try_advisory_xact_lock(?)", LOCK);
   }
 
   /** Waits for the LSN for as long as the copy moves towards it. */
-  public void await(Lsn lsn, Duration patience) throws SQLException, InterruptedException {
+  public void await(Lsn lsn, Duration timeout) throws SQLException, InterruptedException {
     long movedNanos = System.nanoTime();
     for (Lsn last = Lsn.ZERO; !last.covers(lsn); Thread.sleep(POLL_MILLIS)) {
       Lsn now = window().consistent();
       movedNanos = now.equals(last) ? movedNanos : System.nanoTime();
       last = now;
-      if (System.nanoTime() - movedNanos > patience.toNanos()) {
+      if (System.nanoTime() - movedNanos > timeout.toNanos()) {
         throw new SQLException(
             "it stands at %s, short of %s; see \"tidemark status\"".formatted(now, lsn), "55000");
       }
@@ -76,8 +76,8 @@ public final class PastSnapshot {
   }
 
   /** Waits for the LSN as {@link #await} does. */
-  public Taken takeAt(Lsn lsn, Duration patience) throws SQLException, InterruptedException {
-    await(lsn, patience);
+  public Taken takeAt(Lsn lsn, Duration timeout) throws SQLException, InterruptedException {
+    await(lsn, timeout);
     holder.execute(Sql.BEGIN_SNAPSHOT);
     Window window = window();
     holder.call("SELECT pg_advisory_unlock_shared(?)", LOCK);

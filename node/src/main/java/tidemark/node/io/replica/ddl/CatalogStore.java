@@ -39,10 +39,10 @@ final class CatalogStore {
   /**
    * The columns that say what a row's catalog is.
    *
-   * @param revision empty if the catalog is stored whole
+   * @param encodedChange empty if the catalog is stored whole
    * @param source empty if it is the same as {@code catalog}
    */
-  record Columns(long stamp, String revision, String catalog, String source) {}
+  record Columns(long stamp, String encodedChange, String catalog, String source) {}
 
   private record Row(long number, Lsn since, Columns columns) {}
 
@@ -72,7 +72,7 @@ final class CatalogStore {
     Content content = known.containsKey(start.stamp()) ? known.get(start.stamp()) : parse(start);
     for (Row row : chain.subList(1, chain.size())) {
       SchemaChange schemaChange =
-          (SchemaChange) SourceMessageCodec.CODEC.read(row.columns().revision());
+          (SchemaChange) SourceMessageCodec.CODEC.read(row.columns().encodedChange());
       Catalog next = schemaChange.applyTo(content.source()).catalog();
       content = new Content(next, next);
     }
@@ -103,8 +103,8 @@ final class CatalogStore {
     for (CatalogVersions.Addition addition : additions) {
       CatalogVersions.Entry entry = addition.entry();
       Columns columns =
-          addition.revision().isPresent() && entry.source().equals(entry.catalog())
-              ? following(stamp, entry, addition.revision().get())
+          addition.schemaChange().isPresent() && entry.source().equals(entry.catalog())
+              ? following(stamp, entry, addition.schemaChange().get())
               : whole(entry);
       all.add(columns);
       stamp = columns.stamp();

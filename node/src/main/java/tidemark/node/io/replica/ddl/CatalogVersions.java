@@ -51,13 +51,14 @@ public final class CatalogVersions {
   /**
    * An entry that is to be appended.
    *
-   * @param revision present if this schema change alone leads from the previous entry to this one
+   * @param schemaChange present if this schema change alone leads from the previous entry to this
+   *     one
    * @param advanced see {@link #tablesAdvanced}
    * @param revert the script that reverts the storage
    */
   record Addition(
       Entry entry,
-      Optional<SchemaChange> revision,
+      Optional<SchemaChange> schemaChange,
       int advanced,
       String revert,
       CatalogDiff difference) {}
@@ -175,7 +176,7 @@ public final class CatalogVersions {
         additions.stream().mapToLong(each -> each.entry().number()).toArray(),
         additions.stream().mapToLong(each -> each.entry().since().bits()).toArray(),
         columns.stream().mapToLong(CatalogStore.Columns::stamp).toArray(),
-        columns.stream().map(CatalogStore.Columns::revision).toArray(String[]::new),
+        columns.stream().map(CatalogStore.Columns::encodedChange).toArray(String[]::new),
         columns.stream().map(CatalogStore.Columns::catalog).toArray(String[]::new),
         columns.stream().map(CatalogStore.Columns::source).toArray(String[]::new),
         additions.stream().mapToInt(Addition::advanced).toArray(),
@@ -194,7 +195,8 @@ public final class CatalogVersions {
 
   /** What lies between the views and the storage. Nothing, if they agree. */
   Optional<CatalogDiff> unshown() throws SQLException {
-    if (!session.holds("SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE NOT shown)")) {
+    if (!session.queryBoolean(
+        "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE NOT shown)")) {
       return Optional.empty();
     }
     return Optional.of(
@@ -272,7 +274,7 @@ public final class CatalogVersions {
     String replaced =
         "number < (SELECT max(number) FROM tidemark_data.catalog WHERE lsn <= %d AND catalog <> '' AND advanced = 0)"
             .formatted(forgotten.min(retired).bits());
-    if (!session.holds(
+    if (!session.queryBoolean(
         "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE %s OR %s)"
             .formatted(due, replaced))) {
       return;

@@ -118,7 +118,7 @@ public final class CopyMigrator {
         session.execute(
             "BEGIN; SET LOCAL client_min_messages = error; " + CatalogVersions.EXCLUSIVELY);
         session.execute(
-            "UPDATE tidemark.consistent SET waits = false; " + ReaderEviction.SHORT_SPELL);
+            "UPDATE tidemark.consistent SET waits = false; " + ReaderEviction.SHORT_LOCK_TIMEOUT);
         CopyMigrator migrator = new CopyMigrator(session, behindHead);
         Lsn since = migrator.before.since();
         SchemaChange end = new SchemaChange.End(new TimedLsn(since, 0));

@@ -63,7 +63,8 @@ final class GroupMigrator {
             latest.source(), Math.min(MOST_CHANGES, LockBudget.tablesOnCopy(session)));
     for (StagedChanges.Barrier barrier : run) {
       if (!group.offer(
-          (SchemaChange) SourceMessageCodec.CODEC.read(barrier.revision()), barrier.commit())) {
+          (SchemaChange) SourceMessageCodec.CODEC.read(barrier.encodedChange()),
+          barrier.commit())) {
         break;
       }
     }
@@ -81,7 +82,7 @@ final class GroupMigrator {
   /** How many of the members belong to transactions that end among them. */
   private static int throughLastEnd(List<SchemaChangeGroup.Member> members) {
     int ended = members.size();
-    while (ended > 0 && !(members.get(ended - 1).revision() instanceof SchemaChange.End)) {
+    while (ended > 0 && !(members.get(ended - 1).schemaChange() instanceof SchemaChange.End)) {
       ended--;
     }
     return ended;
@@ -101,14 +102,14 @@ final class GroupMigrator {
         changeStorage(group.subList(ended, group.size()));
       }
     } catch (SQLException e) {
-      if (Database.isAway(e)) {
+      if (Database.isUnavailable(e)) {
         throw e;
       }
       LOG.debug("cannot make {} schema changes together: {}", group.size(), Database.firstLine(e));
       session.execute("ROLLBACK TO together; RELEASE together");
       return false;
     }
-    session.execute("RELEASE together; " + ReaderEviction.SHORT_SPELL);
+    session.execute("RELEASE together; " + ReaderEviction.SHORT_LOCK_TIMEOUT);
     return true;
   }
 
@@ -131,12 +132,13 @@ final class GroupMigrator {
       CatalogDiff diff = migration.plan(latest.catalog(), member.outcome());
       migration.suspendViews(shown, Sets.difference(diff.views(), suspended));
       suspended.addAll(diff.views());
-      String revert = migration.changeStorage(diff, member.revision().fills());
+      String revert = migration.changeStorage(diff, member.schemaChange().fills());
       derived.add(diff);
       if (!revert.isEmpty() || !after.equals(latest.catalog())) {
         latest = new CatalogVersions.Entry(latest.number() + 1, member.commit(), after);
         additions.add(
-            new CatalogVersions.Addition(latest, Optional.of(member.revision()), 0, revert, diff));
+            new CatalogVersions.Addition(
+                latest, Optional.of(member.schemaChange()), 0, revert, diff));
       }
     }
     derived.create(session, last);

@@ -28,7 +28,7 @@ public final class IndexBuilder {
   /** The ids of the tables whose indexes may differ from their definitions. */
   private final Set<Integer> due = new LinkedHashSet<>();
 
-  private long seenRevision = -1;
+  private long seenCatalogNumber = -1;
   private Map<Integer, Table> tables = Map.of();
   private Set<String> seenIndexes = Set.of();
 
@@ -58,7 +58,7 @@ public final class IndexBuilder {
     try {
       return new SecondaryIndexes(session, table).reconcile(() -> isCurrent(table));
     } catch (SQLException e) {
-      if (Database.isAway(e) || isCurrent(table)) {
+      if (Database.isUnavailable(e) || isCurrent(table)) {
         throw e;
       }
       return false;
@@ -71,7 +71,7 @@ public final class IndexBuilder {
   }
 
   private void followCatalog() throws SQLException {
-    Optional<CatalogVersions.Entry> latest = catalogVersions.latestAfter(seenRevision);
+    Optional<CatalogVersions.Entry> latest = catalogVersions.latestAfter(seenCatalogNumber);
     if (latest.isEmpty()) {
       return;
     }
@@ -86,6 +86,6 @@ public final class IndexBuilder {
     due.addAll(Maps.filterKeys(indexes, name -> !seenIndexes.contains(name)).values());
     seenIndexes = indexes.keySet();
     tables = latest.get().catalog().tablesById();
-    seenRevision = latest.get().number();
+    seenCatalogNumber = latest.get().number();
   }
 }

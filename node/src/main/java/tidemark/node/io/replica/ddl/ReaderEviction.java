@@ -30,7 +30,7 @@ import tidemark.node.io.replica.layout.CatalogDiff;
 public final class ReaderEviction {
   private static final Logger LOG = LoggerFactory.getLogger(ReaderEviction.class);
 
-  public static final String SHORT_SPELL = "SET LOCAL lock_timeout = '400ms'";
+  public static final String SHORT_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '400ms'";
 
   private static final long POLL_MILLIS = 20;
 

@@ -147,7 +147,7 @@ public record RetiredObjects(Lsn since, long number) {
     for (Drop drop : drops) {
       Optional<TableLayout> layout = catalog.table(drop.table()).map(TableLayout::new);
       if (layout.isPresent()
-          && session.holds(IS_IN_USE, drop.column(), layout.get().routines().apply())) {
+          && session.queryBoolean(IS_IN_USE, drop.column(), layout.get().routines().apply())) {
         List<String> parked = new ArrayList<>(parkedIn(session, layout.get()));
         drops.stream()
             .filter(each -> each.table() == drop.table())

@@ -42,17 +42,17 @@ public final class SchemaChangeBarriers {
 
   private static final int TABLES_NAMED = 3;
 
-  private static final String MEETING = Sql.load(SchemaChangeBarriers.class, "meeting.sql");
+  private static final String BARRIER_STATE = Sql.load(SchemaChangeBarriers.class, "meeting.sql");
 
   public static final String ARRIVE =
       "INSERT INTO tidemark_data.arrival SELECT * FROM unnest(?::int4[], ?::int8[], ?::int4[])"
           + " ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier, run_length = excluded.run_length";
 
-  private static final String END_MEETING =
+  private static final String END_BARRIER =
       "INSERT INTO tidemark_data.arrival (channel, made) VALUES (-1, ?) ON CONFLICT (channel) DO UPDATE SET made = excluded.made";
 
   /** The row of {@code meeting.sql}. Until all channels have arrived, the run's length is 0. */
-  private record Attendance(Set<Long> over, int commonRunLength) {}
+  private record BarrierArrivals(Set<Long> over, int commonRunLength) {}
 
   /**
    * The source's catalog, in the forms that each batch needs.
@@ -136,33 +136,34 @@ public final class SchemaChangeBarriers {
     }
   }
 
-  public StagedChanges.Meeting meeting(Session session, long barrier) throws SQLException {
+  public StagedChanges.BarrierState barrierState(Session session, long barrier)
+      throws SQLException {
     if (barrier == inProgress) {
-      return StagedChanges.Meeting
+      return StagedChanges.BarrierState
           .GATHERING; // Nothing to do but wait, and no need to ask the server.
     }
     if (passed.contains(barrier)) {
-      return StagedChanges.Meeting.OVER;
+      return StagedChanges.BarrierState.OVER;
     }
-    Attendance attendance = lookUp(session, barrier);
-    if (attendance.over().isEmpty()) {
-      return attendance.commonRunLength() > 0
-          ? StagedChanges.Meeting.COMPLETE
-          : StagedChanges.Meeting.GATHERING;
+    BarrierArrivals arrivals = lookUp(session, barrier);
+    if (arrivals.over().isEmpty()) {
+      return arrivals.commonRunLength() > 0
+          ? StagedChanges.BarrierState.COMPLETE
+          : StagedChanges.BarrierState.GATHERING;
     }
     refresh(session);
-    passed = attendance.over();
+    passed = arrivals.over();
     making = Optional.empty();
-    return StagedChanges.Meeting.OVER;
+    return StagedChanges.BarrierState.OVER;
   }
 
-  private static Attendance lookUp(Session session, long barrier) throws SQLException {
+  private static BarrierArrivals lookUp(Session session, long barrier) throws SQLException {
     return session
         .first(
-            MEETING,
+            BARRIER_STATE,
             row -> {
               Array over = row.getArray(1);
-              return new Attendance(
+              return new BarrierArrivals(
                   over == null ? Set.of() : Set.copyOf(List.of((Long[]) over.getArray())),
                   row.getInt(2));
             },
@@ -172,20 +173,18 @@ public final class SchemaChangeBarriers {
   }
 
   /** Runs in the transaction of a worker that has proved that it has not been replaced. */
-  public void revise(Session session, StagedChanges.Revise step) throws SQLException {
+  public void applySchemaChange(Session session, StagedChanges.Revise step) throws SQLException {
     session.execute(
-        ReaderEviction.SHORT_SPELL
+        ReaderEviction.SHORT_LOCK_TIMEOUT
             + "; SET LOCAL client_min_messages = error; "
             + CatalogVersions.EXCLUSIVELY);
     StagedChanges.Barrier first = step.run().get(0);
-    Attendance attendance = lookUp(session, first.name());
-    if (!attendance.over().isEmpty() || attendance.commonRunLength() == 0) {
+    BarrierArrivals arrivals = lookUp(session, first.name());
+    if (!arrivals.over().isEmpty() || arrivals.commonRunLength() == 0) {
       return; // One server that holds several shards' channels gets the revision on each first one.
     }
     List<StagedChanges.Barrier> run =
-        step.run().stream()
-            .limit(Math.min(attendance.commonRunLength(), groupLimit.get()))
-            .toList();
+        step.run().stream().limit(Math.min(arrivals.commonRunLength(), groupLimit.get())).toList();
     rememberName(read(first));
     making = Optional.of(named);
     int silence = session.connection().getNetworkTimeout();
@@ -205,14 +204,14 @@ public final class SchemaChangeBarriers {
     // change again.
     if (made > 0) {
       session.call(
-          END_MEETING,
+          END_BARRIER,
           (Object) run.stream().limit(made).mapToLong(StagedChanges.Barrier::name).toArray());
       groupLimit.updateAndGet(limit -> (int) Math.min(Integer.MAX_VALUE, 2L * limit));
     }
   }
 
   private static SchemaChange read(StagedChanges.Barrier barrier) {
-    return (SchemaChange) SourceMessageCodec.CODEC.read(barrier.revision());
+    return (SchemaChange) SourceMessageCodec.CODEC.read(barrier.encodedChange());
   }
 
   private void rememberName(SchemaChange schemaChange) {
@@ -259,7 +258,7 @@ public final class SchemaChangeBarriers {
       groupLimit.set(1);
       return 0;
     }
-    group.forEach(member -> finished(member.revision(), member.commit()));
+    group.forEach(member -> finished(member.schemaChange(), member.commit()));
     return group.size();
   }
 
@@ -274,7 +273,7 @@ public final class SchemaChangeBarriers {
       throw explain(session, e, migrator.attempted());
     }
     if (schemaChange instanceof SchemaChange.Open
-        && !new CatalogVersions(session).latest().source().isCopyingAny()) {
+        && !new CatalogVersions(session).latest().source().isResyncingAny()) {
       session.execute(FragmentTable.DELETE_UNSPENT);
     }
     finished(schemaChange, commit);
@@ -291,7 +290,7 @@ public final class SchemaChangeBarriers {
 
   private SQLException explain(Session session, SQLException failure, CatalogDiff diff)
       throws SQLException {
-    if (Database.isAway(failure)) {
+    if (Database.isUnavailable(failure)) {
       return failure;
     }
     session.execute("ROLLBACK");

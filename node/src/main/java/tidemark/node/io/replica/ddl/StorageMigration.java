@@ -126,7 +126,7 @@ final class StorageMigration {
   void show(CatalogDiff diff, Map<Integer, Lsn> lastChanges) throws SQLException {
     if (!behindHead) {
       ReaderViews views = new ReaderViews(diff);
-      views.vacate(session);
+      views.freeNames(session);
       session.execute(
           String.join(
               ";\n", views.create(id -> lastChanges.getOrDefault(id, retired.since()), "")));
@@ -239,7 +239,7 @@ final class StorageMigration {
   }
 
   static boolean isSmall(Session session, TableLayout layout) throws SQLException {
-    return session.holds(
+    return session.queryBoolean(
         "SELECT pg_table_size(to_regclass(?)) <= ?", layout.current(), SMALL_BYTES);
   }
 }

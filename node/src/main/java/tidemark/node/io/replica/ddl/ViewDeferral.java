@@ -43,12 +43,12 @@ final class ViewDeferral {
   }
 
   boolean siteWaits() throws SQLException {
-    return session.holds("SELECT EXISTS (SELECT FROM tidemark.consistent WHERE waits)");
+    return session.queryBoolean("SELECT EXISTS (SELECT FROM tidemark.consistent WHERE waits)");
   }
 
   /** Whether some views are older than the storage, and still answer. */
   boolean isPending() throws SQLException {
-    return session.holds("SELECT EXISTS (SELECT FROM tidemark_data.view_deferral)");
+    return session.queryBoolean("SELECT EXISTS (SELECT FROM tidemark_data.view_deferral)");
   }
 
   /**
@@ -59,9 +59,10 @@ final class ViewDeferral {
     if (!siteWaits()) {
       return false;
     } else if (!isPending()) {
-      return session.holds("SELECT NOT EXISTS (SELECT FROM tidemark_data.catalog WHERE NOT shown)");
+      return session.queryBoolean(
+          "SELECT NOT EXISTS (SELECT FROM tidemark_data.catalog WHERE NOT shown)");
     }
-    return session.holds(
+    return session.queryBoolean(
         "SELECT count(DISTINCT id) <= ? FROM tidemark_data.catalog, unnest(touched) id WHERE NOT shown",
         VIEWS_PER_TABLE_OF_BUDGET * LockBudget.tablesOnCopy(session));
   }
@@ -107,7 +108,7 @@ final class ViewDeferral {
    * @param latest what the storage holds now
    */
   void end(ReducedCatalog latest, Lsn commit) throws SQLException {
-    if (!session.holds("DELETE FROM tidemark_data.view_deferral RETURNING true")) {
+    if (!session.queryBoolean("DELETE FROM tidemark_data.view_deferral RETURNING true")) {
       return;
     }
     Optional<CatalogDiff> unshown = catalogVersions.unshown();

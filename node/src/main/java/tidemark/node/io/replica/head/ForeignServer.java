@@ -98,7 +98,7 @@ public record ForeignServer(Session session, String name) {
             name,
             SERVER_OPTIONS,
             hasSpare ? UNACKNOWLEDGED_MILLIS_WITH_A_SPARE : UNACKNOWLEDGED_MILLIS,
-            REMOTE_SETTINGS.formatted(Installation.DOOR));
+            REMOTE_SETTINGS.formatted(Installation.READY_MARKER));
   }
 
   static boolean pointsAt(Copy copy, Map<String, String> options) {

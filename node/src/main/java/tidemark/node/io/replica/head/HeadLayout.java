@@ -81,7 +81,7 @@ public record HeadLayout(
    */
   void follow(Session session, CatalogDiff diff, Lsn since) throws SQLException {
     ReaderViews views = new ReaderViews(diff);
-    views.vacate(session);
+    views.freeNames(session);
     session.execute(steps(diff, views, since).forward());
     views.reattachDependents(session);
     RetiredObjects.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);

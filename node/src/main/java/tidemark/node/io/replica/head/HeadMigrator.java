@@ -58,8 +58,9 @@ final class HeadMigrator {
    * @param goal at least {@link Reached#ALL_BUT_LAST_STEP}
    * @param retry whether to try the quarantined relations again
    */
-  Reached follow(CatalogVersions.Entry revision, Reached goal, boolean retry) throws SQLException {
-    Optional<Stored> older = storedUpTo(revision.since());
+  Reached follow(CatalogVersions.Entry catalogNumber, Reached goal, boolean retry)
+      throws SQLException {
+    Optional<Stored> older = storedUpTo(catalogNumber.since());
     if (older.isEmpty()) {
       if (retry) {
         // A site that waits for the quarantined relations stays below the catalog that has them.
@@ -70,14 +71,14 @@ final class HeadMigrator {
     }
     Stored stored = older.get();
     if (!retry
-        && stored.since().equals(revision.since())
-        && stored.source().equals(revision.source())) {
+        && stored.since().equals(catalogNumber.since())
+        && stored.source().equals(catalogNumber.source())) {
       return Reached.ALL;
     }
     Catalog target =
         goal == Reached.ALL
-            ? revision.source()
-            : new CatalogSteps(stored.source(), revision.source()).keepingDropped();
+            ? catalogNumber.source()
+            : new CatalogSteps(stored.source(), catalogNumber.source()).keepingDropped();
     CatalogSteps steps = new CatalogSteps(stored.source(), target);
     List<Integer> independent = steps.independentTables(Set.of());
     int most = LockBudget.tablesOnHead(session, layout.site().shards());
@@ -89,42 +90,43 @@ final class HeadMigrator {
     ReducedCatalog present =
         ReducedCatalog.of(stored.source(), stored.held(), quarantine.inForce());
     ReducedCatalog wanted = retry ? ReducedCatalog.of(next) : present.following(next);
-    ReducedCatalog made = make(stored.held(), wanted, revision.since());
+    ReducedCatalog made = make(stored.held(), wanted, catalogNumber.since());
     quarantine.removeAllBut(made.reductions().keySet());
-    quarantine.addReductions(made, revision.since());
+    quarantine.addReductions(made, catalogNumber.since());
     session.call(
         "UPDATE tidemark_data.head SET since = ?, catalog = ?, source = ?",
-        (last ? revision.since() : stored.since()).bits(),
+        (last ? catalogNumber.since() : stored.since()).bits(),
         Json.write(made.held()),
         made.source().equals(made.held()) ? "" : Json.write(made.source()));
     if (!last) {
       return Reached.SOME_TABLES;
     }
-    return target.equals(revision.source()) ? Reached.ALL : Reached.ALL_BUT_DROPS;
+    return target.equals(catalogNumber.source()) ? Reached.ALL : Reached.ALL_BUT_DROPS;
   }
 
   /**
    * For a head that has followed this catalog or a later one: the relations whose views would be
    * wrong at this catalog's LSNs.
    */
-  Set<Integer> mismatchedWith(CatalogVersions.Entry revision) throws SQLException {
-    if (session.holds("SELECT since <= ? FROM tidemark_data.head", revision.since().bits())) {
+  Set<Integer> mismatchedWith(CatalogVersions.Entry catalogNumber) throws SQLException {
+    if (session.queryBoolean(
+        "SELECT since <= ? FROM tidemark_data.head", catalogNumber.since().bits())) {
       return Set.of();
     }
     Catalog later = storedUpTo(Lsn.MAX).orElseThrow().source();
-    return new CatalogDiff(revision.source(), later, Set.of()).views();
+    return new CatalogDiff(catalogNumber.source(), later, Set.of()).views();
   }
 
   /**
    * Leaves the head with placeholders for just those names of these catalogs that it has lost by
    * following a later one, as far as its lock table has room.
    */
-  void keepNamesOf(List<CatalogVersions.Entry> revisions) throws SQLException {
+  void keepNamesOf(List<CatalogVersions.Entry> schemaChanges) throws SQLException {
     PlaceholderViews placeholders = new PlaceholderViews(session);
     placeholders.removeFromHead();
-    for (CatalogVersions.Entry revision : revisions) {
+    for (CatalogVersions.Entry catalogNumber : schemaChanges) {
       List<Table> lost =
-          placeholders.missing(revision.source(), mismatchedWith(revision)::contains);
+          placeholders.missing(catalogNumber.source(), mismatchedWith(catalogNumber)::contains);
       if (!lost.isEmpty()) {
         int most = LockBudget.tablesOnHead(session, layout.site().shards());
         placeholders.createOnHead(lost.subList(0, Math.min(most, lost.size())));

@@ -57,7 +57,7 @@ public final class HeadSession {
   private ExponentialBackoff retries = newRetries();
 
   /** The fencing token by which the head knows this gate, once it has begun or resumed a lease. */
-  private long keeper;
+  private long gateToken;
 
   /** Connects, and installs the head if its database is empty. */
   public HeadSession(Scope scope, DatabaseUri uri, HeadLayout layout) throws SQLException {
@@ -73,7 +73,7 @@ public final class HeadSession {
         "SET client_min_messages = error; BEGIN;"
             // Any reader can hold this lock, so a head that has readers does without.
             + " SELECT pg_advisory_xact_lock(hashtext('tidemark head')) WHERE to_regclass('tidemark_data.head') IS NULL");
-    if (!session.has("tidemark_data.head")
+    if (!session.hasRelation("tidemark_data.head")
         && new ReplicaSuitability(session).contents().isEmpty()) {
       new SiteLocaleCheck(layout.site()).admit(uri, session);
       session.withNetworkTimeout(SILENCE).execute(layout.install());
@@ -82,8 +82,9 @@ public final class HeadSession {
     PromotedCheck.refuse(session, uri, false);
     // A gate that is lost in the middle of a transaction must not keep its successor waiting.
     session.execute("SET idle_in_transaction_session_timeout = " + silence.toMillis());
-    if (!session.has("tidemark_data.head")
-        || !session.holds("SELECT replicator = ? FROM tidemark_data.head", layout.replicator())) {
+    if (!session.hasRelation("tidemark_data.head")
+        || !session.queryBoolean(
+            "SELECT replicator = ? FROM tidemark_data.head", layout.replicator())) {
       throw new ProblemException(
           "the head at " + uri + " is not empty",
           "It is not a head of this replicator.",
@@ -103,7 +104,7 @@ public final class HeadSession {
    * leases.
    */
   public TimedLsn activate(long epoch) throws SQLException {
-    keeper = epoch;
+    gateToken = epoch;
     session.execute("BEGIN");
     TimedLsn consistent =
         update(
@@ -122,7 +123,7 @@ public final class HeadSession {
    * head has served under that lease, and has not been restarted since.
    */
   public Optional<TimedLsn> resume(long turn, long epoch) throws SQLException {
-    keeper = epoch;
+    gateToken = epoch;
     return session.first(
         "UPDATE tidemark.consistent SET keeper = ? WHERE keeper < ? AND epoch = ? AND epoch > 0"
             + " AND EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())"
@@ -134,9 +135,10 @@ public final class HeadSession {
   }
 
   /** Says which catalog the site's readers are at. It takes effect when the head next follows. */
-  public void setPublished(CatalogVersions.Entry revision) {
-    placeholdersOutdated |= published.filter(it -> it.since().equals(revision.since())).isEmpty();
-    published = Optional.of(revision);
+  public void setPublished(CatalogVersions.Entry catalogNumber) {
+    placeholdersOutdated |=
+        published.filter(it -> it.since().equals(catalogNumber.since())).isEmpty();
+    published = Optional.of(catalogNumber);
   }
 
   /**
@@ -144,8 +146,8 @@ public final class HeadSession {
    * its LSN is published. Returns false if it has to be called again, because readers were in the
    * way or the change is large.
    */
-  public boolean follow(CatalogVersions.Entry revision) throws SQLException {
-    return followAndPublish(revision, Optional.empty());
+  public boolean follow(CatalogVersions.Entry catalogNumber) throws SQLException {
+    return followAndPublish(catalogNumber, Optional.empty());
   }
 
   /**
@@ -153,34 +155,35 @@ public final class HeadSession {
    * name goes before its LSN has come. It does not if the head has a table in quarantine, for which
    * its site may have to wait.
    */
-  public boolean followAndPublish(CatalogVersions.Entry revision, Optional<TimedLsn> next)
+  public boolean followAndPublish(CatalogVersions.Entry catalogNumber, Optional<TimedLsn> next)
       throws SQLException {
-    return advance(revision, Reached.ALL, next);
+    return advance(catalogNumber, Reached.ALL, next);
   }
 
   /** Makes as much of a large change as will not fit into the transaction that publishes it. */
-  public boolean prepareAllButLastStep(CatalogVersions.Entry revision) throws SQLException {
-    return advance(revision, Reached.ALL_BUT_LAST_STEP, Optional.empty());
+  public boolean prepareAllButLastStep(CatalogVersions.Entry catalogNumber) throws SQLException {
+    return advance(catalogNumber, Reached.ALL_BUT_LAST_STEP, Optional.empty());
   }
 
   /**
    * The same, but the tables that the catalog drops keep their names. For as long as its LSN may
    * not be published they still exist, and a head must not deny them.
    */
-  public boolean prepare(CatalogVersions.Entry revision) throws SQLException {
-    return advance(revision, Reached.ALL_BUT_DROPS, Optional.empty());
+  public boolean prepare(CatalogVersions.Entry catalogNumber) throws SQLException {
+    return advance(catalogNumber, Reached.ALL_BUT_DROPS, Optional.empty());
   }
 
-  private boolean advance(CatalogVersions.Entry revision, Reached goal, Optional<TimedLsn> next)
+  private boolean advance(
+      CatalogVersions.Entry catalogNumber, Reached goal, Optional<TimedLsn> next)
       throws SQLException {
     boolean retry = !quarantined.isEmpty() && retries.isDue(System.nanoTime());
-    if (has(revision, goal) && !retry && !placeholdersOutdated) {
+    if (has(catalogNumber, goal) && !retry && !placeholdersOutdated) {
       return true;
     }
     long started = System.nanoTime();
     try {
-      migrate(revision, goal, retry, next);
-      return has(revision, goal);
+      migrate(catalogNumber, goal, retry, next);
+      return has(catalogNumber, goal);
     } finally {
       if (quarantined.isEmpty()) {
         retries = newRetries();
@@ -191,31 +194,31 @@ public final class HeadSession {
   }
 
   private void migrate(
-      CatalogVersions.Entry revision, Reached goal, boolean retry, Optional<TimedLsn> next)
+      CatalogVersions.Entry catalogNumber, Reached goal, boolean retry, Optional<TimedLsn> next)
       throws SQLException {
-    session.withNetworkTimeout(SILENCE).execute("BEGIN; " + ReaderEviction.SHORT_SPELL);
+    session.withNetworkTimeout(SILENCE).execute("BEGIN; " + ReaderEviction.SHORT_LOCK_TIMEOUT);
     HeadMigrator migrator = new HeadMigrator(session, layout);
     Scope evicting = eviction.clearWayFor(session);
     Reached now;
     Optional<TimedLsn> publishing;
-    CatalogVersions.Entry current = published.orElse(revision);
+    CatalogVersions.Entry current = published.orElse(catalogNumber);
     try (evicting) {
-      now = migrator.follow(revision, goal, retry);
+      now = migrator.follow(catalogNumber, goal, retry);
       quarantined = new QuarantineTable(session).inForce();
       publishing = now == Reached.ALL && quarantined.isEmpty() ? next : Optional.empty();
-      if (publishing.isPresent() && revision.since().covers(current.since())) {
-        current = revision;
+      if (publishing.isPresent() && catalogNumber.since().covers(current.since())) {
+        current = catalogNumber;
       }
       migrator.keepNamesOf(
-          current.since().equals(revision.since())
-              ? List.of(revision)
-              : List.of(current, revision));
+          current.since().equals(catalogNumber.since())
+              ? List.of(catalogNumber)
+              : List.of(current, catalogNumber));
       if (now == Reached.ALL) {
-        mismatched = migrator.mismatchedWith(revision);
+        mismatched = migrator.mismatchedWith(catalogNumber);
       }
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
-        throw Database.isAway(e) ? e : SchemaChangeBarriers.cannotFollow("on the head", e);
+        throw Database.isUnavailable(e) ? e : SchemaChangeBarriers.cannotFollow("on the head", e);
       }
       session.withNetworkTimeout(silence).execute("ROLLBACK");
       eviction.blocked(session, migrator.attempted());
@@ -231,13 +234,13 @@ public final class HeadSession {
     if (now == Reached.ALL) {
       eviction.succeeded();
     }
-    reached.put(now, revision.since());
+    reached.put(now, catalogNumber.since());
   }
 
-  private boolean has(CatalogVersions.Entry revision, Reached goal) {
+  private boolean has(CatalogVersions.Entry catalogNumber, Reached goal) {
     return Stream.of(Reached.values())
         .filter(extent -> extent.compareTo(goal) >= 0)
-        .anyMatch(extent -> revision.since().equals(reached.get(extent)));
+        .anyMatch(extent -> catalogNumber.since().equals(reached.get(extent)));
   }
 
   /** The tables and parents that the head could not create, as of the last {@link #follow}. */
@@ -274,7 +277,7 @@ public final class HeadSession {
    */
   public void readFrom(Copy copy, Optional<SchemaMarker> marker) throws SQLException {
     session.execute("BEGIN");
-    update("UPDATE tidemark.consistent SET keeper = keeper WHERE keeper = ?", keeper);
+    update("UPDATE tidemark.consistent SET keeper = keeper WHERE keeper = ?", gateToken);
     server(copy).pointAt(copy);
     if (marker.isPresent()) {
       server(copy).require(marker.get());
@@ -310,17 +313,17 @@ public final class HeadSession {
         next.micros(),
         next.lsn().bits(),
         mismatched.stream().mapToInt(Integer::intValue).toArray(),
-        keeper);
+        gateToken);
   }
 
   /** Lets readers in, until the server next starts. */
   public void serve() throws SQLException {
-    session.call("SELECT tidemark_data.serve(?, 'Infinity')", keeper);
+    session.call("SELECT tidemark_data.serve(?, 'Infinity')", gateToken);
   }
 
   /** Refuses new snapshots until told to serve again. This head remains the active one. */
   public void refuseReaders() throws SQLException {
-    session.call("SELECT tidemark_data.serve(?, '-Infinity')", keeper);
+    session.call("SELECT tidemark_data.serve(?, '-Infinity')", gateToken);
   }
 
   /**
@@ -330,7 +333,7 @@ public final class HeadSession {
   public void serveUntil(long nanos) throws SQLException {
     double then = session.first("SELECT tidemark.uptime()", row -> row.getDouble(1)).orElseThrow();
     double until = then + (double) (nanos - System.nanoTime()) / 1e9;
-    session.call("SELECT tidemark_data.serve(?, ?)", keeper, until);
+    session.call("SELECT tidemark_data.serve(?, ?)", gateToken, until);
   }
 
   private ForeignServer server(Copy copy) {

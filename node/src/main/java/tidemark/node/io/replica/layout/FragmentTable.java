@@ -21,7 +21,7 @@ public final class FragmentTable {
   private FragmentTable() {}
 
   public static boolean isWhole(LargeValue value, Session session) throws SQLException {
-    return session.holds(
+    return session.queryBoolean(
         "SELECT sum(length) = ? FROM (SELECT DISTINCT start, octet_length(bytes) AS length"
             + " FROM tidemark_data.fragment WHERE name = ?) each_once",
         value.length(),

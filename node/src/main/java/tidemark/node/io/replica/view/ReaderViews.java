@@ -82,7 +82,7 @@ public final class ReaderViews {
     List<UserType> added = new ArrayList<>(diff.after().types());
     added.removeAll(Set.copyOf(diff.before().types()));
     return !added.isEmpty()
-        && session.holds(
+        && session.queryBoolean(
             "SELECT EXISTS (SELECT FROM unnest(?::text[]) name JOIN pg_class ON oid = to_regclass(name) WHERE relkind = 'v')",
             (Object)
                 added.stream().filter(UserType::own).map(UserType::name).toArray(String[]::new));
@@ -191,7 +191,7 @@ public final class ReaderViews {
   }
 
   /** Frees the old names, and the columns that are about to change. */
-  public void vacate(Session session) throws SQLException {
+  public void freeNames(Session session) throws SQLException {
     Set<Integer> broken = diff.brokenTypes();
     List<String> aside = new ArrayList<>();
     List<String> inPlace = new ArrayList<>();

@@ -58,12 +58,12 @@ public final class SourceCatalog {
   }
 
   /** For a source with this installation, whose own selection of tables applies. */
-  public SourceCatalog(String footprint) {
-    values.put("name", footprint);
-    values.put("is_selected", footprint + ".is_selected(c.oid)");
+  public SourceCatalog(String objectsSchema) {
+    values.put("name", objectsSchema);
+    values.put("is_selected", objectsSchema + ".is_selected(c.oid)");
     values.put("transaction", "pg_current_xact_id()::text::int8");
-    values.put("publications", Integer.toString(SourceObjects.publications(footprint).size()));
-    values.put("publication_names", array(SourceObjects.publications(footprint)));
+    values.put("publications", Integer.toString(SourceObjects.publications(objectsSchema).size()));
+    values.put("publication_names", array(SourceObjects.publications(objectsSchema)));
     values.put("request_lock", Integer.toString(REQUEST_LOCK));
   }
 
@@ -193,7 +193,7 @@ public final class SourceCatalog {
         }
         earlier = Optional.of(now.types());
       } catch (SQLException e) {
-        if (reading == MOST_READINGS || Database.isAway(e)) {
+        if (reading == MOST_READINGS || Database.isUnavailable(e)) {
           throw e;
         }
       }

@@ -15,9 +15,9 @@ import tidemark.node.io.source.objects.SourceObjects.Found;
  */
 public final class SourceCleanup {
   /** A walsender outlives its reader for a moment. */
-  private static final int LOOKS = 20;
+  private static final int MAX_POLLS = 20;
 
-  private static final long LOOK_MILLIS = 100;
+  private static final long POLL_MILLIS = 100;
 
   private final Session session;
   private final List<Found> ours;
@@ -50,13 +50,13 @@ public final class SourceCleanup {
       List<Found> inUse = cleanup.ours.stream().filter(Found::inUse).toList();
       if (inUse.isEmpty()) {
         return cleanup;
-      } else if (look == LOOKS) {
+      } else if (look == MAX_POLLS) {
         throw new ProblemException(
             "Tidemark is running",
             "Something is reading slot " + inUse.get(0).name() + ".",
             "Stop it first.");
       }
-      Thread.sleep(LOOK_MILLIS);
+      Thread.sleep(POLL_MILLIS);
     }
   }
 
@@ -83,8 +83,8 @@ public final class SourceCleanup {
     }
   }
 
-  private static List<String> describe(List<Found> footprints) {
-    return footprints.stream()
+  private static List<String> describe(List<Found> installations) {
+    return installations.stream()
         .map(found -> found.name() + (found.replica().isEmpty() ? "" : ", for " + found.replica()))
         .toList();
   }

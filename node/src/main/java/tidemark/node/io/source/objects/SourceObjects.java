@@ -111,7 +111,7 @@ public final class SourceObjects {
         try {
           prepare(session, name, table, true);
         } catch (SQLException e) {
-          if (Database.isAway(e)) {
+          if (Database.isUnavailable(e)) {
             throw e;
           } else if (Database.isLockWait(e)) {
             BUSY.warn("waiting for a table on the source to be free, to publish it");
@@ -135,7 +135,7 @@ public final class SourceObjects {
   /** Makes the source go by this selection of tables. Returns whether it had another. */
   public static boolean select(Session session, String name, TableSelection selection)
       throws SQLException {
-    return session.holds(selecting(name, selection));
+    return session.queryBoolean(selecting(name, selection));
   }
 
   private static String selecting(String name, TableSelection selection) {
@@ -176,10 +176,10 @@ public final class SourceObjects {
   /**
    * Runs a function that gives up on a table's lock rather than hold up the source, until it can.
    */
-  private static boolean persist(Session session, String query) throws SQLException {
+  private static boolean retryUntilLocked(Session session, String query) throws SQLException {
     while (true) {
       try {
-        return session.holds(query);
+        return session.queryBoolean(query);
       } catch (SQLException e) {
         if (!Database.isLockWait(e)) {
           throw e;
@@ -194,7 +194,7 @@ public final class SourceObjects {
   static String script(String name, String purpose) {
     SourceCatalog catalog = new SourceCatalog(name);
     Map<String, String> values = new HashMap<>();
-    values.put("spelling", Database.SPELLING_CLAUSES);
+    values.put("spelling", Database.TEXT_FORMAT_CLAUSES);
     values.put("purpose", Sql.literal(purpose));
     values.put(
         "settings",
@@ -232,7 +232,7 @@ public final class SourceObjects {
    * Whether the event triggers and the publications are all there. The triggers may be disabled.
    */
   public static boolean isIntact(Session session, String name) throws SQLException {
-    return session.holds(new SourceCatalog(name).query("is-intact.sql", Map.of()));
+    return session.queryBoolean(new SourceCatalog(name).query("is-intact.sql", Map.of()));
   }
 
   /** All installations in the database, whoever made them, and however little is left of them. */
@@ -260,7 +260,7 @@ public final class SourceObjects {
    * attempt, which made this same check before it began. An image taken before the slot was
    * finished has neither.
    */
-  public static boolean reaches(Session session, String slot, Lsn lsn) throws SQLException {
+  public static boolean hasSlotHistory(Session session, String slot, Lsn lsn) throws SQLException {
     Matcher made = NAME.matcher(slot);
     if (!made.matches()) {
       return false;
@@ -268,7 +268,7 @@ public final class SourceObjects {
     return all(session).stream()
             .filter(name -> name.group(1).equals(made.group(1)))
             .anyMatch(name -> Integer.parseInt(name.group(2)) > Integer.parseInt(made.group(2)))
-        || session.holds(
+        || session.queryBoolean(
             "SELECT confirmed_flush_lsn = ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
             lsn.toString(),
             slot);
@@ -278,7 +278,7 @@ public final class SourceObjects {
       throws SQLException {
     for (Matcher name : all(session)) {
       if (name.group(1).equals(replicator) && Integer.parseInt(name.group(2)) < attempt) {
-        evict(session, name.group());
+        terminateWalsender(session, name.group());
         remove(session, name.group());
       }
     }
@@ -292,13 +292,13 @@ public final class SourceObjects {
     // Anyone could make a schema of this name, so we call it only if the owner is a member of our
     // role.
     boolean more =
-        session.holds(
+        session.queryBoolean(
             "SELECT pg_has_role(proowner, current_user, 'MEMBER') FROM pg_proc f"
                 + " JOIN pg_namespace n ON n.oid = pronamespace AND nspowner = proowner"
                 + " WHERE nspname = ? AND proname = 'withdraw' AND has_function_privilege(f.oid, 'EXECUTE')",
             name);
     while (more) {
-      more = persist(session, "SELECT " + name + ".withdraw()");
+      more = retryUntilLocked(session, "SELECT " + name + ".withdraw()");
     }
     if (!DelegatedInstall.remove(session, name)) {
       session.execute(
@@ -315,15 +315,15 @@ public final class SourceObjects {
    * linger. A walsender whose socket is full hangs while it sends its last error, until it is
    * signalled a second time. A reader of the physical WAL does not hold the slot, and is ended too.
    */
-  public static void evict(Session session, String name) throws SQLException {
+  public static void terminateWalsender(Session session, String name) throws SQLException {
     session.call(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND usename = session_user",
         "tidemark " + physicalReader(name));
-    for (int patienceMillis : new int[] {200, 5000}) {
+    for (int timeoutMillis : new int[] {200, 5000}) {
       session.call(
           "SELECT pg_terminate_backend(active_pid, ?) FROM pg_replication_slots"
               + " WHERE slot_name = ? AND active",
-          patienceMillis,
+          timeoutMillis,
           name);
     }
   }

@@ -39,7 +39,7 @@ public final class SourceRights {
       session.execute(attempt);
       return true;
     } catch (SQLException e) {
-      if (Database.isAway(e)) {
+      if (Database.isUnavailable(e)) {
         throw e;
       }
       return !Database.isDenied(e);

@@ -27,7 +27,7 @@ record PhysicalFailure(String reason, Optional<SQLException> lostConnection) {
     } else if (cause instanceof SQLException failure) {
       return new PhysicalFailure(
           "%s failed: %s".formatted(activity, Database.firstLine(failure)),
-          Optional.of(failure).filter(it -> Database.isAway(it) || isSlotInUse(it)));
+          Optional.of(failure).filter(it -> Database.isUnavailable(it) || isSlotInUse(it)));
     } else if (cause instanceof ProblemException) {
       return because("%s failed: %s".formatted(activity, cause.getMessage()));
     }

@@ -119,7 +119,7 @@ final class SampleAudit {
   /** Drops the sample if comparing it would make the source reread a large transaction. */
   boolean dropIfCostly(Session session, String slot, AuditSample sample) throws SQLException {
     boolean costly =
-        session.holds(
+        session.queryBoolean(
             "SELECT restart_lsn < ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
             lastStreamed.min(sample.after()).toString(),
             slot);
@@ -152,7 +152,7 @@ final class SampleAudit {
         .forEach(digest -> expected.add(digest.head(), digest.sha256()));
     // Someone else may have advanced the slot, and the source has then left transactions out.
     boolean complete =
-        session.holds(
+        session.queryBoolean(
             "SELECT confirmed_flush_lsn <= ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
             sample.after().toString(),
             slot);

@@ -116,7 +116,7 @@ final class SlotAdvancer {
   private PhysicalFailure keepAdvancing(Session session) throws SQLException, InterruptedException {
     // An advance takes as long as the WAL is that an open transaction has kept.
     session.withNetworkTimeout(Duration.ZERO);
-    boolean mayLogSnapshot = session.holds(MAY_LOG_SNAPSHOT);
+    boolean mayLogSnapshot = session.queryBoolean(MAY_LOG_SNAPSHOT);
     int timesInUse = 0;
     for (long pauseMillis = 0; ; ) {
       Thread.sleep(Math.max(SHORTEST_PAUSE.toMillis(), pauseMillis));

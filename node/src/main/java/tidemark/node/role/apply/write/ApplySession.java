@@ -40,7 +40,7 @@ public final class ApplySession implements StagedChanges {
   private long plannedFor;
 
   /** Caches the state of barriers, so that all channels of a batch see the same. */
-  private final Map<Long, Meeting> meetings = new HashMap<>();
+  private final Map<Long, BarrierState> barrierStates = new HashMap<>();
 
   /**
    * {@code epoch} is the fencing token of the assignment under which this node has its channels.
@@ -64,7 +64,8 @@ public final class ApplySession implements StagedChanges {
    * Takes the channels from any earlier worker, whose next commit will fail (rule 5 in
    * ARCHITECTURE.md).
    */
-  public List<ChannelPosition> claim(List<Integer> channels, boolean patient) throws SQLException {
+  public List<ChannelPosition> claim(List<Integer> channels, boolean longLockWait)
+      throws SQLException {
     List<ChannelPosition> claimed =
         session.list(
             "UPDATE tidemark_data.channel SET epoch = ?, commits = commits + 1"
@@ -76,7 +77,7 @@ public final class ApplySession implements StagedChanges {
             channels.stream().mapToInt(Integer::intValue).toArray(),
             epoch,
             replica.queues(),
-            patient ? LONG_WAIT : SHORT_WAIT);
+            longLockWait ? LONG_WAIT : SHORT_WAIT);
     if (claimed.size() < channels.size()) {
       throw new SQLException("another node has taken over these channels", "57P01");
     }
@@ -86,15 +87,15 @@ public final class ApplySession implements StagedChanges {
 
   /** For channels that have been claimed by now. */
   public Batch newBatch() {
-    meetings.clear();
+    barrierStates.clear();
     SchemaChangeBarriers.Current current = barriers.current();
     return new Batch(current.catalog(), current.tables(), current.quarantined());
   }
 
   @Override
-  public Meeting meeting(long barrier) {
-    return meetings.computeIfAbsent(
-        barrier, unused -> unchecked(() -> barriers.meeting(session, barrier)));
+  public BarrierState barrierState(long barrier) {
+    return barrierStates.computeIfAbsent(
+        barrier, unused -> unchecked(() -> barriers.barrierState(session, barrier)));
   }
 
   /**
@@ -102,7 +103,7 @@ public final class ApplySession implements StagedChanges {
    * are written at once, but the rest waits for {@code previous}, and fails with it.
    */
   public void commit(
-      Batch batch, List<ChannelPosition> positions, boolean patient, Future<?> previous)
+      Batch batch, List<ChannelPosition> positions, boolean longLockWait, Future<?> previous)
       throws SQLException, ExecutionException, InterruptedException {
     if (plannedFor != barriers.current().number()) {
       // PostgreSQL does not notice that a type in a prepared statement has been made anew.
@@ -110,24 +111,24 @@ public final class ApplySession implements StagedChanges {
       session.execute("DISCARD PLANS");
     }
 
-    String patience = patient ? LONG_WAIT : SHORT_WAIT;
+    String timeout = longLockWait ? LONG_WAIT : SHORT_WAIT;
     try {
       BatchScript script = new BatchScript(session, barriers);
       if (previous.isDone()) {
         // The positions go first, so that a replaced worker fails before it has locked any row.
         previous.get();
-        script.advance(positions, epoch, patience).write(batch);
+        script.advance(positions, epoch, timeout).write(batch);
       } else {
         script.write(batch).flush();
         previous.get();
-        script.advance(positions, epoch, patience);
+        script.advance(positions, epoch, timeout);
       }
       script.steps(batch.steps()).commit();
     } catch (ExecutionException e) {
       session.execute("ROLLBACK");
       throw e;
     } catch (SQLException e) {
-      if (!Database.isAway(e)) {
+      if (!Database.isUnavailable(e)) {
         session.execute("ROLLBACK");
       }
       throw e;
@@ -142,7 +143,7 @@ public final class ApplySession implements StagedChanges {
     try {
       return new FailedBatchAnalysis(session, barriers, epoch).removeCauses(batch, positions);
     } catch (SQLException e) {
-      if (!Database.isAway(e)) {
+      if (!Database.isUnavailable(e)) {
         session.execute("ROLLBACK");
       }
       throw e;

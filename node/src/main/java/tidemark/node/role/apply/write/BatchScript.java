@@ -48,11 +48,11 @@ final class BatchScript {
     this.session = session;
   }
 
-  BatchScript advance(List<ChannelPosition> positions, long epoch, String patience) {
+  BatchScript advance(List<ChannelPosition> positions, long epoch, String timeout) {
     RowArray rows = new RowArray(positions.size());
     positions.forEach(position -> position.addTo(rows, epoch));
     long[] before = positions.stream().mapToLong(each -> each.appliedBefore().bits()).toArray();
-    add("SELECT tidemark_data.advance(?, ?, ?)", rows, before, patience);
+    add("SELECT tidemark_data.advance(?, ?, ?)", rows, before, timeout);
     return this;
   }
 
@@ -103,10 +103,10 @@ final class BatchScript {
   BatchScript steps(List<StagedChanges.Step> steps) throws SQLException {
     List<StagedChanges.Arrive> arrivals = new ArrayList<>();
     // Several channels may carry the schema change. A transaction has room for one step of it.
-    Optional<StagedChanges.Revise> revision = Optional.empty();
+    Optional<StagedChanges.Revise> schemaChange = Optional.empty();
     for (StagedChanges.Step step : steps) {
       if (step instanceof StagedChanges.Revise revise) {
-        revision = Optional.of(revise);
+        schemaChange = Optional.of(revise);
       } else if (step instanceof StagedChanges.Arrive arrive) {
         arrivals.add(arrive);
       } else {
@@ -120,9 +120,9 @@ final class BatchScript {
           arrivals.stream().mapToLong(StagedChanges.Arrive::barrier).toArray(),
           arrivals.stream().mapToInt(StagedChanges.Arrive::runLength).toArray());
     }
-    if (revision.isPresent()) {
+    if (schemaChange.isPresent()) {
       flush();
-      barriers.revise(session, revision.get());
+      barriers.applySchemaChange(session, schemaChange.get());
     }
     return this;
   }

@@ -35,8 +35,7 @@ record FailedBatchAnalysis(Session session, SchemaChangeBarriers barriers, long 
       Batch alone = batch.only(each.getKey());
       // The positions fail first for a worker that has been replaced, whose rows are out of date.
       Optional<SQLException> rejection =
-          rehearse(
-              new BatchScript(session, barriers).advance(positions, epoch, LOCK_TIMEOUT), alone);
+          dryRun(new BatchScript(session, barriers).advance(positions, epoch, LOCK_TIMEOUT), alone);
       session.execute("ROLLBACK");
       if (rejection.isPresent()) {
         found = true;
@@ -64,7 +63,7 @@ record FailedBatchAnalysis(Session session, SchemaChangeBarriers barriers, long 
     try {
       boolean fixed =
           new SecondaryIndexes(session, table)
-              .dropThoseThatFail(() -> rehearse(new BatchScript(session, barriers), alone));
+              .dropThoseThatFail(() -> dryRun(new BatchScript(session, barriers), alone));
       session.execute(fixed ? "COMMIT" : "ROLLBACK");
       return fixed;
     } catch (SQLException e) {
@@ -77,7 +76,7 @@ record FailedBatchAnalysis(Session session, SchemaChangeBarriers barriers, long 
   }
 
   /** Leaves the transaction for the caller to roll back. */
-  private static Optional<SQLException> rehearse(BatchScript script, Batch batch)
+  private static Optional<SQLException> dryRun(BatchScript script, Batch batch)
       throws SQLException {
     try {
       script.write(batch).steps(batch.steps()).flush();

@@ -23,7 +23,7 @@ import tidemark.node.io.replica.layout.FragmentTable;
  */
 public final class MovedRowFetcher implements AutoCloseable {
 
-  private static final Map<String, String> IMPATIENT =
+  private static final Map<String, String> SHORT_TIMEOUTS =
       Map.of("socketTimeout", "5", "loginTimeout", "2");
   private static final long AVOID_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -80,7 +80,7 @@ public final class MovedRowFetcher implements AutoCloseable {
   private Optional<Tuple> fetch(Copy copy, long handover, Session own) {
     try {
       if (!sessions.containsKey(copy)) {
-        sessions.put(copy, Database.replica(copy.uri()).open(scope, "handover", IMPATIENT));
+        sessions.put(copy, Database.replica(copy.uri()).open(scope, "handover", SHORT_TIMEOUTS));
       }
       Optional<Tuple> row = read(sessions.get(copy), handover);
       for (int column = 0; column < row.map(Tuple::columns).orElse(0); column++) {
@@ -90,7 +90,7 @@ public final class MovedRowFetcher implements AutoCloseable {
       }
       return row;
     } catch (SQLException e) {
-      if (Database.isAway(e)) {
+      if (Database.isUnavailable(e)) {
         sessions.remove(copy);
       }
       failedNanos.put(copy, System.nanoTime());

@@ -15,7 +15,7 @@ import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 /** Looks at, and ends, the replica's server processes. */
 public final class ReplicaBackends {
   /** Why a batch is slow. It is {@code blocked} if it waits for a lock. */
-  public record Delay(Message.Trouble.Kind kind, String reason, boolean blocked) {}
+  public record Delay(Message.ChannelProblem.Kind kind, String reason, boolean blocked) {}
 
   private static final String BLOCKERS = Sql.load(ReplicaBackends.class, "blockers.sql");
 
@@ -44,8 +44,10 @@ public final class ReplicaBackends {
   public Optional<Delay> explain(int pid) throws SQLException {
     List<String> holders = session.texts(BLOCKERS, pid, pid);
     Optional<String> change = barriers.making().map(what -> "a schema change (" + what + ") is ");
-    Message.Trouble.Kind kind =
-        change.isPresent() ? Message.Trouble.Kind.SCHEMA_CHANGE : Message.Trouble.Kind.OTHER;
+    Message.ChannelProblem.Kind kind =
+        change.isPresent()
+            ? Message.ChannelProblem.Kind.SCHEMA_CHANGE
+            : Message.ChannelProblem.Kind.OTHER;
     if (holders.isEmpty()) {
       return change.map(subject -> new Delay(kind, subject + "being made", false));
     }

@@ -34,7 +34,7 @@ import tidemark.node.status.Status.Wait;
  * @param tables those of each channel
  */
 record BottleneckFinder(
-    ControllerState hub,
+    ControllerState controller,
     SiteState site,
     UpstreamState upstream,
     PipelineDelays delays,
@@ -42,7 +42,7 @@ record BottleneckFinder(
   /** A site that moves, but is later than this, is given a reason too. */
   private static final long BEHIND_MILLIS = 2000;
 
-  private static final long TROUBLE_HEARD_MILLIS = 2500;
+  private static final long PROBLEM_REPORTED_MILLIS = 2500;
   private static final String BACKLOG = "it is working off a backlog";
 
   Optional<Wait> find(LagEstimator lag, long lagMillis, Optional<ClosedTables> closedTables) {
@@ -61,16 +61,17 @@ record BottleneckFinder(
 
   private Optional<Wait> unknown(LagEstimator lag) {
     if (lag.consistent().lsn().equals(Lsn.ZERO)) {
-      return blame(REPLICA, "it has yet to answer this gate");
+      return waitFor(REPLICA, "it has yet to answer this gate");
     }
     return lag.isKnown(System.currentTimeMillis())
         ? Optional.empty()
-        : blame(SOURCE, "this gate has yet to see the replica reach the end of its log");
+        : waitFor(SOURCE, "this gate has yet to see the replica reach the end of its log");
   }
 
   /** Also reports whatever else is broken, since it would still be so after a resume. */
   private Optional<Wait> paused() {
-    Optional<OperatorPause.Hold> held = hub.watermarks().held().filter(hold -> !site.isPromoted());
+    Optional<OperatorPause.Hold> held =
+        controller.watermarks().held().filter(hold -> !site.isPromoted());
     if (held.isEmpty()) {
       return Optional.empty();
     }
@@ -80,7 +81,7 @@ record BottleneckFinder(
             .or(this::brokenCapture)
             .map(wait -> "; besides, " + wait.cause() + ": " + wait.reason())
             .orElse("");
-    return blame(
+    return waitFor(
         Status.Cause.PAUSE,
         "paused by an operator at %s since %s, until \"tidemark resume\"%s"
             .formatted(held.get().at(), since, besides));
@@ -103,26 +104,26 @@ record BottleneckFinder(
   private Optional<Wait> brokenReplica() {
     CopyState copy = slowestCopy();
     if (site.isPromoted()) {
-      return blame(PROMOTED, "the replica has been promoted");
+      return waitFor(PROMOTED, "the replica has been promoted");
     } else if (!site.headFailure().isEmpty()) {
-      return blame(REPLICA, "the head: " + site.headFailure());
+      return waitFor(REPLICA, "the head: " + site.headFailure());
     } else if (copy.failure().isEmpty()) {
       return Optional.empty();
     } else if (copy.phase() == CopyPhase.BUILDING) {
-      return blame(COPY, "copy " + copy.copy().name() + ": " + copy.failure());
+      return waitFor(COPY, "copy " + copy.copy().name() + ": " + copy.failure());
     }
-    return blame(REPLICA, on(copy, copy.failure()));
+    return waitFor(REPLICA, on(copy, copy.failure()));
   }
 
   /** The gate has let through more than the site shows. */
   private Optional<Wait> notApplied(LagEstimator lag) {
     CopyState copy = slowestCopy();
     if (copy.isPublishDue() || !lag.consistent().covers(copy.consistent())) {
-      return blame(REPLICA, on(copy, "it is slow to commit the consistent LSN"));
+      return waitFor(REPLICA, on(copy, "it is slow to commit the consistent LSN"));
     }
     // A worker reports any slow batch, so by now the lack of a report means many quick ones.
     return apply(
-        lag.standingMillis(upstream.nowNanos()) < TROUBLE_HEARD_MILLIS
+        lag.stalledMillis(upstream.nowNanos()) < PROBLEM_REPORTED_MILLIS
             ? "it is still applying"
             : "it is still applying, perhaps a large transaction");
   }
@@ -130,21 +131,23 @@ record BottleneckFinder(
   private Optional<Wait> apply(String usual) {
     CopyState copy = slowestCopy();
     int channel = copy.laggard();
-    boolean placed = hub.assigner().nodesOf(copy.copy()).containsKey(channel);
-    Optional<Message.Trouble> trouble = copy.trouble(channel).filter(unused -> placed);
+    boolean placed = controller.assigner().nodesOf(copy.copy()).containsKey(channel);
+    Optional<Message.ChannelProblem> problem = copy.trouble(channel).filter(unused -> placed);
     String reason =
-        trouble.map(Message.Trouble::reason).orElse(placed ? usual : "no apply node is connected");
-    return trouble.filter(it -> it.kind() == Message.Trouble.Kind.SCHEMA_CHANGE).isPresent()
-        ? blame(APPLY, on(copy, reason))
-        : blame(APPLY, channel, on(copy, reason));
+        problem
+            .map(Message.ChannelProblem::reason)
+            .orElse(placed ? usual : "no apply node is connected");
+    return problem.filter(it -> it.kind() == Message.ChannelProblem.Kind.SCHEMA_CHANGE).isPresent()
+        ? waitFor(APPLY, on(copy, reason))
+        : waitFor(APPLY, channel, on(copy, reason));
   }
 
   /** Such a walsender sends nothing, so capture can only report that the source is silent. */
   private Optional<Wait> walsenderWait() {
     return upstream
-        .sighting()
+        .sourceReading()
         .flatMap(seen -> seen.reading().walsenderWait())
-        .flatMap(problem -> blame(SOURCE, problem.toString()));
+        .flatMap(problem -> waitFor(SOURCE, problem.toString()));
   }
 
   private Optional<Wait> brokenCapture() {
@@ -152,12 +155,12 @@ record BottleneckFinder(
     if (!obstacle.isEmpty()) {
       // An attempt that reports has its queues, so what it lacks is the source.
       Status.Cause cause = upstream.heard().isPresent() ? SOURCE : CAPTURE;
-      return blame(upstream.notes().copying() == null ? cause : COPY, obstacle);
+      return waitFor(upstream.notes().copying() == null ? cause : COPY, obstacle);
     }
-    int all = hub.watermarks().captures();
+    int all = controller.watermarks().captures();
     int silent = all - upstream.reports().size();
     String who = all == 1 ? "it is" : "%d of its %d shares are".formatted(silent, all);
-    return silent > 0 ? blame(CAPTURE, who + " not reporting to the gate") : Optional.empty();
+    return silent > 0 ? waitFor(CAPTURE, who + " not reporting to the gate") : Optional.empty();
   }
 
   /** The site has all that the gate has let through. */
@@ -167,11 +170,11 @@ record BottleneckFinder(
     } else if (upstream.throttle().isPresent()) {
       return throttled(upstream.throttle().get());
     } else if (upstream.sourceSilence().isPresent()) {
-      return blame(SOURCE, upstream.sourceSilence().get());
+      return waitFor(SOURCE, upstream.sourceSilence().get());
     }
     // The source is asked once a second, so less than that may be no more than bad timing.
     return upstream.hasUnread() && lagMillis >= BEHIND_MILLIS
-        ? blame(SOURCE, unread() + "; it may be decoding a large transaction")
+        ? waitFor(SOURCE, unread() + "; it may be decoding a large transaction")
         : Optional.empty();
   }
 
@@ -185,13 +188,13 @@ record BottleneckFinder(
         full
             ? Optional.of(slowestCopy().laggard())
                 .filter(channel -> slowestCopy().trouble(channel).isPresent())
-            : upstream.queueTroubles().keySet().stream().sorted().findFirst();
+            : upstream.queueProblems().keySet().stream().sorted().findFirst();
     if (blocked.isEmpty()) {
-      return blame(QUEUE, "capture is throttled, because " + why.description());
+      return waitFor(QUEUE, "capture is throttled, because " + why.description());
     }
     return full
         ? apply(BACKLOG)
-        : blame(QUEUE, blocked.get(), upstream.queueTroubles().get(blocked.get()));
+        : waitFor(QUEUE, blocked.get(), upstream.queueProblems().get(blocked.get()));
   }
 
   /** Everything moves, so the stage in which WAL waits the longest is to blame. */
@@ -206,8 +209,8 @@ record BottleneckFinder(
       found = queue("its queue is slow to take frames");
     } else if (throttle.isPresent()) {
       found = throttled(throttle.get());
-    } else if (upstream.hasUnread() || upstream.sighting().isEmpty()) {
-      found = blame(SOURCE, unread());
+    } else if (upstream.hasUnread() || upstream.sourceReading().isEmpty()) {
+      found = waitFor(SOURCE, unread());
     } else {
       found = apply(BACKLOG); // All has been read, a moment ago.
     }
@@ -215,12 +218,12 @@ record BottleneckFinder(
   }
 
   private Optional<Wait> queue(String usual) {
-    int channel = hub.watermarks().laggard();
-    return blame(QUEUE, channel, upstream.queueTroubles().getOrDefault(channel, usual));
+    int channel = controller.watermarks().laggard();
+    return waitFor(QUEUE, channel, upstream.queueProblems().getOrDefault(channel, usual));
   }
 
   private String unread() {
-    if (upstream.sighting().isEmpty()) {
+    if (upstream.sourceReading().isEmpty()) {
       return "it does not tell the gate where its log ends";
     }
     long bytes = upstream.sourceLsn().bits() - upstream.read().lsn().bits();
@@ -230,7 +233,7 @@ record BottleneckFinder(
   private Optional<Wait> closed() {
     return site.isOpen()
         ? Optional.empty()
-        : blame(REPLICA, "it has yet to prove that it holds all that was published");
+        : waitFor(REPLICA, "it has yet to prove that it holds all that was published");
   }
 
   private CopyState slowestCopy() {
@@ -246,11 +249,11 @@ record BottleneckFinder(
     return copy.copy().behindHead() ? "copy " + copy.copy().name() + ": " + reason : reason;
   }
 
-  private static Optional<Wait> blame(Status.Cause cause, String reason) {
+  private static Optional<Wait> waitFor(Status.Cause cause, String reason) {
     return Optional.of(Wait.of(cause, reason));
   }
 
-  private Optional<Wait> blame(Status.Cause cause, int channel, String reason) {
+  private Optional<Wait> waitFor(Status.Cause cause, int channel, String reason) {
     return Optional.of(new Wait(channel, tables.get(channel), reason, cause, false));
   }
 }

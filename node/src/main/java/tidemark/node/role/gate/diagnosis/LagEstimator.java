@@ -19,7 +19,7 @@ import tidemark.core.log.TimedLsn;
  */
 final class LagEstimator {
   private static final long STUCK_NANOS = Duration.ofMillis(800).toNanos();
-  private static final int MOST_CHASED = 2048;
+  private static final int MAX_UNPUBLISHED_ENDS = 2048;
 
   /** At this time of ours, the source had no commit beyond this LSN. */
   record End(long nanos, Lsn lsn) {}
@@ -27,22 +27,22 @@ final class LagEstimator {
   private TimedLsn consistent = TimedLsn.ZERO;
 
   /** When the consistent LSN last moved, or had nowhere to go. */
-  private long contentNanos;
+  private long lastProgressNanos;
 
   /**
    * The latest time of which it is known that all that the source had committed by then has been
    * published.
    */
-  private OptionalLong wholeNanos = OptionalLong.empty();
+  private OptionalLong caughtUpNanos = OptionalLong.empty();
 
   /** Ends that the site has yet to reach, the lowest first. */
-  private final Deque<End> chased = new ArrayDeque<>();
+  private final Deque<End> unpublishedEnds = new ArrayDeque<>();
 
   private final long begunNanos;
 
   LagEstimator(long nowNanos) {
     begunNanos = nowNanos;
-    contentNanos = nowNanos;
+    lastProgressNanos = nowNanos;
   }
 
   /**
@@ -51,34 +51,36 @@ final class LagEstimator {
    */
   void look(long nowNanos, TimedLsn published, Optional<End> end) {
     if (!consistent.covers(published)) {
-      contentNanos = nowNanos;
+      lastProgressNanos = nowNanos;
     }
     consistent = published.max(consistent); // A server with an old disk shows nothing meanwhile.
-    while (!chased.isEmpty() && hasReached(chased.getFirst())) {
-      reached(chased.removeFirst());
+    while (!unpublishedEnds.isEmpty() && hasReached(unpublishedEnds.getFirst())) {
+      reached(unpublishedEnds.removeFirst());
     }
-    end.ifPresent(this::chase);
+    end.ifPresent(this::track);
   }
 
-  private void chase(End end) {
+  private void track(End end) {
     if (hasReached(end)) {
       reached(end);
-    } else if (chased.isEmpty() || !chased.getLast().lsn().covers(end.lsn())) {
-      if (chased.size() == MOST_CHASED) {
+    } else if (unpublishedEnds.isEmpty() || !unpublishedEnds.getLast().lsn().covers(end.lsn())) {
+      if (unpublishedEnds.size() == MAX_UNPUBLISHED_ENDS) {
         thinOut();
       }
-      chased.add(end);
+      unpublishedEnds.add(end);
     }
   }
 
   /** Keeps the first, and then ends that are evenly apart in time. */
   private void thinOut() {
-    long gapNanos = (chased.getLast().nanos() - chased.getFirst().nanos()) / (MOST_CHASED / 2);
-    List<End> all = List.copyOf(chased);
-    chased.clear();
+    long gapNanos =
+        (unpublishedEnds.getLast().nanos() - unpublishedEnds.getFirst().nanos())
+            / (MAX_UNPUBLISHED_ENDS / 2);
+    List<End> all = List.copyOf(unpublishedEnds);
+    unpublishedEnds.clear();
     for (End end : all) {
-      if (chased.isEmpty() || end.nanos() - chased.getLast().nanos() > gapNanos) {
-        chased.add(end);
+      if (unpublishedEnds.isEmpty() || end.nanos() - unpublishedEnds.getLast().nanos() > gapNanos) {
+        unpublishedEnds.add(end);
       }
     }
   }
@@ -88,8 +90,8 @@ final class LagEstimator {
   }
 
   private void reached(End end) {
-    wholeNanos = OptionalLong.of(later(end.nanos(), wholeNanos.orElse(end.nanos())));
-    contentNanos = later(end.nanos(), contentNanos);
+    caughtUpNanos = OptionalLong.of(later(end.nanos(), caughtUpNanos.orElse(end.nanos())));
+    lastProgressNanos = later(end.nanos(), lastProgressNanos);
   }
 
   TimedLsn consistent() {
@@ -97,11 +99,11 @@ final class LagEstimator {
   }
 
   boolean isStuck(long nowNanos) {
-    return nowNanos - contentNanos >= STUCK_NANOS;
+    return nowNanos - lastProgressNanos >= STUCK_NANOS;
   }
 
-  long standingMillis(long nowNanos) {
-    return TimeUnit.NANOSECONDS.toMillis(nowNanos - contentNanos);
+  long stalledMillis(long nowNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(nowNanos - lastProgressNanos);
   }
 
   /**
@@ -109,30 +111,32 @@ final class LagEstimator {
    * and the true lag may be far more. A commit that is dated in the future has no age.
    */
   boolean isKnown(long epochMillis) {
-    return wholeNanos.isPresent()
+    return caughtUpNanos.isPresent()
         || (consistent.micros() != 0 && consistent.micros() / 1000 <= epochMillis);
   }
 
   long millis(long nowNanos, long epochMillis) {
-    long sinceWhole = TimeUnit.NANOSECONDS.toMillis(nowNanos - wholeNanos.orElse(begunNanos));
+    long sinceWhole = TimeUnit.NANOSECONDS.toMillis(nowNanos - caughtUpNanos.orElse(begunNanos));
     if (consistent.micros() == 0) {
       return sinceWhole;
     }
     long sinceLacking =
-        chased.isEmpty() ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - chased.getFirst().nanos());
+        unpublishedEnds.isEmpty()
+            ? 0
+            : TimeUnit.NANOSECONDS.toMillis(nowNanos - unpublishedEnds.getFirst().nanos());
     long age =
         Math.max(
-            Math.max(standingMillis(nowNanos), sinceLacking),
+            Math.max(stalledMillis(nowNanos), sinceLacking),
             epochMillis - consistent.micros() / 1000);
-    return wholeNanos.isPresent() ? Math.min(age, sinceWhole) : age;
+    return caughtUpNanos.isPresent() ? Math.min(age, sinceWhole) : age;
   }
 
   /** The lag of a channel or a copy whose resolved LSN is {@code reach}, given the site's lag. */
-  long millisAt(TimedLsn reach, long siteMillis) {
-    if (reach.micros() == 0 || consistent.micros() == 0) {
-      return reach.micros() == 0 ? siteMillis : 0;
+  long millisAt(TimedLsn resolved, long siteMillis) {
+    if (resolved.micros() == 0 || consistent.micros() == 0) {
+      return resolved.micros() == 0 ? siteMillis : 0;
     }
-    return Math.max(0, siteMillis - (reach.micros() - consistent.micros()) / 1000);
+    return Math.max(0, siteMillis - (resolved.micros() - consistent.micros()) / 1000);
   }
 
   private static long later(long oneNanos, long otherNanos) {

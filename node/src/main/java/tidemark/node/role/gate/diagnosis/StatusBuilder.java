@@ -60,11 +60,11 @@ public final class StatusBuilder {
   public void keepObserving() throws InterruptedException {
     for (; ; Thread.sleep(OBSERVE_MILLIS)) {
       observe();
-      chronicle();
+      recordHistory();
     }
   }
 
-  private synchronized void chronicle() {
+  private synchronized void recordHistory() {
     long now = System.nanoTime();
     lags.forEach(
         (site, lag) ->
@@ -94,7 +94,7 @@ public final class StatusBuilder {
         && !upstream.gate().equals(TimedLsn.ZERO)) {
       history.add(
           upstream
-              .sighting()
+              .sourceReading()
               .map(seen -> new LagHistory.Point(seen.askedNanos(), seen.reading().flushed()))
               .orElse(new LagHistory.Point(now, upstream.read().lsn())),
           new LagHistory.Point(now, consistent),
@@ -223,7 +223,7 @@ public final class StatusBuilder {
   private List<Status.Channel> channels(SiteState site, UpstreamState upstream) {
     long lagMillis = lagMillis(site, upstream);
     List<List<String>> names = tables();
-    Map<Integer, String> queueTroubles = upstream.queueTroubles();
+    Map<Integer, String> queueProblems = upstream.queueProblems();
     Map<CopyState, Map<Integer, String>> nodes = new HashMap<>();
     List<Status.Channel> channels = new ArrayList<>();
     for (int channel = 0; channel < names.size(); channel++) {
@@ -231,20 +231,21 @@ public final class StatusBuilder {
       DurableWatermark watermark = controller.watermarks().tail(channel);
       int index = copy.copy().shard().indexOf(channel);
       long finished = copy.checkpoint().map(known -> known.bytes().get(index)).orElse(0L);
-      TimedLsn reach = copy.reach(channel).max(lags.get(site).consistent());
+      TimedLsn resolved = copy.reach(channel).max(lags.get(site).consistent());
       channels.add(
           new Status.Channel(
               channel,
               names.get(channel),
-              watermark.mark().toString(),
-              reach.toString(),
-              lags.get(site).millisAt(reach, lagMillis),
+              watermark.watermark().toString(),
+              resolved.toString(),
+              lags.get(site).millisAt(resolved, lagMillis),
               Math.max(0, watermark.bytes() - finished),
               nodes
                   .computeIfAbsent(copy, read -> controller.assigner().nodesOf(read.copy()))
                   .get(channel),
-              queueTroubles.getOrDefault(
-                  channel, copy.trouble(channel).map(Message.Trouble::reason).orElse(null))));
+              queueProblems.getOrDefault(
+                  channel,
+                  copy.trouble(channel).map(Message.ChannelProblem::reason).orElse(null))));
     }
     return channels;
   }
@@ -264,7 +265,7 @@ public final class StatusBuilder {
               lags.get(site).millisAt(copy.consistent(), lagMillis),
               site.read(copy.copy().shard().number()).equals(copy),
               copy.failure().isEmpty()
-                  ? copy.trouble(copy.laggard()).map(Message.Trouble::reason).orElse(null)
+                  ? copy.trouble(copy.laggard()).map(Message.ChannelProblem::reason).orElse(null)
                   : copy.failure()));
     }
     return copies;

@@ -18,30 +18,30 @@ public final class StatusPoster {
   private static final int CHANNEL_BYTES_A_POST = 16 << 10;
 
   /** {@code queues} is their id, or 0 while there are none. */
-  public record News(long queues, Status status) {}
+  public record StatusUpdate(long queues, Status status) {}
 
   /** Gives no news while another gate may have taken over. */
   @FunctionalInterface
-  public interface Informant {
-    Optional<News> ask(int site, boolean withChannels) throws InterruptedException;
+  public interface StatusSupplier {
+    Optional<StatusUpdate> ask(int site, boolean withChannels) throws InterruptedException;
   }
 
-  private final Informant informant;
+  private final StatusSupplier supplier;
   private final int number;
   private int postsUntilChannels;
-  private Optional<Integer> blamed = Optional.empty();
+  private Optional<Integer> awaitedChannel = Optional.empty();
 
-  private StatusPoster(Informant informant, int number) {
-    this.informant = informant;
+  private StatusPoster(StatusSupplier supplier, int number) {
+    this.supplier = supplier;
     this.number = number;
   }
 
-  public static void startAll(Scope term, Config config, Informant informant) {
+  public static void startAll(Scope term, Config config, StatusSupplier supplier) {
     for (int number = 0; number < config.sites().size(); number++) {
       Site site = config.sites().get(number);
-      for (DatabaseUri server : site.entrances()) {
-        StatusPoster poster = new StatusPoster(informant, number);
-        term.keepQuietly(
+      for (DatabaseUri server : site.readerEndpoints()) {
+        StatusPoster poster = new StatusPoster(supplier, number);
+        term.spawnQuietlyWithRetry(
             "posting the status",
             scope -> poster.keepPosting(new StatusTable(scope, site, server)));
       }
@@ -56,7 +56,7 @@ public final class StatusPoster {
 
   private void post(StatusTable board) throws SQLException, InterruptedException {
     boolean withChannels = postsUntilChannels-- <= 0;
-    Optional<News> news = informant.ask(number, withChannels);
+    Optional<StatusUpdate> news = supplier.ask(number, withChannels);
     if (news.isEmpty()) {
       return;
     }
@@ -65,13 +65,13 @@ public final class StatusPoster {
         withChannels ? Optional.of(Json.write(status.channels())) : Optional.empty();
     channels.ifPresent(json -> postsUntilChannels = json.length() / CHANNEL_BYTES_A_POST);
     boolean whole = board.post(news.get().queues(), Json.write(status.withoutChannels()), channels);
-    Optional<Integer> nowBlamed =
+    Optional<Integer> nowAwaited =
         Optional.ofNullable(status.waitingFor())
             .filter(wait -> !wait.moving())
             .map(Status.Wait::channel);
-    if (!whole || (!withChannels && !nowBlamed.equals(blamed))) {
+    if (!whole || (!withChannels && !nowAwaited.equals(awaitedChannel))) {
       postsUntilChannels = 0;
     }
-    blamed = nowBlamed;
+    awaitedChannel = nowAwaited;
   }
 }

@@ -17,7 +17,7 @@ import tidemark.node.role.gate.state.SiteState;
  * type is among them only the site's servers know, so they are asked when the types change.
  */
 public final class TextColumnWatch {
-  private static final long LOOK_MILLIS = 1000;
+  private static final long POLL_MILLIS = 1000;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final SiteState site;
@@ -36,7 +36,7 @@ public final class TextColumnWatch {
 
   @SuppressWarnings("ReferenceEquality") // Comparing a large catalog costs more than the rest.
   public void keepWatching() throws SQLException, InterruptedException {
-    for (; ; Thread.sleep(LOOK_MILLIS)) {
+    for (; ; Thread.sleep(POLL_MILLIS)) {
       Catalog now = site.catalogs().at(site.consistent().lsn()).catalog();
       if (now != catalog && site.isOpen()) {
         if (!now.types().equals(askedAbout)) {
@@ -54,7 +54,7 @@ public final class TextColumnWatch {
 
   /** What readers see of a type is decided on the server that they connect to. */
   private Map<String, String> askEntrance() throws SQLException {
-    Database entrance = Database.replica(site.head().orElse(site.site().entrances().get(0)));
+    Database entrance = Database.replica(site.head().orElse(site.site().readerEndpoints().get(0)));
     try (Scope scope = new Scope()) {
       return StandInTypes.on(entrance.open(scope, "types").withNetworkTimeout(TIMEOUT));
     }

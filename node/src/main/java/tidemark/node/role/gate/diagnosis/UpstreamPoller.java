@@ -33,27 +33,27 @@ import tidemark.node.status.Status;
  */
 public final class UpstreamPoller {
   private static final long NOTES_MILLIS = 500;
-  private static final long GAUGE_MILLIS = 1000;
-  private static final long ROLL_MILLIS = 1000;
+  private static final long SOURCE_POLL_MILLIS = 1000;
+  private static final long NODE_POLL_MILLIS = 1000;
   private static final long STALE_NANOS = Duration.ofSeconds(4).toNanos();
 
   /** A "smart" shutdown of the source waits for every session, so none is kept for ever. */
   private static final int READINGS_OF_A_SESSION = 60;
 
   /** The source's WAL had come this far by the time that it was asked. */
-  record Sighting(long askedNanos, WalPositionProbe.Reading reading) {}
+  record SourceReading(long askedNanos, WalPositionProbe.Reading reading) {}
 
-  private record Roll(long atNanos, Set<String> up, Map<String, String> troubles) {}
+  private record NodeHealth(long atNanos, Set<String> up, Map<String, String> problems) {}
 
   private final Config config;
   private final NodeConfig self;
   private final long begunNanos = System.nanoTime();
   private volatile String replicator = "";
   private volatile CaptureWarnings.Page notes = CaptureWarnings.Page.BLANK;
-  private volatile Optional<Sighting> sighting = Optional.empty();
+  private volatile Optional<SourceReading> sourceReading = Optional.empty();
   private volatile Optional<Exception> refusal = Optional.empty();
   private volatile Catalog captured = Catalog.EMPTY;
-  private volatile Optional<Roll> roll = Optional.empty();
+  private volatile Optional<NodeHealth> nodeHealth = Optional.empty();
 
   public UpstreamPoller(Config config, NodeConfig self) {
     this.config = config;
@@ -63,7 +63,7 @@ public final class UpstreamPoller {
   public void start(Scope scope, ZooKeeperSession zooKeeper) {
     scope.spawnWithRetry(
         new Retry("reading capture's notes"), unused -> keepReadingNotes(zooKeeper));
-    scope.keepQuietly("asking the source", this::gauge);
+    scope.spawnQuietlyWithRetry("asking the source", this::pollSource);
     if (!config.isAlone()) {
       scope.spawnWithRetry(new Retry("listing the nodes"), unused -> keepCallingRoll(zooKeeper));
     }
@@ -97,26 +97,27 @@ public final class UpstreamPoller {
   }
 
   private void keepCallingRoll(ZooKeeperSession zooKeeper) throws Exception {
-    for (; ; Thread.sleep(ROLL_MILLIS)) {
+    for (; ; Thread.sleep(NODE_POLL_MILLIS)) {
       Set<String> up = LiveNodes.read(zooKeeper);
-      roll =
+      nodeHealth =
           Optional.of(
-              new Roll(System.nanoTime(), up, BookieRegistrations.troubles(config, zooKeeper)));
+              new NodeHealth(
+                  System.nanoTime(), up, BookieRegistrations.problems(config, zooKeeper)));
     }
   }
 
-  private void gauge(Scope scope) throws IOException, SQLException, InterruptedException {
+  private void pollSource(Scope scope) throws IOException, SQLException, InterruptedException {
     try {
       String ours = replicator;
-      WalPositionProbe gauge = Source.of(config).gauge(scope, ours);
+      WalPositionProbe positionProbe = Source.of(config).positionProbe(scope, ours);
       for (int readings = 1; ; readings++) {
         long asked = System.nanoTime();
-        sighting = Optional.of(new Sighting(asked, gauge.read()));
+        sourceReading = Optional.of(new SourceReading(asked, positionProbe.read()));
         refusal = Optional.empty();
         if (readings == READINGS_OF_A_SESSION || !ours.equals(replicator)) {
           return;
         }
-        Thread.sleep(GAUGE_MILLIS);
+        Thread.sleep(SOURCE_POLL_MILLIS);
       }
     } catch (IOException | SQLException e) {
       refusal = Optional.of(e);
@@ -129,8 +130,8 @@ public final class UpstreamPoller {
   }
 
   /** Only a recent one. */
-  Optional<Sighting> sighting() {
-    return sighting.filter(last -> !isStale(last.askedNanos()));
+  Optional<SourceReading> sourceReading() {
+    return sourceReading.filter(last -> !isStale(last.askedNanos()));
   }
 
   /**
@@ -138,21 +139,21 @@ public final class UpstreamPoller {
    * that the gate has never reached, may still be serving capture.
    */
   Optional<String> sourceSilence() {
-    return sighting
+    return sourceReading
         .filter(
             last -> isStale(last.askedNanos()) && refusal.map(UpstreamPoller::isAway).orElse(true))
         .map(last -> "it has not answered for " + since(last.askedNanos()));
   }
 
   Status.Source source(Optional<Lsn> read) {
-    Optional<WalPositionProbe.Reading> reading = sighting().map(Sighting::reading);
-    Optional<String> trouble = refusal.map(Retry::reason).or(this::sourceSilence);
-    return Status.Source.of(reading, read, trouble.filter(unused -> reading.isEmpty()));
+    Optional<WalPositionProbe.Reading> reading = sourceReading().map(SourceReading::reading);
+    Optional<String> problem = refusal.map(Retry::reason).or(this::sourceSilence);
+    return Status.Source.of(reading, read, problem.filter(unused -> reading.isEmpty()));
   }
 
   List<String> warnings() {
     List<String> warnings = new ArrayList<>(notes.warnings());
-    long called = roll.map(Roll::atNanos).orElse(begunNanos);
+    long called = nodeHealth.map(NodeHealth::atNanos).orElse(begunNanos);
     if (!config.isAlone() && isStale(called)) {
       warnings.add("coordination has not answered the gate for " + since(called));
     }
@@ -166,7 +167,7 @@ public final class UpstreamPoller {
    * @param applying how many channels each apply node with a link has
    */
   List<Status.Node> nodes(List<String> captures, Optional<Map<String, Integer>> applying) {
-    Optional<Roll> recent = roll.filter(last -> !isStale(last.atNanos()));
+    Optional<NodeHealth> recent = nodeHealth.filter(last -> !isStale(last.atNanos()));
     List<Status.Node> nodes = new ArrayList<>();
     for (NodeConfig member : config.members()) {
       String name = member.name();
@@ -182,11 +183,11 @@ public final class UpstreamPoller {
           channels.isPresent() || !leads.isEmpty()
               ? Optional.of(true)
               : recent.map(known -> known.up().contains(name));
-      Optional<String> trouble = recent.map(known -> known.troubles().get(name));
+      Optional<String> problem = recent.map(known -> known.problems().get(name));
       if (member.roles().contains(NodeConfig.Role.APPLY)
           && applying.isPresent()
           && channels.isEmpty()) {
-        trouble = trouble.or(() -> Optional.of("it has no link to the gate"));
+        problem = problem.or(() -> Optional.of("it has no link to the gate"));
       }
       nodes.add(
           new Status.Node(
@@ -196,7 +197,7 @@ public final class UpstreamPoller {
               up.orElse(null),
               leads,
               channels.orElse(0),
-              trouble.filter(unused -> up.orElse(true)).orElse(null)));
+              problem.filter(unused -> up.orElse(true)).orElse(null)));
     }
     return nodes;
   }
@@ -216,7 +217,7 @@ public final class UpstreamPoller {
   }
 
   private static boolean isAway(Exception refusal) {
-    return !(refusal instanceof SQLException answer) || Database.isAway(answer);
+    return !(refusal instanceof SQLException answer) || Database.isUnavailable(answer);
   }
 
   private static boolean isStale(long nanos) {

@@ -26,7 +26,7 @@ record UpstreamState(
     Optional<WatermarkTracker.Heard> heard,
     Optional<Capture.Throttle> throttle,
     CaptureWarnings.Page notes,
-    Optional<UpstreamPoller.Sighting> sighting,
+    Optional<UpstreamPoller.SourceReading> sourceReading,
     Optional<String> sourceSilence) {
   private static final long OVERDUE_NANOS = Duration.ofMillis(800).toNanos();
 
@@ -49,7 +49,7 @@ record UpstreamState(
             .filter(heard -> now - heard.atNanos() < OVERDUE_NANOS)
             .flatMap(heard -> heard.marks().throttle()),
         poller.notes(),
-        poller.sighting(),
+        poller.sourceReading(),
         poller.sourceSilence());
   }
 
@@ -60,7 +60,7 @@ record UpstreamState(
 
   /** Where the source's WAL ends, as far as is known. */
   Lsn sourceLsn() {
-    return sighting.map(seen -> seen.reading().flushed()).orElse(Lsn.ZERO).max(read().lsn());
+    return sourceReading.map(seen -> seen.reading().flushed()).orElse(Lsn.ZERO).max(read().lsn());
   }
 
   /** Whether the source had WAL, when it was last asked, that capture has not read since. */
@@ -70,7 +70,7 @@ record UpstreamState(
 
   /** How far the source could have sent its WAL when it was last asked; zero if it has not said. */
   Lsn sendable() {
-    return sighting.map(seen -> seen.reading().sendable()).orElse(Lsn.ZERO);
+    return sourceReading.map(seen -> seen.reading().sendable()).orElse(Lsn.ZERO);
   }
 
   /**
@@ -79,16 +79,16 @@ record UpstreamState(
    * source itself has just confirmed it.
    */
   Optional<LagEstimator.End> end() {
-    return sighting
+    return sourceReading
         .filter(unused -> notes.obstacle().isEmpty()) // It may be another server's log.
         .map(
             seen ->
-                bearsOutCapture(seen)
+                confirmsCapture(seen)
                     ? new LagEstimator.End(nowNanos, read().lsn())
                     : new LagEstimator.End(seen.askedNanos(), seen.reading().sendable()));
   }
 
-  private boolean bearsOutCapture(UpstreamPoller.Sighting seen) {
+  private boolean confirmsCapture(UpstreamPoller.SourceReading seen) {
     return nowNanos - seen.askedNanos() < RECENT_NANOS
         && heard.isPresent()
         && throttle.isEmpty()
@@ -96,14 +96,14 @@ record UpstreamState(
   }
 
   /** Why each channel's queue takes no frames, if it does not. */
-  Map<Integer, String> queueTroubles() {
-    Map<Integer, String> troubles = new HashMap<>();
+  Map<Integer, String> queueProblems() {
+    Map<Integer, String> problems = new HashMap<>();
     for (WatermarkTracker.Heard report : reports) {
-      for (Message.Trouble trouble : report.marks().troubles()) {
-        troubles.put(trouble.channel(), trouble.reason());
+      for (Message.ChannelProblem problem : report.marks().problems()) {
+        problems.put(problem.channel(), problem.reason());
       }
     }
-    return troubles;
+    return problems;
   }
 
   List<String> captureNodes() {

@@ -42,7 +42,7 @@ public final class CopyPublisher {
     this.term = term;
     this.site = site;
     this.state = state;
-    controller = term.hub();
+    controller = term.controller();
     replica = new Replica(term.config(), state.copy(), controller.setup().queues());
   }
 
@@ -101,13 +101,13 @@ public final class CopyPublisher {
     // After the head's probes, of which there is one for each copy.
     int chore = site.copies().size() + 2 * site.copies().indexOf(state);
     Duration later = Scope.SOON.plus(term.inTurn(chore));
-    scope.keepAfter(
+    scope.spawnAfterWithRetry(
         later,
         new Retry("collecting old rows on " + state.copy().name()),
         inner ->
             new OldVersionCollector(inner, replica, term.config().apply().compactWithin())
                 .run(this::collectable));
-    scope.keepAfter(
+    scope.spawnAfterWithRetry(
         later,
         new Retry("building indexes on " + state.copy().name()),
         inner -> new IndexBuilder(inner, replica).run());

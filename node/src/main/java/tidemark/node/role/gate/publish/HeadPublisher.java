@@ -72,7 +72,7 @@ public final class HeadPublisher {
   public HeadPublisher(LeaderTerm term, SiteState site) {
     this.term = term;
     this.site = site;
-    Setup setup = term.hub().setup();
+    Setup setup = term.controller().setup();
     heads = site.site().heads();
     layout =
         new HeadLayout(
@@ -113,7 +113,7 @@ public final class HeadPublisher {
     if (resumed.isEmpty()) {
       awaitLastHeadsEnd();
       RecoveryTarget recoveryTarget =
-          new RecoveryTarget(scope, term.hub().watermarks(), term.leadership());
+          new RecoveryTarget(scope, term.controller().watermarks(), term.leadership());
       while (!publisher.mayServe()) {
         publish(session, publisher, choosers);
         recoveryTarget
@@ -156,13 +156,13 @@ public final class HeadPublisher {
       CopyHealthProbe probe = new CopyHealthProbe();
       int number = probes.size();
       probes.put(copy, probe);
-      scope.keepAfter(
+      scope.spawnAfterWithRetry(
           term.inTurn(number),
           new Retry("probing " + copy.copy().name()),
           inner ->
               probe.run(
                   new ProbeSession(inner, head, copy.copy(), number),
-                  term.config().round(),
+                  term.config().reportInterval(),
                   () -> site.couldMoveFrom(copy)));
     }
     CopyChooser.Start start = new CopyChooser.Start(resumed, session.copiesRead(), term.inTurn(0));
@@ -215,7 +215,7 @@ public final class HeadPublisher {
     hasTables &= site.publishable(next).covers(next);
     if (!site.canShow(next) || !next.covers(reached)) {
       site.closingIn(reached);
-      term.hub().copyAdvanced(site);
+      term.controller().copyAdvanced(site);
     }
     if (site.canShow(next) && hasTables && publisher.wouldAdvance(next)) {
       publisher.published(session.publish(next));
@@ -224,6 +224,6 @@ public final class HeadPublisher {
     for (CopyChooser chooser : choosers) {
       chooser.requireMarker(publisher.consistent()); // It may have reached a new copy's floor.
     }
-    term.hub().published(site, publisher.consistent());
+    term.controller().published(site, publisher.consistent());
   }
 }

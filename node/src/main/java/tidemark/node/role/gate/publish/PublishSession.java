@@ -119,7 +119,7 @@ public final class PublishSession {
 
   /** Whether it lets readers in, so that it has proved to have all that was published. */
   public boolean isServing() throws SQLException {
-    return session.holds(
+    return session.queryBoolean(
         "SELECT EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())");
   }
 

@@ -34,7 +34,7 @@ public final class CopyBuilder {
     this.term = term;
     this.site = site;
     this.state = state;
-    controller = term.hub();
+    controller = term.controller();
     rebuild =
         new CopyRebuild(
             term.config(),
@@ -43,7 +43,7 @@ public final class CopyBuilder {
   }
 
   public void start(Scope scope) {
-    scope.keepAfter(
+    scope.spawnAfterWithRetry(
         term.inTurn(0), new Retry("building " + state.copy().name(), state::notBuilt), this::watch);
   }
 
@@ -64,7 +64,7 @@ public final class CopyBuilder {
       }
       if ((state.isEmpty() || stuck) && needsRebuild()) {
         try (Scope scope = new Scope()) {
-          scope.runAside("build", () -> build(scope));
+          scope.runInterruptibly("build", () -> build(scope));
         }
       }
     }

@@ -96,9 +96,10 @@ final class CopyRebuild {
   void holdPlace(Scope scope, Copy copy) throws Exception {
     Installation target = Installation.open(scope, copy.uri(), "setup");
     Optional<Installation.Stored> found = target.stored();
-    if (found.isEmpty() && target.fitness().copyProblems(config.apply().connections()).isEmpty()) {
+    if (found.isEmpty()
+        && target.suitability().copyProblems(config.apply().connections()).isEmpty()) {
       checkLocale(copy, target);
-      found = Optional.of(target.beginCopy(setup.id(), copy, Optional.empty()));
+      found = Optional.of(target.beginSync(setup.id(), copy, Optional.empty()));
       if (copy.behindHead()) {
         new CopyLoader(scope, copy, found.get().attempt())
             .create(schemaHistory.at(Lsn.MAX), Lsn.ZERO, List.of());
@@ -148,7 +149,7 @@ final class CopyRebuild {
       throws Exception {
     LOG.info("building {} from the source", copies.stream().map(Copy::name).toList());
     Source source = Source.of(config);
-    Optional<TableResyncSource> recopying = source.recopying(scope, setup.slot());
+    Optional<TableResyncSource> recopying = source.tableResyncSource(scope, setup.slot());
     if (recopying.isPresent()) {
       // Asked first: if the source is gone, the queues have the only copy of their frames.
       Lsn present = present(scope, source);
@@ -199,14 +200,14 @@ final class CopyRebuild {
 
   private Lsn present(Scope parent, Source source) throws IOException, SQLException {
     try (Scope scope = parent.own(new Scope())) {
-      return source.gauge(scope, setup.id()).read().sendable();
+      return source.positionProbe(scope, setup.id()).read().sendable();
     }
   }
 
   /** Rows from a source that was restored, or has forked, do not fit the frames in the queues. */
   private void checkAdmitted(Scope parent, Start start) throws IOException, SQLException {
     try (Scope scope = parent.own(new Scope())) {
-      Source.Incarnation now = Source.of(config).log(scope, setup.slot()).incarnation();
+      Source.Incarnation now = Source.of(config).wal(scope, setup.slot()).incarnation();
       if (!start.admission().map(VerifiedSourceRecord::incarnation).equals(Optional.of(now))) {
         throw new IOException("the source has restarted, and capture has not accepted its log");
       }
@@ -236,7 +237,7 @@ final class CopyRebuild {
   private static void check(Source.Snapshot snapshot, Start start) {
     TimedLsn queued =
         start.cursors().values().stream()
-            .map(QueueOffset::mark)
+            .map(QueueOffset::watermark)
             .reduce(start.gate(), TimedLsn::max);
     if (!snapshot.lsn().covers(queued.lsn())) {
       throw new ProblemException(
@@ -263,13 +264,13 @@ final class CopyRebuild {
   private Target begin(Scope scope, Copy copy) throws Exception {
     Installation target = Installation.open(scope, copy.uri(), "setup");
     Optional<Installation.Stored> found = target.stored();
-    List<Problem> problems = target.fitness().copyProblems(config.apply().connections());
+    List<Problem> problems = target.suitability().copyProblems(config.apply().connections());
     if (!problems.isEmpty()) {
       throw new ProblemException(problems);
     }
     checkLocale(copy, target);
     leadership.confirm();
     schemaHistory.confirmCurrent();
-    return new Target(copy, target, target.beginCopy(setup.id(), copy, found));
+    return new Target(copy, target, target.beginSync(setup.id(), copy, found));
   }
 }

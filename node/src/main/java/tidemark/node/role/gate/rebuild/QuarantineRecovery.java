@@ -79,7 +79,8 @@ public final class QuarantineRecovery {
   }
 
   public void start(Scope scope) {
-    scope.keepAfter(term.inTurn(0), new Retry("reopening closed tables"), unused -> watch());
+    scope.spawnAfterWithRetry(
+        term.inTurn(0), new Retry("reopening closed tables"), unused -> watch());
   }
 
   private void watch() throws Exception {
@@ -88,7 +89,7 @@ public final class QuarantineRecovery {
       histories
           .values()
           .removeIf(each -> now - each.troubledNanos > HISTORY_KEPT.toNanos() && !each.underWay);
-      for (SiteState site : term.hub().sites()) {
+      for (SiteState site : term.controller().sites()) {
         for (CopyState copy : site.copies()) {
           attendTo(site, copy);
         }
@@ -112,7 +113,7 @@ public final class QuarantineRecovery {
     List<QuarantinedRelation> due = due(copy, quarantined, source);
     if (!due.isEmpty()) {
       try (Scope scope = new Scope()) {
-        scope.runAside(
+        scope.runInterruptibly(
             "reopen", () -> requestCopies(scope, source, withoutUncreatable(scope, copy, due)));
       }
     }
@@ -170,7 +171,7 @@ public final class QuarantineRecovery {
 
   /** A copy that is busy or down must not hold up the others, and its own publisher reports it. */
   private Set<Integer> restorable(Scope scope, CopyState copy, Set<Integer> sample) {
-    Replica replica = new Replica(term.config(), copy.copy(), term.hub().setup().queues());
+    Replica replica = new Replica(term.config(), copy.copy(), term.controller().setup().queues());
     try {
       Session session = replica.open(scope, "reopen").withNetworkTimeout(TRIAL_TIMEOUT);
       return CopyMigrator.restorable(session, copy.copy().behindHead(), sample);
@@ -190,7 +191,7 @@ public final class QuarantineRecovery {
       histories.get(each.id()).requestedNanos = System.nanoTime();
     }
     Optional<TableResyncSource> recopying =
-        Source.of(term.config()).recopying(scope, term.hub().setup().slot());
+        Source.of(term.config()).tableResyncSource(scope, term.controller().setup().slot());
     if (recopying.isEmpty()) {
       return;
     }

@@ -46,7 +46,7 @@ final class RetentionPin implements CopyRebuild.Queues {
   RetentionPin(LeaderTerm term, List<CopyState> crew) throws IOException {
     this.term = term;
     this.crew = crew;
-    controller = term.hub();
+    controller = term.controller();
     TimedLsn gate = controller.watermarks().gate();
     if (gate.equals(TimedLsn.ZERO)) {
       throw new IOException("capture has not yet said where the queues end");

@@ -120,7 +120,7 @@ public final class ChannelAssigner {
    */
   private void awaitArrivals() throws InterruptedException {
     int all = config.membersWith(NodeConfig.Role.APPLY).size();
-    long patience = Math.max(SETTLE.toNanos(), ARRIVAL_ROUNDS * config.round().toNanos());
+    long patience = Math.max(SETTLE.toNanos(), ARRIVAL_ROUNDS * config.reportInterval().toNanos());
     long most = 0;
     for (long latestNanos = System.nanoTime(); ; stale.await(SETTLE.toNanos())) {
       long here = seats.stream().map(seat -> seat.node).distinct().count();

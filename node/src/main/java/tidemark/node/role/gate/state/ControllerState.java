@@ -47,7 +47,7 @@ public final class ControllerState {
       }
     }
     assigner = new ChannelAssigner(config, sites);
-    roundNanos = Math.max(1, config.round().toNanos());
+    roundNanos = Math.max(1, config.reportInterval().toNanos());
   }
 
   public Setup setup() {
@@ -66,7 +66,7 @@ public final class ControllerState {
     return assigner;
   }
 
-  /** The least time between two messages on a link: {@link Config#round}. */
+  /** The least time between two messages on a link: {@link Config#reportInterval}. */
   long roundNanos() {
     return roundNanos;
   }
@@ -78,7 +78,7 @@ public final class ControllerState {
     return fresh;
   }
 
-  void marks(Message.CaptureHello from, Message.Marks marks) throws IOException {
+  void marks(Message.CaptureHello from, Message.Watermarks marks) throws IOException {
     if (marks.throttle().isEmpty() || watermarks.held().isPresent()) {
       for (SiteState site : sites) {
         TimedLsn gate = watermarks.gateOf(site.site());
@@ -109,21 +109,21 @@ public final class ControllerState {
     if (!seat.isPlaced()) {
       return new Message.Wait();
     }
-    return new Message.Clearances(seat.placements().stream().map(this::clear).toList());
+    return new Message.ApplyLimits(seat.placements().stream().map(this::clear).toList());
   }
 
-  private Message.Cleared clear(Message.Placement placed) {
+  private Message.AssignmentLimit clear(Message.Placement placed) {
     SiteState site = siteOfCopy.get(placed.copy());
     return watermarks.clear(placed, site.site(), site.limit(copies.get(placed.copy())));
   }
 
   /** Reports under any assignment other than the node's current ones are ignored. */
-  void reaches(List<Message.Placement> placements, Message.Reaches reaches) {
-    for (Message.Reached reached : reaches.shifts()) {
+  void reaches(List<Message.Placement> placements, Message.ApplyProgress reaches) {
+    for (Message.AssignmentProgress reached : reaches.assignments()) {
       for (Message.Placement placed : placements) {
         if (placed.copy().equals(reached.copy())
             && placed.epoch() == reached.epoch()
-            && placed.channels().size() == reached.reaches().size()) {
+            && placed.channels().size() == reached.resolved().size()) {
           copies.get(placed.copy()).reached(placed, reached);
         }
       }

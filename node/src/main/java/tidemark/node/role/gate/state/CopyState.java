@@ -39,7 +39,7 @@ public final class CopyState {
   private final List<Integer> channels;
   private final ProgressWatchdog watchdog;
   private final Signal due = new Signal();
-  private final Map<Integer, Message.Trouble> troubles = new TreeMap<>();
+  private final Map<Integer, Message.ChannelProblem> troubles = new TreeMap<>();
 
   /** For each assignment, by its first channel, the count of commits that it last reported. */
   private final Map<Integer, Long> commits = new HashMap<>();
@@ -97,15 +97,15 @@ public final class CopyState {
     return due;
   }
 
-  synchronized void reached(Message.Placement placement, Message.Reached reached) {
+  synchronized void reached(Message.Placement placement, Message.AssignmentProgress reached) {
     for (int i = 0; i < placement.channels().size(); i++) {
-      publisher.hint(copy.shard().indexOf(placement.channels().get(i)), reached.reaches().get(i));
+      publisher.hint(copy.shard().indexOf(placement.channels().get(i)), reached.resolved().get(i));
     }
     cursorsMoved |=
         !Long.valueOf(reached.commits())
             .equals(commits.put(placement.channels().get(0), reached.commits()));
     troubles.keySet().removeIf(placement.channels()::contains);
-    reached.troubles().forEach(trouble -> troubles.put(trouble.channel(), trouble));
+    reached.problems().forEach(trouble -> troubles.put(trouble.channel(), trouble));
     if (publisher.isDue()) {
       due.raise();
     }
@@ -214,7 +214,7 @@ public final class CopyState {
     boolean awaitsRow =
         hasTrouble()
             && troubles.values().stream()
-                .allMatch(trouble -> trouble.kind() == Message.Trouble.Kind.AWAITS_HANDOVER);
+                .allMatch(trouble -> trouble.kind() == Message.ChannelProblem.Kind.AWAITS_HANDOVER);
     Set<Symptom> symptoms = EnumSet.noneOf(Symptom.class);
     for (Symptom symptom : Symptom.values()) {
       boolean present =
@@ -367,7 +367,7 @@ public final class CopyState {
     return publisher.hint(copy.shard().indexOf(channel));
   }
 
-  public synchronized Optional<Message.Trouble> trouble(int channel) {
+  public synchronized Optional<Message.ChannelProblem> trouble(int channel) {
     return Optional.ofNullable(troubles.get(channel));
   }
 

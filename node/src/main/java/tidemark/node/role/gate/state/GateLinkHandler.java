@@ -19,7 +19,7 @@ public final class GateLinkHandler {
     this.term = term;
     this.scope = scope;
     this.link = link;
-    controller = term.hub();
+    controller = term.controller();
   }
 
   /** Runs until the link fails. It returns at once if the other end works on other queues. */
@@ -33,7 +33,7 @@ public final class GateLinkHandler {
     Message first = link.receive(Message.class);
     if (hello instanceof Message.CaptureHello capture
         && capture.queues() == queues
-        && first instanceof Message.Marks marks) {
+        && first instanceof Message.Watermarks marks) {
       withCapture(capture, marks);
     } else if (hello instanceof Message.ApplyHello apply && apply.queues() == queues) {
       withApplyNode(apply);
@@ -41,7 +41,8 @@ public final class GateLinkHandler {
   }
 
   /** Watermarks come in. The copies' progress goes out, so that capture can trim the queues. */
-  private void withCapture(Message.CaptureHello capture, Message.Marks first) throws IOException {
+  private void withCapture(Message.CaptureHello capture, Message.Watermarks first)
+      throws IOException {
     CapturePartition partition = controller.watermarks().shareOf(capture);
     Signal changed = controller.captureJoined(partition);
     scope.spawn(
@@ -51,7 +52,7 @@ public final class GateLinkHandler {
                 changed,
                 controller.roundNanos() * partition.count(),
                 () -> controller.durable(partition)));
-    for (Message.Marks next = first; ; next = link.receive(Message.Marks.class)) {
+    for (Message.Watermarks next = first; ; next = link.receive(Message.Watermarks.class)) {
       controller.marks(capture, next);
     }
   }
@@ -65,7 +66,7 @@ public final class GateLinkHandler {
             link.keepSending(
                 seat.changed(), controller.roundNanos(), () -> controller.clearances(seat)));
     while (true) {
-      Message.Reaches reaches = link.receive(Message.Reaches.class);
+      Message.ApplyProgress reaches = link.receive(Message.ApplyProgress.class);
       controller.reaches(seat.placements(), reaches);
     }
   }

@@ -12,7 +12,7 @@ public record LeaderTerm(
     ZooKeeperSession coordinator,
     LedgerClient ledgers,
     Leadership leadership,
-    ControllerState hub) {
+    ControllerState controller) {
   /**
    * How many report intervals a new gate needs to reach all copies, before it has time for anything
    * else.
@@ -27,6 +27,6 @@ public record LeaderTerm(
    * copies then begin one by one, and after the work that readers are waiting for.
    */
   public Duration inTurn(int chore) {
-    return config.round().multipliedBy(FIRST_ROUNDS + (long) ROUNDS_A_CHORE * chore);
+    return config.reportInterval().multipliedBy(FIRST_ROUNDS + (long) ROUNDS_A_CHORE * chore);
   }
 }

@@ -36,7 +36,7 @@ public final class OperatorPause {
   /** Takes over the pause of an earlier term. That must happen before any apply limit is sent. */
   public OperatorPause(LeaderTerm term) throws Exception {
     this.term = term;
-    watermarks = term.hub().watermarks();
+    watermarks = term.controller().watermarks();
     term.coordinator().read(PATH, Stored.class).map(Stored::hold).ifPresent(watermarks::hold);
   }
 
@@ -77,7 +77,7 @@ public final class OperatorPause {
     term.leadership().write(PATH, new Stored(null));
     Optional<Hold> ended = watermarks.held();
     watermarks.release();
-    term.hub().assigner().wakeAll();
+    term.controller().assigner().wakeAll();
     ended.ifPresent(hold -> LOG.info("resumed from {}", hold.at()));
     return new Message.PauseAnswer(ended.map(hold -> hold.at().lsn()).orElse(Lsn.ZERO), "");
   }

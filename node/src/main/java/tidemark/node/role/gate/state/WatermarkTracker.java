@@ -19,7 +19,7 @@ import tidemark.node.io.cluster.QueueEnd;
 /** What the gate has heard from the captures. */
 public final class WatermarkTracker {
   /** A capture's latest report, for the status. */
-  public record Heard(String node, Message.Marks marks, long atNanos) {}
+  public record Heard(String node, Message.Watermarks marks, long atNanos) {}
 
   private final Gate gate;
   private final QueueEnd.Segment[] segments;
@@ -33,7 +33,8 @@ public final class WatermarkTracker {
   private Optional<OperatorPause.Hold> held = Optional.empty();
 
   /**
-   * See {@link Message.Marks#holdBefore}. Only PostgreSQL closes tables, and it has one capture.
+   * See {@link Message.Watermarks#holdBefore}. Only PostgreSQL closes tables, and it has one
+   * capture.
    */
   private TimedLsn holdBefore = TimedLsn.ZERO;
 
@@ -57,7 +58,8 @@ public final class WatermarkTracker {
    * watermark stood still, as with chunks. A deposed capture's watermarks are as true as any, only
    * older.
    */
-  synchronized boolean take(Message.CaptureHello from, Message.Marks marks) throws IOException {
+  synchronized boolean take(Message.CaptureHello from, Message.Watermarks marks)
+      throws IOException {
     CapturePartition partition = shareOf(from);
     TimedLsn before = gate.position();
     TimedLsn heldBefore = holdBefore;
@@ -72,7 +74,7 @@ public final class WatermarkTracker {
       DurableWatermark watermark = each.end().tail();
       grown |=
           watermark.frames() > known.frames()
-              && (partition.count() == 1 || known.mark().covers(watermark.mark()));
+              && (partition.count() == 1 || known.watermark().covers(watermark.watermark()));
       gate.report(channel, watermark);
       segments[channel] = segments[channel].later(each.end().segment());
       named.set(channel);
@@ -81,7 +83,7 @@ public final class WatermarkTracker {
         channel < segments.length;
         channel += partition.count()) {
       if (!named.get(channel)) {
-        gate.vouch(channel, marks.vouched());
+        gate.raiseWatermark(channel, marks.defaultWatermark());
       }
     }
     if (from.attempt() >= attempts[partition.number()]) {
@@ -94,9 +96,10 @@ public final class WatermarkTracker {
     return grown || !gate.position().equals(before) || !holdBefore.equals(heldBefore);
   }
 
-  synchronized Message.Cleared clear(Message.Placement placement, Site site, TimedLsn limit) {
+  synchronized Message.AssignmentLimit clear(
+      Message.Placement placement, Site site, TimedLsn limit) {
     List<QueueEnd> ends = placement.channels().stream().map(this::end).toList();
-    return new Message.Cleared(placement, gateOf(site), limit, ends);
+    return new Message.AssignmentLimit(placement, gateOf(site), limit, ends);
   }
 
   public synchronized QueueEnd end(int channel) {

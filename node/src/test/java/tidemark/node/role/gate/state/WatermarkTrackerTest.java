@@ -27,7 +27,7 @@ class WatermarkTrackerTest {
 
     assertThat(watermarks.gate()).isEqualTo(at(200));
     assertThat(watermarks.laggard()).isEqualTo(3);
-    assertThat(watermarks.tail(1).mark()).isEqualTo(at(300));
+    assertThat(watermarks.tail(1).watermark()).isEqualTo(at(300));
   }
 
   @Test
@@ -44,7 +44,7 @@ class WatermarkTrackerTest {
     report(2, 100, end(0, 100), end(2, 100));
     watermarks.take(
         new Message.CaptureHello("node", 1, 3),
-        new Message.Marks(
+        new Message.Watermarks(
             at(100),
             at(100),
             List.of(end(1, 100), end(3, 100)),
@@ -60,7 +60,7 @@ class WatermarkTrackerTest {
   private void report(long attempt, long vouched, Message.End... ends) throws IOException {
     watermarks.take(
         new Message.CaptureHello("node", 1, attempt),
-        new Message.Marks(
+        new Message.Watermarks(
             at(vouched),
             at(vouched),
             List.of(ends),
