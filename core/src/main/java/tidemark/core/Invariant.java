@@ -9,4 +9,15 @@ public final class Invariant {
       throw new IllegalStateException("broken invariant: " + claim);
     }
   }
+
+  /**
+   * Like the other, for a check that can say what went wrong: each {@code %s} in the text stands
+   * for one of the values.
+   */
+  @SuppressWarnings("AnnotateFormatMethod") // The core depends on nothing but the JDK.
+  public static void check(boolean holds, String failure, Object... values) {
+    if (!holds) {
+      check(false, failure.formatted(values));
+    }
+  }
 }

@@ -80,7 +80,11 @@ public final class Publisher {
 
   /** A synchronous commit has returned this consistent LSN. */
   public void published(TimedLsn now) {
-    Invariant.check(now.covers(consistent), "the consistent LSN never moves backward");
+    Invariant.check(
+        now.covers(consistent),
+        "the consistent LSN has moved backward, from %s to %s",
+        consistent,
+        now);
     consistent = now;
   }
 

@@ -4,22 +4,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.capture.Capture;
+import tidemark.core.controller.AssignmentLimit;
+import tidemark.core.controller.AssignmentProgress;
+import tidemark.core.controller.ChannelEnd;
+import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
-import tidemark.core.publish.ResolvedLsn;
 
 /** What travels on a {@link NodeLink}. */
 public sealed interface Message {
-  /** Why a channel is not moving. Decisions use the {@code kind}; the reason is for people. */
-  record ChannelProblem(int channel, Kind kind, String reason) {
-    public enum Kind {
-      OTHER,
-      AWAITS_HANDOVER,
-      /** It holds up all channels, and is only reported by the one that makes the change. */
-      SCHEMA_CHANGE
-    }
-  }
 
   /** Opens every link, ahead of the caller's first request. See {@link ReplicatorIdentity}. */
   record Introduction(List<Long> databases) implements Message {}
@@ -66,9 +60,6 @@ public sealed interface Message {
     }
   }
 
-  /** The end of one channel's queue. */
-  record End(int channel, QueueEnd end) {}
-
   /**
    * From capture to the gate: the channels' watermarks.
    *
@@ -84,7 +75,7 @@ public sealed interface Message {
   record Watermarks(
       TimedLsn read,
       TimedLsn defaultWatermark,
-      List<End> ends,
+      List<ChannelEnd> ends,
       List<ChannelProblem> problems,
       Optional<Capture.Throttle> throttle,
       long trimmedBytes,
@@ -101,29 +92,8 @@ public sealed interface Message {
     public static final Durable UNKNOWN = new Durable(Lsn.ZERO, List.of(), 0);
   }
 
-  /**
-   * An assignment: the channels of one copy that one node applies. The epoch is a fencing token, so
-   * an assignment with a higher one replaces one with a lower.
-   */
-  record Placement(String copy, long epoch, List<Integer> channels, int connections) {}
-
-  /** The apply limit for one assignment, with the end of each of its channels' queues. */
-  record AssignmentLimit(Placement placement, TimedLsn gate, TimedLsn limit, List<QueueEnd> ends) {}
-
   /** From the gate to an apply node: all its assignments, with their apply limits. */
   record ApplyLimits(List<AssignmentLimit> assignments) implements Message {}
-
-  /**
-   * The resolved LSN of each channel of an assignment.
-   *
-   * @param commits changes whenever any cursor has moved
-   */
-  record AssignmentProgress(
-      String copy,
-      long epoch,
-      long commits,
-      List<ResolvedLsn> resolved,
-      List<ChannelProblem> problems) {}
 
   /** From an apply node to the gate. */
   record ApplyProgress(List<AssignmentProgress> assignments) implements Message {}

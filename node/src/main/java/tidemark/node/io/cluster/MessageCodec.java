@@ -3,10 +3,16 @@ package tidemark.node.io.cluster;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.capture.Capture;
+import tidemark.core.controller.Assignment;
+import tidemark.core.controller.AssignmentLimit;
+import tidemark.core.controller.AssignmentProgress;
+import tidemark.core.controller.ChannelEnd;
+import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.log.VersionedFormat;
 import tidemark.core.publish.ResolvedLsn;
@@ -111,20 +117,20 @@ final class MessageCodec {
         TimedLsn.read(in));
   }
 
-  private static void write(Message.End end, ByteWriter out) {
+  private static void write(ChannelEnd end, ByteWriter out) {
     end.end().writeTo(out.int16(end.channel()));
   }
 
-  private static Message.End end(ByteReader in) {
-    return new Message.End(in.int16(), QueueEnd.read(in));
+  private static ChannelEnd end(ByteReader in) {
+    return new ChannelEnd(in.int16(), QueueEnd.read(in));
   }
 
-  private static void write(Message.ChannelProblem problem, ByteWriter out) {
+  private static void write(ChannelProblem problem, ByteWriter out) {
     out.int16(problem.channel()).text(problem.kind().name()).text(problem.reason());
   }
 
-  private static void write(Message.AssignmentLimit limit, ByteWriter out) {
-    Message.Placement placed = limit.placement();
+  private static void write(AssignmentLimit limit, ByteWriter out) {
+    Assignment placed = limit.assignment();
     out.text(placed.copy()).varint(placed.epoch());
     out.list(placed.channels(), (channel, to) -> to.int16(channel)).int16(placed.connections());
     limit.gate().writeTo(out);
@@ -132,30 +138,30 @@ final class MessageCodec {
     out.list(limit.ends(), QueueEnd::writeTo);
   }
 
-  private static void write(Message.AssignmentProgress reached, ByteWriter out) {
+  private static void write(AssignmentProgress reached, ByteWriter out) {
     out.text(reached.copy()).varint(reached.epoch()).varint(reached.commits());
     out.list(reached.resolved(), ResolvedLsn::writeTo)
         .list(reached.problems(), MessageCodec::write);
   }
 
-  private static Message.AssignmentLimit assignmentLimit(ByteReader in) {
-    return new Message.AssignmentLimit(
-        new Message.Placement(in.text(), in.varint(), in.list(ByteReader::int16), in.int16()),
+  private static AssignmentLimit assignmentLimit(ByteReader in) {
+    return new AssignmentLimit(
+        new Assignment(in.text(), in.varint(), in.list(ByteReader::int16), in.int16()),
         TimedLsn.read(in),
         TimedLsn.read(in),
         in.list(QueueEnd::read));
   }
 
-  private static Message.AssignmentProgress assignmentProgress(ByteReader in) {
-    return new Message.AssignmentProgress(
+  private static AssignmentProgress assignmentProgress(ByteReader in) {
+    return new AssignmentProgress(
         in.text(), in.varint(), in.varint(), in.list(ResolvedLsn::read), problems(in));
   }
 
-  private static List<Message.ChannelProblem> problems(ByteReader in) {
+  private static List<ChannelProblem> problems(ByteReader in) {
     return in.list(
         from ->
-            new Message.ChannelProblem(
-                from.int16(), constant(from, Message.ChannelProblem.Kind.class), from.text()));
+            new ChannelProblem(
+                from.int16(), constant(from, ChannelProblem.Kind.class), from.text()));
   }
 
   private static <T extends Enum<T>> T constant(ByteReader in, Class<T> type) {

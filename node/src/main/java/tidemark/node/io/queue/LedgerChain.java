@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
-import tidemark.node.io.cluster.QueueEnd;
 
 /**
  * The ledgers of one queue that have not been trimmed, oldest first.

@@ -10,8 +10,8 @@ import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Frame;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
-import tidemark.node.io.cluster.QueueEnd;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /**

@@ -15,11 +15,11 @@ import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Frame;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.base.task.Retry;
 import tidemark.node.io.cluster.LeadershipLostException;
-import tidemark.node.io.cluster.QueueEnd;
 
 /**
  * Appends to one queue. It keeps each frame until it is durable, however long that takes.

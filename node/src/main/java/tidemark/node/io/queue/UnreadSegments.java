@@ -3,7 +3,7 @@ package tidemark.node.io.queue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import tidemark.node.io.cluster.QueueEnd.Segment;
+import tidemark.core.log.QueueEnd.Segment;
 
 /** The part of a chain that lies ahead of a reader, with no segment missing in between. */
 final class UnreadSegments {

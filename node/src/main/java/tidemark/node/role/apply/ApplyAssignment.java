@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.LoggerFactory;
+import tidemark.core.controller.Assignment;
+import tidemark.core.controller.AssignmentLimit;
+import tidemark.core.controller.AssignmentProgress;
 import tidemark.core.gate.MaxSkew;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.Config;
@@ -15,7 +18,6 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Signal;
 import tidemark.node.bootstrap.setup.Setup;
-import tidemark.node.io.cluster.Message;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.Replica;
@@ -37,16 +39,16 @@ final class ApplyAssignment implements AutoCloseable {
   private final Resources resources;
   private final Scope scope = new Scope();
   private volatile Optional<ChannelScheduler> scheduler = Optional.empty();
-  private volatile Message.AssignmentLimit latest;
+  private volatile AssignmentLimit latest;
 
-  ApplyAssignment(Scope parent, Resources resources, Message.AssignmentLimit first) {
+  ApplyAssignment(Scope parent, Resources resources, AssignmentLimit first) {
     this.resources = resources;
     latest = first;
     scope.spawn(
         "shift",
         () -> {
           try {
-            new Retry("applying to " + first.placement().copy()).run(this::work);
+            new Retry("applying to " + first.assignment().copy()).run(this::work);
           } catch (ConfigException e) {
             parent.fail(e);
           }
@@ -58,24 +60,24 @@ final class ApplyAssignment implements AutoCloseable {
    * connections keep the token that they began with. If another node has had the channels since,
    * they fail, and restart with the latest token.
    */
-  boolean works(Message.Placement other) {
-    Message.Placement placed = latest.placement();
+  boolean works(Assignment other) {
+    Assignment placed = latest.assignment();
     return placed.copy().equals(other.copy())
         && placed.channels().equals(other.channels())
         && placed.connections() == other.connections();
   }
 
-  synchronized void setApplyLimit(Message.AssignmentLimit limit) {
+  synchronized void setApplyLimit(AssignmentLimit limit) {
     latest = limit;
     scheduler.ifPresent(running -> running.setApplyLimit(limit));
   }
 
-  Optional<Message.AssignmentProgress> progressReport() {
-    return scheduler.map(running -> running.progressReport(latest.placement().epoch()));
+  Optional<AssignmentProgress> progressReport() {
+    return scheduler.map(running -> running.progressReport(latest.assignment().epoch()));
   }
 
   private void work(Scope run) throws IOException, SQLException, InterruptedException {
-    Message.Placement placement = latest.placement();
+    Assignment placement = latest.assignment();
     Copy copy = resources.config().copy(placement.copy());
     Replica replica = new Replica(resources.config(), copy, resources.setup().queues());
     MovedRowFetcher movedRows = run.own(new MovedRowFetcher(resources.config(), copy));

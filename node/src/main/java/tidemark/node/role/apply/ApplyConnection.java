@@ -11,14 +11,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.ChannelProgress;
+import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.Frame;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.quarantine.TableFailureException;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Retry;
-import tidemark.node.io.cluster.Message;
-import tidemark.node.io.cluster.QueueEnd;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.ddl.SchemaChangeException;
 import tidemark.node.role.apply.write.ApplySession;
@@ -223,10 +223,10 @@ final class ApplyConnection {
     if (work.channels().size() == 1
         && !(cause instanceof SQLException sql && Database.isLockWait(sql))) {
       AssignedChannel channel = work.channels().get(0);
-      Message.ChannelProblem.Kind kind =
+      ChannelProblem.Kind kind =
           cause instanceof SchemaChangeException
-              ? Message.ChannelProblem.Kind.SCHEMA_CHANGE
-              : Message.ChannelProblem.Kind.OTHER;
+              ? ChannelProblem.Kind.SCHEMA_CHANGE
+              : ChannelProblem.Kind.OTHER;
       channel.setProblem(kind, Retry.reason(cause));
       channel.restUntilNanos =
           System.nanoTime() + (channel.consecutiveFailures > 1 ? FAILURE_REST_NANOS : 0);
@@ -235,8 +235,8 @@ final class ApplyConnection {
   }
 
   private void warn(
-      AssignedChannel channel, String verb, Message.ChannelProblem.Kind kind, String problem) {
-    boolean own = kind != Message.ChannelProblem.Kind.SCHEMA_CHANGE;
+      AssignedChannel channel, String verb, ChannelProblem.Kind kind, String problem) {
+    boolean own = kind != ChannelProblem.Kind.SCHEMA_CHANGE;
     problemLog.warn(problem, own ? "channel " + channel.id + verb + problem : problem);
   }
 
@@ -252,7 +252,7 @@ final class ApplyConnection {
     Optional<ReplicaBackends.Delay> known =
         reading ? Optional.empty() : backends.explain(session.backendPid());
     ReplicaBackends.Delay delay =
-        known.orElse(new ReplicaBackends.Delay(Message.ChannelProblem.Kind.OTHER, usual, false));
+        known.orElse(new ReplicaBackends.Delay(ChannelProblem.Kind.OTHER, usual, false));
     if (delay.blocked()) {
       warn(slow.get().channels().get(0), ": ", delay.kind(), delay.reason());
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import tidemark.core.controller.AssignmentLimit;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Retry;
@@ -89,20 +90,20 @@ public final class ApplyRole {
   }
 
   private synchronized void take(
-      Scope role, ApplyAssignment.Resources resources, List<Message.AssignmentLimit> all) {
+      Scope role, ApplyAssignment.Resources resources, List<AssignmentLimit> all) {
     if (role.hasEnded()) {
       return;
     }
     for (ApplyAssignment old : List.copyOf(assignments)) {
-      if (all.stream().map(Message.AssignmentLimit::placement).noneMatch(old::works)) {
+      if (all.stream().map(AssignmentLimit::assignment).noneMatch(old::works)) {
         assignments.remove(old);
         // Ending an assignment can be slow if its copy is slow to respond.
         role.spawn("ending a shift", old::close);
       }
     }
-    for (Message.AssignmentLimit limit : all) {
+    for (AssignmentLimit limit : all) {
       assignments.stream()
-          .filter(assignment -> assignment.works(limit.placement()))
+          .filter(assignment -> assignment.works(limit.assignment()))
           .findAny()
           .ifPresentOrElse(
               assignment -> assignment.setApplyLimit(limit),

@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.util.Optional;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.Worker;
+import tidemark.core.controller.ChannelProblem;
 import tidemark.core.gate.ApplyLimit;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.publish.ResolvedLsn;
-import tidemark.node.io.cluster.Message;
-import tidemark.node.io.cluster.QueueEnd;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.ChannelPosition;
 
@@ -50,7 +50,7 @@ final class AssignedChannel {
   volatile ResolvedLsn resolved = ResolvedLsn.NONE;
   private volatile long finishedBytes;
   private volatile double effortPerByte = 1.0 / 64;
-  volatile Optional<Message.ChannelProblem> problem = Optional.empty();
+  volatile Optional<ChannelProblem> problem = Optional.empty();
 
   boolean onConnection;
 
@@ -124,13 +124,12 @@ final class AssignedChannel {
     }
     restUntilNanos = System.nanoTime() + HANDOVER_REST_NANOS;
     if (backoffs >= LONG_WAIT_RESTS) {
-      setProblem(
-          Message.ChannelProblem.Kind.AWAITS_HANDOVER, "it waits for a row from another channel");
+      setProblem(ChannelProblem.Kind.AWAITS_HANDOVER, "it waits for a row from another channel");
     }
   }
 
-  void setProblem(Message.ChannelProblem.Kind kind, String reason) {
-    problem = Optional.of(new Message.ChannelProblem(id, kind, reason));
+  void setProblem(ChannelProblem.Kind kind, String reason) {
+    problem = Optional.of(new ChannelProblem(id, kind, reason));
   }
 
   /**

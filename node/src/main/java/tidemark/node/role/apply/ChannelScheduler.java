@@ -6,13 +6,16 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import tidemark.core.controller.Assignment;
+import tidemark.core.controller.AssignmentLimit;
+import tidemark.core.controller.AssignmentProgress;
+import tidemark.core.controller.ChannelProblem;
 import tidemark.core.gate.ApplyLimit;
 import tidemark.core.log.FrameItem;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.publish.ResolvedLsn;
 import tidemark.node.base.task.Signal;
-import tidemark.node.io.cluster.Message;
-import tidemark.node.io.cluster.QueueEnd;
 
 /**
  * Decides which channels a free apply connection takes next. It goes round-robin, so that none
@@ -45,7 +48,7 @@ final class ChannelScheduler {
    */
   record WorkUnit(List<AssignedChannel> channels, boolean longLockWait, long batchBytes) {}
 
-  private final Message.Placement placement;
+  private final Assignment placement;
   private final List<AssignedChannel> channels;
   private final Signal progressed;
   private final long batchBytes;
@@ -70,10 +73,7 @@ final class ChannelScheduler {
   private OptionalLong unreportedSinceNanos = OptionalLong.empty();
 
   ChannelScheduler(
-      Message.Placement placement,
-      List<AssignedChannel> channels,
-      Signal progressed,
-      Duration round) {
+      Assignment placement, List<AssignedChannel> channels, Signal progressed, Duration round) {
     reportIntervalNanos = round.toNanos();
     this.placement = placement;
     this.channels = channels;
@@ -87,7 +87,7 @@ final class ChannelScheduler {
         SMALLEST_BATCH_BYTES, Math.min(LARGEST_BATCH_BYTES, READ_AHEAD_BYTES / channels));
   }
 
-  void setApplyLimit(Message.AssignmentLimit limit) {
+  void setApplyLimit(AssignmentLimit limit) {
     lock.lock();
     try {
       long waiting = 0;
@@ -170,16 +170,16 @@ final class ChannelScheduler {
     }
   }
 
-  Message.AssignmentProgress progressReport(long epoch) {
+  AssignmentProgress progressReport(long epoch) {
     // Read first, so that a later resolved LSN always comes with a later count.
     long sofar = finishedUnits.get();
     List<ResolvedLsn> resolved = new ArrayList<>();
-    List<Message.ChannelProblem> problems = new ArrayList<>();
+    List<ChannelProblem> problems = new ArrayList<>();
     for (AssignedChannel channel : channels) {
       resolved.add(channel.resolved);
       channel.problem.ifPresent(problems::add);
     }
-    return new Message.AssignmentProgress(placement.copy(), epoch, sofar, resolved, problems);
+    return new AssignmentProgress(placement.copy(), epoch, sofar, resolved, problems);
   }
 
   /**

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import tidemark.core.controller.ChannelEnd;
+import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.DurableWatermark;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.routing.CapturePartition;
 import tidemark.node.io.cluster.Message;
-import tidemark.node.io.cluster.QueueEnd;
 import tidemark.node.io.queue.QueueWriter;
 
 /**
@@ -44,8 +46,8 @@ final class CaptureReporter implements Supplier<Message> {
     CaptureLoop.State state = captureLoop.state();
     framePush.flush(); // Push the frames before the watermarks that announce them.
 
-    List<Message.End> ends = new ArrayList<>();
-    List<Message.ChannelProblem> problems = new ArrayList<>();
+    List<ChannelEnd> ends = new ArrayList<>();
+    List<ChannelProblem> problems = new ArrayList<>();
 
     for (int index = 0; index < frames.length; index++) {
       DurableWatermark watermark = state.tails().get(index);
@@ -55,7 +57,7 @@ final class CaptureReporter implements Supplier<Message> {
           || watermark.frames() != frames[index]
           || segment.number() != segments[index]
           || !watermark.watermark().covers(state.defaultWatermark())) {
-        ends.add(new Message.End(partition.queue(index), new QueueEnd(watermark, segment)));
+        ends.add(new ChannelEnd(partition.queue(index), new QueueEnd(watermark, segment)));
         frames[index] = watermark.frames();
         segments[index] = segment.number();
       }
@@ -63,8 +65,7 @@ final class CaptureReporter implements Supplier<Message> {
       Optional<String> problem = writers.get(index).problem();
       if (problem.isPresent()) {
         problems.add(
-            new Message.ChannelProblem(
-                partition.queue(index), Message.ChannelProblem.Kind.OTHER, problem.get()));
+            new ChannelProblem(partition.queue(index), ChannelProblem.Kind.OTHER, problem.get()));
       }
     }
     first = false;

@@ -12,11 +12,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.core.capture.Capture;
+import tidemark.core.controller.Assignment;
+import tidemark.core.controller.AssignmentLimit;
+import tidemark.core.controller.AssignmentProgress;
+import tidemark.core.controller.ChannelEnd;
+import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.publish.ResolvedLsn;
@@ -30,9 +36,8 @@ class MessageFuzzTest {
           new QueueEnd(
               new DurableWatermark(300, 1L << 40, TIMED_LSN), new QueueEnd.Segment(2, 9, 250)),
           QueueEnd.UNKNOWN);
-  private static final List<Message.ChannelProblem> TROUBLES =
-      List.of(
-          new Message.ChannelProblem(999, Message.ChannelProblem.Kind.OTHER, "its queue is slow"));
+  private static final List<ChannelProblem> TROUBLES =
+      List.of(new ChannelProblem(999, ChannelProblem.Kind.OTHER, "its queue is slow"));
 
   static List<Message> messages() {
     return List.of(
@@ -50,7 +55,7 @@ class MessageFuzzTest {
         new Message.Watermarks(
             TIMED_LSN,
             TimedLsn.ZERO,
-            List.of(new Message.End(999, ENDS.get(0))),
+            List.of(new ChannelEnd(999, ENDS.get(0))),
             TROUBLES,
             Optional.of(Capture.Throttle.QUEUES_FULL),
             1L << 40,
@@ -58,14 +63,14 @@ class MessageFuzzTest {
         new Message.Durable(TIMED_LSN.lsn(), List.of(0L, 1L << 33), 1L << 41),
         new Message.ApplyLimits(
             List.of(
-                new Message.AssignmentLimit(
-                    new Message.Placement("main/0/1", 3, List.of(998, 999), 16),
+                new AssignmentLimit(
+                    new Assignment("main/0/1", 3, List.of(998, 999), 16),
                     TIMED_LSN,
                     TimedLsn.MAX,
                     ENDS))),
         new Message.ApplyProgress(
             List.of(
-                new Message.AssignmentProgress(
+                new AssignmentProgress(
                     "main/0/1",
                     3,
                     200,

@@ -3,9 +3,9 @@ package tidemark.node.io.queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tidemark.core.log.QueueEnd.Segment;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
-import tidemark.node.io.cluster.QueueEnd.Segment;
 
 class UnreadSegmentsTest {
   private final UnreadSegments route = new UnreadSegments();

@@ -3,11 +3,11 @@ package tidemark.node.role.apply.write;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
-import tidemark.node.io.cluster.Message;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
@@ -15,7 +15,7 @@ import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 /** Looks at, and ends, the replica's server processes. */
 public final class ReplicaBackends {
   /** Why a batch is slow. It is {@code blocked} if it waits for a lock. */
-  public record Delay(Message.ChannelProblem.Kind kind, String reason, boolean blocked) {}
+  public record Delay(ChannelProblem.Kind kind, String reason, boolean blocked) {}
 
   private static final String BLOCKERS = Sql.load(ReplicaBackends.class, "blockers.sql");
 
@@ -44,10 +44,8 @@ public final class ReplicaBackends {
   public Optional<Delay> explain(int pid) throws SQLException {
     List<String> holders = session.texts(BLOCKERS, pid, pid);
     Optional<String> change = barriers.making().map(what -> "a schema change (" + what + ") is ");
-    Message.ChannelProblem.Kind kind =
-        change.isPresent()
-            ? Message.ChannelProblem.Kind.SCHEMA_CHANGE
-            : Message.ChannelProblem.Kind.OTHER;
+    ChannelProblem.Kind kind =
+        change.isPresent() ? ChannelProblem.Kind.SCHEMA_CHANGE : ChannelProblem.Kind.OTHER;
     if (holders.isEmpty()) {
       return change.map(subject -> new Delay(kind, subject + "being made", false));
     }

@@ -14,10 +14,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tidemark.core.capture.Capture;
+import tidemark.core.controller.ChannelProblem;
 import tidemark.core.gate.CopyPhase;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Quantity;
-import tidemark.node.io.cluster.Message;
 import tidemark.node.role.gate.state.ControllerState;
 import tidemark.node.role.gate.state.CopyState;
 import tidemark.node.role.gate.state.OperatorPause;
@@ -132,12 +132,10 @@ record BottleneckFinder(
     CopyState copy = slowestCopy();
     int channel = copy.laggard();
     boolean placed = controller.assigner().nodesOf(copy.copy()).containsKey(channel);
-    Optional<Message.ChannelProblem> problem = copy.trouble(channel).filter(unused -> placed);
+    Optional<ChannelProblem> problem = copy.trouble(channel).filter(unused -> placed);
     String reason =
-        problem
-            .map(Message.ChannelProblem::reason)
-            .orElse(placed ? usual : "no apply node is connected");
-    return problem.filter(it -> it.kind() == Message.ChannelProblem.Kind.SCHEMA_CHANGE).isPresent()
+        problem.map(ChannelProblem::reason).orElse(placed ? usual : "no apply node is connected");
+    return problem.filter(it -> it.kind() == ChannelProblem.Kind.SCHEMA_CHANGE).isPresent()
         ? waitFor(APPLY, on(copy, reason))
         : waitFor(APPLY, channel, on(copy, reason));
   }

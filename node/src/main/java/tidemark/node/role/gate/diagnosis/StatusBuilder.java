@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.capture.Capture;
+import tidemark.core.controller.ChannelProblem;
 import tidemark.core.gate.RecoveryPolicy;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
@@ -244,8 +245,7 @@ public final class StatusBuilder {
                   .computeIfAbsent(copy, read -> controller.assigner().nodesOf(read.copy()))
                   .get(channel),
               queueProblems.getOrDefault(
-                  channel,
-                  copy.trouble(channel).map(Message.ChannelProblem::reason).orElse(null))));
+                  channel, copy.trouble(channel).map(ChannelProblem::reason).orElse(null))));
     }
     return channels;
   }
@@ -265,7 +265,7 @@ public final class StatusBuilder {
               lags.get(site).millisAt(copy.consistent(), lagMillis),
               site.read(copy.copy().shard().number()).equals(copy),
               copy.failure().isEmpty()
-                  ? copy.trouble(copy.laggard()).map(Message.ChannelProblem::reason).orElse(null)
+                  ? copy.trouble(copy.laggard()).map(ChannelProblem::reason).orElse(null)
                   : copy.failure()));
     }
     return copies;

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.capture.Capture;
+import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.io.cluster.CaptureWarnings;
-import tidemark.node.io.cluster.Message;
 import tidemark.node.role.gate.state.WatermarkTracker;
 
 /**
@@ -99,7 +99,7 @@ record UpstreamState(
   Map<Integer, String> queueProblems() {
     Map<Integer, String> problems = new HashMap<>();
     for (WatermarkTracker.Heard report : reports) {
-      for (Message.ChannelProblem problem : report.marks().problems()) {
+      for (ChannelProblem problem : report.marks().problems()) {
         problems.put(problem.channel(), problem.reason());
       }
     }

@@ -11,12 +11,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.controller.Assignment;
 import tidemark.core.gate.CopyPhase;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Signal;
-import tidemark.node.io.cluster.Message;
 
 /**
  * Divides the copies' channels among the apply nodes that have a link, and again whenever one joins
@@ -43,16 +43,16 @@ public final class ChannelAssigner {
   final class Seat implements AutoCloseable {
     private final NodeConfig node;
     private final Signal changed = new Signal();
-    private final Map<String, Message.Placement> planned = new HashMap<>();
+    private final Map<String, Assignment> planned = new HashMap<>();
 
     /** Replaced as a whole: a node would stop an assignment that was missing even for a moment. */
-    private volatile Optional<List<Message.Placement>> placements = Optional.empty();
+    private volatile Optional<List<Assignment>> placements = Optional.empty();
 
     private Seat(NodeConfig node) {
       this.node = node;
     }
 
-    List<Message.Placement> placements() {
+    List<Assignment> placements() {
       return placements.orElse(List.of());
     }
 
@@ -183,7 +183,7 @@ public final class ChannelAssigner {
       int lanes = Math.max(Math.min(all, FEWEST_CONNECTIONS), (int) (all / sharers));
       if (!channels.isEmpty()) {
         seat.planned.put(
-            name, new Message.Placement(name, epoch, channels, Math.min(lanes, channels.size())));
+            name, new Assignment(name, epoch, channels, Math.min(lanes, channels.size())));
       }
     }
     LOG.info(

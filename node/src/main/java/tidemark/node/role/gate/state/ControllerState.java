@@ -9,6 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import tidemark.core.capture.Capture;
+import tidemark.core.controller.Assignment;
+import tidemark.core.controller.AssignmentLimit;
+import tidemark.core.controller.AssignmentProgress;
 import tidemark.core.gate.CopyPhase;
 import tidemark.core.gate.CopyReport;
 import tidemark.core.gate.RecoveryPolicy;
@@ -112,15 +115,15 @@ public final class ControllerState {
     return new Message.ApplyLimits(seat.placements().stream().map(this::clear).toList());
   }
 
-  private Message.AssignmentLimit clear(Message.Placement placed) {
+  private AssignmentLimit clear(Assignment placed) {
     SiteState site = siteOfCopy.get(placed.copy());
     return watermarks.clear(placed, site.site(), site.limit(copies.get(placed.copy())));
   }
 
   /** Reports under any assignment other than the node's current ones are ignored. */
-  void reaches(List<Message.Placement> placements, Message.ApplyProgress reaches) {
-    for (Message.AssignmentProgress reached : reaches.assignments()) {
-      for (Message.Placement placed : placements) {
+  void reaches(List<Assignment> placements, Message.ApplyProgress reaches) {
+    for (AssignmentProgress reached : reaches.assignments()) {
+      for (Assignment placed : placements) {
         if (placed.copy().equals(reached.copy())
             && placed.epoch() == reached.epoch()
             && placed.channels().size() == reached.resolved().size()) {

@@ -12,6 +12,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import tidemark.core.controller.Assignment;
+import tidemark.core.controller.AssignmentProgress;
+import tidemark.core.controller.ChannelProblem;
 import tidemark.core.gate.CopyPhase;
 import tidemark.core.gate.CopyReport;
 import tidemark.core.gate.CopyReport.Symptom;
@@ -24,7 +27,6 @@ import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.task.Signal;
 import tidemark.node.io.cluster.CopyProgress;
-import tidemark.node.io.cluster.Message;
 import tidemark.node.io.replica.head.SchemaMarker;
 
 /** What the gate knows of one copy. */
@@ -39,7 +41,7 @@ public final class CopyState {
   private final List<Integer> channels;
   private final ProgressWatchdog watchdog;
   private final Signal due = new Signal();
-  private final Map<Integer, Message.ChannelProblem> troubles = new TreeMap<>();
+  private final Map<Integer, ChannelProblem> troubles = new TreeMap<>();
 
   /** For each assignment, by its first channel, the count of commits that it last reported. */
   private final Map<Integer, Long> commits = new HashMap<>();
@@ -97,7 +99,7 @@ public final class CopyState {
     return due;
   }
 
-  synchronized void reached(Message.Placement placement, Message.AssignmentProgress reached) {
+  synchronized void reached(Assignment placement, AssignmentProgress reached) {
     for (int i = 0; i < placement.channels().size(); i++) {
       publisher.hint(copy.shard().indexOf(placement.channels().get(i)), reached.resolved().get(i));
     }
@@ -214,7 +216,7 @@ public final class CopyState {
     boolean awaitsRow =
         hasTrouble()
             && troubles.values().stream()
-                .allMatch(trouble -> trouble.kind() == Message.ChannelProblem.Kind.AWAITS_HANDOVER);
+                .allMatch(trouble -> trouble.kind() == ChannelProblem.Kind.AWAITS_HANDOVER);
     Set<Symptom> symptoms = EnumSet.noneOf(Symptom.class);
     for (Symptom symptom : Symptom.values()) {
       boolean present =
@@ -367,7 +369,7 @@ public final class CopyState {
     return publisher.hint(copy.shard().indexOf(channel));
   }
 
-  public synchronized Optional<Message.ChannelProblem> trouble(int channel) {
+  public synchronized Optional<ChannelProblem> trouble(int channel) {
     return Optional.ofNullable(troubles.get(channel));
   }
 

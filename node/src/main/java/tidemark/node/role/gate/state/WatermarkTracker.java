@@ -8,13 +8,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import tidemark.core.controller.Assignment;
+import tidemark.core.controller.AssignmentLimit;
+import tidemark.core.controller.ChannelEnd;
 import tidemark.core.gate.Gate;
 import tidemark.core.log.DurableWatermark;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
 import tidemark.node.base.config.Site;
 import tidemark.node.io.cluster.Message;
-import tidemark.node.io.cluster.QueueEnd;
 
 /** What the gate has heard from the captures. */
 public final class WatermarkTracker {
@@ -65,7 +68,7 @@ public final class WatermarkTracker {
     TimedLsn heldBefore = holdBefore;
     boolean grown = false;
     BitSet named = new BitSet();
-    for (Message.End each : marks.ends()) {
+    for (ChannelEnd each : marks.ends()) {
       int channel = each.channel();
       if (channel >= segments.length || !partition.holds(channel)) {
         throw new IOException("capture's report does not fit the plan");
@@ -96,10 +99,9 @@ public final class WatermarkTracker {
     return grown || !gate.position().equals(before) || !holdBefore.equals(heldBefore);
   }
 
-  synchronized Message.AssignmentLimit clear(
-      Message.Placement placement, Site site, TimedLsn limit) {
+  synchronized AssignmentLimit clear(Assignment placement, Site site, TimedLsn limit) {
     List<QueueEnd> ends = placement.channels().stream().map(this::end).toList();
-    return new Message.AssignmentLimit(placement, gateOf(site), limit, ends);
+    return new AssignmentLimit(placement, gateOf(site), limit, ends);
   }
 
   public synchronized QueueEnd end(int channel) {

@@ -6,11 +6,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import tidemark.core.controller.ChannelEnd;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.io.cluster.Message;
-import tidemark.node.io.cluster.QueueEnd;
 
 /** Four channels and two captures: the even attempts are of channels 0 and 2. */
 class WatermarkTrackerTest {
@@ -57,7 +58,7 @@ class WatermarkTrackerTest {
     assertThat(watermarks.queuedBytes(210)).isEqualTo(70);
   }
 
-  private void report(long attempt, long vouched, Message.End... ends) throws IOException {
+  private void report(long attempt, long vouched, ChannelEnd... ends) throws IOException {
     watermarks.take(
         new Message.CaptureHello("node", 1, attempt),
         new Message.Watermarks(
@@ -70,8 +71,8 @@ class WatermarkTrackerTest {
             TimedLsn.ZERO));
   }
 
-  private static Message.End end(int channel, long mark) {
-    return new Message.End(
+  private static ChannelEnd end(int channel, long mark) {
+    return new ChannelEnd(
         channel, new QueueEnd(new DurableWatermark(1, 70, at(mark)), QueueEnd.Segment.NONE));
   }
 

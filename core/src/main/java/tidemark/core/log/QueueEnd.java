@@ -1,8 +1,4 @@
-package tidemark.node.io.cluster;
-
-import tidemark.core.log.ByteReader;
-import tidemark.core.log.ByteWriter;
-import tidemark.core.log.DurableWatermark;
+package tidemark.core.log;
 
 /**
  * The end of a queue. With this, a reader that keeps up never has to ask ZooKeeper.

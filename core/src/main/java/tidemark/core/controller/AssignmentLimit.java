@@ -1,0 +1,14 @@
+package tidemark.core.controller;
+
+import java.util.List;
+import tidemark.core.log.QueueEnd;
+import tidemark.core.log.TimedLsn;
+
+/**
+ * How far one assignment may be applied.
+ *
+ * @param limit the bound of in-step mode
+ * @param ends the end of each of its channels' queues
+ */
+public record AssignmentLimit(
+    Assignment assignment, TimedLsn gate, TimedLsn limit, List<QueueEnd> ends) {}

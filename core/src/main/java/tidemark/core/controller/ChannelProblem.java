@@ -1,0 +1,14 @@
+package tidemark.core.controller;
+
+/** Why a channel is not moving. Decisions use the {@code kind}; the reason is for people. */
+public record ChannelProblem(int channel, Kind kind, String reason) {
+  public enum Kind {
+    OTHER,
+
+    /** It has waited for seconds for a row that a key update moves from another channel. */
+    AWAITS_HANDOVER,
+
+    /** It holds up all channels, and is only reported by the one that makes the change. */
+    SCHEMA_CHANGE
+  }
+}

@@ -1,0 +1,58 @@
+package tidemark.core.controller;
+
+import tidemark.core.log.TimedLsn;
+import tidemark.core.publish.PublishProposal;
+
+/**
+ * One step of the gate's session with a copy. It is answered by exactly one {@link
+ * CopyEvent.Answer}, and the next comes only after that. Any step may be answered by {@link
+ * CopyEvent.Failed}, which ends the session. A session never outlives a restart of the server.
+ */
+public sealed interface CopyAction extends Action {
+  String copy();
+
+  /**
+   * Open a session, after a pause if the last one failed, and publish {@link PublishProposal#NONE}.
+   * Answered by {@link CopyEvent.Connected}, {@link CopyEvent.FoundEmpty} or {@link
+   * CopyEvent.FoundPromoted}.
+   */
+  record Connect(String copy) implements CopyAction {}
+
+  /**
+   * In one synchronous commit: raise the term that the copy has stored to this gate's, and raise
+   * its consistent LSN as proposed, but only if the stored term was not higher and the proposal's
+   * conditions hold. A single server whose site waits for closed tables does not show that LSN to
+   * readers yet. Answered by {@link CopyEvent.Published}.
+   *
+   * @param withCursors whether to return the channels' queue positions too, which costs more
+   */
+  record Publish(String copy, PublishProposal proposal, boolean withCursors)
+      implements CopyAction {}
+
+  /**
+   * Show readers this LSN, which {@link Publish} has withheld, unless they see a higher one.
+   * Answered by {@link CopyEvent.Revealed}.
+   */
+  record Reveal(String copy, TimedLsn lsn) implements CopyAction {}
+
+  /**
+   * Durably raise the copy's fencing token to at least this, so that it refuses heads with any
+   * other. Answered by {@link CopyEvent.Fenced}.
+   */
+  record Fence(String copy, long epoch) implements CopyAction {}
+
+  /**
+   * Record that the copy has all that its site has published, until its server next starts or it is
+   * rebuilt. A single server answers readers only while it is so marked. Answered by {@link
+   * CopyEvent.MarkedCurrent}.
+   */
+  record MarkCurrent(String copy) implements CopyAction {}
+
+  /** Answered by {@link CopyEvent.Pinged}. */
+  record Ping(String copy) implements CopyAction {}
+
+  /**
+   * End the session, because the copy is being rebuilt. Answered by {@link CopyEvent.Disconnected}.
+   */
+  record Disconnect(String copy) implements CopyAction {}
+}

@@ -1,0 +1,236 @@
+package tidemark.core.controller;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import tidemark.core.Invariant;
+import tidemark.core.gate.RecoveryPolicy;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+
+/**
+ * Notices when the queues cannot bring one copy up to date, and has it rebuilt: from a peer
+ * (another copy of its shard), or else from the source. Meanwhile it keeps the queues from being
+ * trimmed where the copy will take them up.
+ */
+final class CopyBuilder {
+  /** How long a copy stands still before the gate looks whether its frames are gone. */
+  private static final long STUCK_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** How often an empty copy is considered. */
+  private static final long EMPTY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final long CAPTURE_STALLED_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** More than heartbeats add to the queues while capture makes no progress. */
+  private static final long HEARTBEAT_BYTES = 128 << 10;
+
+  /**
+   * How far capture had got at some time. A large transaction advances no watermark, but fills the
+   * queues.
+   */
+  private record Captured(Lsn gate, long bytes, long nanos) {
+    boolean isBeyond(Captured before) {
+      return !before.gate.covers(gate) || bytes - before.bytes > HEARTBEAT_BYTES;
+    }
+  }
+
+  private final ClusterState cluster;
+  private final SiteState site;
+  private final CopyState copy;
+
+  /** Whether an action has yet to be answered. */
+  private boolean busy;
+
+  /** When the copy was last looked at, and its consistent LSN then. */
+  private long lookedNanos;
+
+  private TimedLsn lookedAt = TimedLsn.ZERO;
+
+  /** The copies that this builder's rebuild has taken; empty if none is under way. */
+  private List<CopyState> rebuilding = List.of();
+
+  /** Capture's last progress, while that rebuild waits for capture. */
+  private Optional<Captured> captured = Optional.empty();
+
+  CopyBuilder(ClusterState cluster, SiteState site, CopyState copy, long nowNanos) {
+    this.cluster = cluster;
+    this.site = site;
+    this.copy = copy;
+    lookedNanos = nowNanos + cluster.spec().startDelay(0).toNanos();
+  }
+
+  void review(Step step) {
+    if (busy || step.since(lookedNanos) < (copy.isEmpty() ? EMPTY_NANOS : STUCK_NANOS)) {
+      return;
+    }
+    // If only one channel lacks frames, the others go on taking theirs, so only the LSN counts.
+    // The gate stands still too while a large transaction fills the queues.
+    boolean stuck =
+        lookedAt.covers(copy.consistent())
+            && (!lookedAt.covers(cluster.watermarks().gate()) || copy.hasProblems());
+    looked(step);
+    if (copy.isEmpty() ? hasPeer(step) : stuck) {
+      start(
+          new RebuildAction.ReadFirstFrames(copy.name()),
+          step); // The copy may lack frames, and so may its peer.
+    } else if (copy.isEmpty()) {
+      prepare(step);
+    }
+  }
+
+  void handle(RebuildEvent event, Step step) {
+    Invariant.check(busy, "%s belongs to no action", event);
+    if (event instanceof RebuildEvent.StartChosen start) {
+      rebuilding.forEach(each -> pin(each, start.gate(), start.offsets()::get));
+      step.retentionChanged();
+    } else if (event instanceof RebuildEvent.AwaitsCapture waiting) {
+      step.add(new RebuildAction.CaptureState(copy.name(), awaitCapture(waiting.lsn(), step)));
+    } else {
+      busy = false;
+      answered(event, step);
+      looked(step);
+    }
+  }
+
+  private void answered(RebuildEvent answer, Step step) {
+    if (answer instanceof RebuildEvent.FirstFramesRead read) {
+      cluster.copies().stream()
+          .filter(each -> each.shard().equals(copy.shard()))
+          .forEach(each -> each.trimmedBelow(read.firstFrames()));
+      prepare(step);
+    } else if (answer instanceof RebuildEvent.PlaceholdersCreated) {
+      rebuild(step);
+    } else if (answer instanceof RebuildEvent.Failed failed) {
+      copy.rebuildFailed(failed.reason());
+      end(Optional.of(failed.reason()), step);
+    } else {
+      end(Optional.empty(), step);
+    }
+  }
+
+  private void prepare(Step step) {
+    RecoveryPolicy policy = step.recoveryPolicy(cluster);
+    if (policy.lack(policy.copy(copy.name())).isEmpty()) {
+      return;
+    }
+    // Readers connect to a single server directly, so it needs the tables' names however it will be
+    // built. A shard needs them only if its head reads it and it has no peer.
+    if (!copy.isBehindHead()
+        || (copy.isEmpty() && !hasPeer(step) && site.read(copy.shard().number()).equals(copy))) {
+      start(new RebuildAction.CreatePlaceholders(copy.name()), step);
+    } else {
+      rebuild(step);
+    }
+  }
+
+  private void rebuild(Step step) {
+    Optional<RecoveryPolicy.Rebuild> plan = plan(step);
+    if (plan.isEmpty()) {
+      return;
+    }
+    WatermarkTracker watermarks = cluster.watermarks();
+    Optional<CopyState> peer = plan.get().peer().map(report -> cluster.copy(report.name()));
+    if (peer.isEmpty() && watermarks.gate().equals(TimedLsn.ZERO)) {
+      copy.rebuildFailed("capture has not yet said where the queues end");
+      return;
+    }
+    rebuilding = plan.get().copies().stream().map(report -> cluster.copy(report.name())).toList();
+    rebuilding.forEach(each -> each.beginRebuild(step.now()));
+    if (peer.isPresent()) {
+      copy.pinRetention(peer.get().consistent(), peer.get().cursors().orElseThrow());
+      start(new RebuildAction.FromPeer(copy.name(), peer.get().name()), step);
+    } else {
+      // Keep every frame, so that the offsets which will be chosen remain in the queues, but count
+      // none against their cap.
+      for (CopyState each : rebuilding) {
+        pin(
+            each,
+            watermarks.gate(),
+            channel -> new QueueOffset(0, watermarks.tail(channel).bytes(), TimedLsn.ZERO));
+      }
+      start(
+          new RebuildAction.FromSource(
+              copy.name(), rebuilding.stream().map(CopyState::name).toList()),
+          step);
+    }
+    step.copiesChanged();
+    site.inStepBaseMoved(step);
+  }
+
+  private void end(Optional<String> whyFailed, Step step) {
+    rebuilding.forEach(each -> each.endRebuild(whyFailed, step.now()));
+    rebuilding = List.of();
+    captured = Optional.empty();
+  }
+
+  private RebuildAction.CaptureState.Outcome awaitCapture(Lsn lsn, Step step) {
+    Captured now =
+        new Captured(
+            cluster.watermarks().gate().lsn(), cluster.watermarks().totalBytes(), step.now());
+    if (now.gate().covers(lsn)) {
+      captured = Optional.empty();
+      return RebuildAction.CaptureState.Outcome.REACHED;
+    }
+    releaseOtherShards(step);
+    if (captured.isEmpty() || now.isBeyond(captured.get())) {
+      captured = Optional.of(now);
+    }
+    return step.since(captured.get().nanos()) > CAPTURE_STALLED_NANOS
+        ? RebuildAction.CaptureState.Outcome.STALLED
+        : RebuildAction.CaptureState.Outcome.ADVANCING;
+  }
+
+  /**
+   * In in-step mode the other shards would wait for those that are being rebuilt, or have yet to
+   * be, so their queues would never drain.
+   */
+  private void releaseOtherShards(Step step) {
+    RecoveryPolicy policy = step.recoveryPolicy(cluster);
+    for (SiteState each : cluster.sites()) {
+      each.releasedByRebuild(
+          IntStream.range(0, each.spec().shards())
+              .mapToObj(each::copiesOf)
+              .filter(shard -> !policy.shardAwaitsRebuild(policy.copy(shard.get(0).name())))
+              .map(
+                  shard ->
+                      shard.stream()
+                          .map(CopyState::consistent)
+                          .reduce(TimedLsn.ZERO, TimedLsn::max))
+              .reduce(TimedLsn::floor)
+              .orElse(TimedLsn.ZERO),
+          step);
+    }
+  }
+
+  private static void pin(CopyState target, TimedLsn lsn, Function<Integer, QueueOffset> offsetOf) {
+    List<QueueOffset> offsets = target.channels().stream().map(offsetOf).toList();
+    target.pinRetention(
+        lsn,
+        new QueueCursors(
+            offsets.stream().map(QueueOffset::frames).toList(),
+            offsets.stream().map(QueueOffset::bytes).toList()));
+  }
+
+  private boolean hasPeer(Step step) {
+    return plan(step).flatMap(RecoveryPolicy.Rebuild::peer).isPresent();
+  }
+
+  private Optional<RecoveryPolicy.Rebuild> plan(Step step) {
+    RecoveryPolicy policy = step.recoveryPolicy(cluster);
+    return policy.plan(policy.copy(copy.name()));
+  }
+
+  private void looked(Step step) {
+    lookedNanos = step.now();
+    lookedAt = copy.consistent();
+  }
+
+  private void start(RebuildAction action, Step step) {
+    busy = true;
+    step.add(action);
+  }
+}

@@ -1,0 +1,64 @@
+package tidemark.core.controller;
+
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.quarantine.QuarantinedRelation;
+
+/** From the gate's session with a copy, in the order in which they happened. */
+public sealed interface CopyEvent extends Event {
+  String copy();
+
+  /** Ends the {@link CopyAction} that was under way. */
+  sealed interface Answer extends CopyEvent {}
+
+  /**
+   * The session is open.
+   *
+   * @param floor the copy has no state from before this LSN
+   * @param current whether it is still {@linkplain CopyAction.MarkCurrent marked as current}
+   */
+  record Connected(
+      String copy, TimedLsn consistent, QueueCursors cursors, Lsn floor, boolean current)
+      implements Answer {}
+
+  /**
+   * {@code consistent} is how far all its channels are durably applied, whether or not the proposal
+   * was accepted.
+   */
+  record Published(String copy, TimedLsn consistent, Optional<QueueCursors> cursors)
+      implements Answer {}
+
+  /** Readers now see this LSN. */
+  record Revealed(String copy, TimedLsn lsn) implements Answer {}
+
+  /** The copy's fencing token, which may be higher than was asked for. */
+  record Fenced(String copy, long epoch) implements Answer {}
+
+  record MarkedCurrent(String copy) implements Answer {}
+
+  record Pinged(String copy) implements Answer {}
+
+  record Disconnected(String copy) implements Answer {}
+
+  record Failed(String copy, String reason) implements Answer {}
+
+  /** The database answers, but holds nothing that the queues could add to. There is no session. */
+  record FoundEmpty(String copy, String reason) implements Answer {}
+
+  /** Its site has been promoted, and will never need another frame. There is no session. */
+  record FoundPromoted(String copy) implements Answer {}
+
+  /** The catalog in force at a consistent LSN. It comes before the answer that has that LSN. */
+  record CatalogRead(String copy, CatalogVersion catalog) implements CopyEvent {}
+
+  /** The relations that the copy has closed by itself. It comes before any LSN that they affect. */
+  record QuarantineRead(String copy, List<QuarantinedRelation> relations) implements CopyEvent {}
+
+  /**
+   * Only from a copy behind a head. It comes first in each session, and before any LSN that needs
+   * other views.
+   */
+  record ViewsRead(String copy, ShardViews views) implements CopyEvent {}
+}

@@ -1,0 +1,225 @@
+package tidemark.core.controller;
+
+import java.time.Duration;
+import java.util.Optional;
+import tidemark.core.Invariant;
+import tidemark.core.log.TimedLsn;
+
+/**
+ * Runs the gate's session with one copy. It raises the copy's consistent LSN as the workers report
+ * progress, passes on the active head's fencing token, and marks the copy as current once it has
+ * all that its site has published.
+ */
+final class CopyPublisher {
+  /** How often the queue positions are read at most, and a refused proposal is repeated. */
+  private static final long CURSORS_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final long PING_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final ClusterState cluster;
+  private final SiteState site;
+  private final CopyState copy;
+
+  /** Whether an action has yet to be answered. */
+  private boolean busy;
+
+  private boolean connected;
+  private boolean promoted;
+
+  /**
+   * Whether a rebuild has begun since the session was asked for. Whatever it reports is then out of
+   * date.
+   */
+  private boolean outdated;
+
+  /** Present while the copy is connected and not marked as current. */
+  private Optional<RecoveryTarget> recovery = Optional.empty();
+
+  /** What this session last asked a single server to reveal. */
+  private Optional<TimedLsn> revealed = Optional.empty();
+
+  /** Whether the workers have reported since the last proposal. */
+  private boolean newProgress;
+
+  private long cursorsNanos;
+  private long lastActionNanos;
+
+  CopyPublisher(ClusterState cluster, SiteState site, CopyState copy) {
+    this.cluster = cluster;
+    this.site = site;
+    this.copy = copy;
+  }
+
+  void progressReported(Step step) {
+    newProgress = true;
+    advance(step);
+  }
+
+  void review(Step step) {
+    if (recovery.isPresent()) {
+      recovery.get().review(site.publishedAtMostAsReviewed());
+      if (recovery.get().isLeadershipConfirmed()) {
+        copy.trust();
+      }
+    }
+    advance(step);
+  }
+
+  void handle(CopyEvent event, Step step) {
+    if (event instanceof CopyEvent.CatalogRead read) {
+      site.catalogs().add(read.catalog());
+    } else if (event instanceof CopyEvent.QuarantineRead read && !outdated) {
+      copy.setQuarantined(read.relations());
+    } else if (event instanceof CopyEvent.ViewsRead read && !outdated) {
+      copy.setViews(read.views());
+    } else if (event instanceof CopyEvent.Answer answer) {
+      Invariant.check(busy, "%s answers no action", answer);
+      busy = false;
+      answered(answer, step);
+      advance(step);
+    }
+  }
+
+  /** Starts the most urgent action, if the session is free. */
+  void advance(Step step) {
+    outdated |= copy.isBeingRebuilt() && (connected || busy);
+    if (!busy && !promoted) {
+      next(step)
+          .ifPresent(
+              action -> {
+                busy = true;
+                lastActionNanos = step.now();
+                step.add(action);
+              });
+    }
+  }
+
+  private Optional<CopyAction> next(Step step) {
+    String name = copy.name();
+    if (outdated) {
+      return Optional.of(new CopyAction.Disconnect(name));
+    } else if (!connected) {
+      return copy.isBeingRebuilt() ? Optional.empty() : Optional.of(new CopyAction.Connect(name));
+    } else if (copy.fence() < site.headEpoch()) {
+      return Optional.of(new CopyAction.Fence(name, site.headEpoch()));
+    } else if (withholds() && !revealed.equals(Optional.of(site.publishable(copy.consistent())))) {
+      revealed = Optional.of(site.publishable(copy.consistent()));
+      return Optional.of(new CopyAction.Reveal(name, revealed.get()));
+    } else if (hasRecovered()) {
+      return Optional.of(new CopyAction.MarkCurrent(name));
+    }
+    boolean withCursors = step.since(cursorsNanos) >= CURSORS_NANOS && copy.takeCursorsMoved();
+    boolean mayBeDue = newProgress || step.since(lastActionNanos) >= CURSORS_NANOS;
+    newProgress = false;
+    if (withCursors || (mayBeDue && copy.isPublishDue())) {
+      cursorsNanos = withCursors ? step.now() : cursorsNanos;
+      return Optional.of(new CopyAction.Publish(name, copy.propose(), withCursors));
+    }
+    return step.since(lastActionNanos) >= PING_NANOS
+        ? Optional.of(new CopyAction.Ping(name))
+        : Optional.empty();
+  }
+
+  private boolean hasRecovered() {
+    return recovery.isPresent()
+        && recovery.get().isReachedBy(copy.consistent())
+        && (copy.isBehindHead() || site.canShow(site.consistent()));
+  }
+
+  /**
+   * Whether readers see an LSN only once it is revealed. Behind a head, the head decides what they
+   * see.
+   */
+  private boolean withholds() {
+    return site.spec().waitsForClosedTables() && !copy.isBehindHead();
+  }
+
+  private void answered(CopyEvent.Answer answer, Step step) {
+    if (answer instanceof CopyEvent.Failed failed) {
+      sessionEnded(failed.reason(), step);
+    } else if (answer instanceof CopyEvent.FoundEmpty empty) {
+      if (!outdated) {
+        copy.foundEmpty();
+      }
+      sessionEnded(empty.reason(), step);
+    } else if (answer instanceof CopyEvent.FoundPromoted) {
+      promoted = true;
+      site.promoted();
+      sessionEnded("it has been promoted", step);
+      step.retentionChanged();
+    } else if (answer instanceof CopyEvent.Disconnected) {
+      sessionEnded("it is being built", step);
+    } else if (!outdated) {
+      copy.watchdog().answered(step.now());
+      succeeded(answer, step);
+    }
+  }
+
+  private void succeeded(CopyEvent.Answer answer, Step step) {
+    if (answer instanceof CopyEvent.Published published) {
+      boolean moved = !published.consistent().equals(copy.consistent());
+      if (published.cursors().isPresent()) {
+        copy.cursorsRead(published.cursors().get(), cluster.watermarks(), step.now());
+        step.retentionChanged();
+      }
+      copy.published(published.consistent(), step.now());
+      if (moved) {
+        consistentLsnMoved(step);
+      }
+    } else if (answer instanceof CopyEvent.Connected found) {
+      sessionBegan(found, step);
+    } else if (answer instanceof CopyEvent.Revealed shown) {
+      site.published(shown.lsn(), step);
+    } else if (answer instanceof CopyEvent.Fenced fenced) {
+      copy.fenced(fenced.epoch());
+    } else if (answer instanceof CopyEvent.MarkedCurrent) {
+      becameCurrent(step);
+    }
+  }
+
+  private void sessionBegan(CopyEvent.Connected found, Step step) {
+    connected = true;
+    revealed = Optional.empty();
+    cursorsNanos = step.now();
+    copy.connected(found, step.now());
+    consistentLsnMoved(step);
+    if (found.current()) {
+      becameCurrent(step);
+    } else {
+      recovery = Optional.of(new RecoveryTarget(cluster, site));
+    }
+  }
+
+  private void consistentLsnMoved(Step step) {
+    site.inStepBaseMoved(step);
+    if (withholds()) {
+      site.appliedBeyondPublished(copy.consistent(), step);
+    } else if (!copy.isBehindHead()) {
+      site.published(copy.consistent(), step);
+    }
+  }
+
+  private void becameCurrent(Step step) {
+    recovery = Optional.empty();
+    copy.isCurrent();
+    if (!copy.isBehindHead()) {
+      site.opened();
+      step.log(
+          "the replica is consistent and open for reading: site %s, at %s",
+          site.name(), site.consistent());
+    }
+  }
+
+  private void sessionEnded(String reason, Step step) {
+    if (!outdated || promoted) {
+      copy.failed(reason, step.now());
+    }
+    connected = false;
+    outdated = false;
+    recovery = Optional.empty();
+    if (!copy.isBehindHead()) {
+      site.closed();
+    }
+    site.inStepBaseMoved(step);
+  }
+}

@@ -1,0 +1,47 @@
+package tidemark.core.controller;
+
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.quarantine.QuarantinedRelation;
+
+/** From the gate's session with a site's active head, or from that session's probes. */
+public sealed interface HeadEvent extends Event {
+  String site();
+
+  /** Both are zero if no head has ever been activated. */
+  record RecordRead(String site, int head, long epoch) implements HeadEvent {}
+
+  /**
+   * The session is open.
+   *
+   * @param resumedAt the head's consistent LSN if it was resumed; empty if it has to be activated
+   * @param copiesRead the copies that it sends reads to
+   */
+  record Connected(String site, long token, Optional<TimedLsn> resumedAt, List<String> copiesRead)
+      implements HeadEvent {}
+
+  record Activated(String site, TimedLsn consistent) implements HeadEvent {}
+
+  /**
+   * The outcome of a step of a schema change.
+   *
+   * @param finished false if it has to be repeated, because readers were in the way or the change
+   *     is large
+   * @param quarantined the relations that the head could not create
+   */
+  record Migrated(String site, boolean finished, List<QuarantinedRelation> quarantined)
+      implements HeadEvent {}
+
+  record Published(String site, TimedLsn consistent) implements HeadEvent {}
+
+  record Done(String site) implements HeadEvent {}
+
+  record Failed(String site, String reason) implements HeadEvent {}
+
+  /** The copy can now be {@linkplain ProbeCopy probed}. This answers no action. */
+  record ProbeConnected(String site, long token, String copy) implements HeadEvent {}
+
+  /** Answers {@link ProbeCopy}. */
+  record ProbeEnded(String site, long token, String copy, boolean answered) implements HeadEvent {}
+}

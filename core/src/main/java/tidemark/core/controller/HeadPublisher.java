@@ -1,0 +1,253 @@
+package tidemark.core.controller;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import tidemark.core.Invariant;
+import tidemark.core.log.TimedLsn;
+
+/**
+ * Keeps one of a site's heads active, and publishes there the lowest consistent LSN of the copies
+ * that it reads.
+ *
+ * <p>Two heads must never answer at once, or a client that moves from one to the other could see
+ * the LSN go back. So activating a head first raises the fencing token on the copies, which then
+ * refuse the old head. If some copy cannot be reached, the old head's lease must also expire. Only
+ * then is the {@link RecoveryTarget} set, and the new head serves once it has reached that. None of
+ * this is needed to resume the head that is already active, so readers do not notice a change of
+ * gate.
+ */
+final class HeadPublisher {
+  /** Longer than a change of gate takes. */
+  private static final long LEASE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** The lease, with room for a head's clock that runs slow. */
+  private static final long LEASE_OVER_NANOS = LEASE_NANOS * 11 / 10;
+
+  private static final long RENEW_NANOS = Duration.ofMillis(250).toNanos();
+
+  /**
+   * A session goes through these in order, and a resumed head skips to the last. A failure leads
+   * back to the first.
+   */
+  private enum Phase {
+    DISCONNECTED,
+    CONNECTING,
+    AWAITING_OLD_HEAD,
+    CATCHING_UP,
+    ACTIVE
+  }
+
+  private final ClusterState cluster;
+  private final SiteState site;
+  private final SpareHeads spares;
+  private Phase phase = Phase.DISCONNECTED;
+
+  /** The action that has yet to be answered. */
+  private Optional<HeadAction> underWay = Optional.empty();
+
+  /** The head that the latest session was for; empty before the first. */
+  private OptionalInt head = OptionalInt.empty();
+
+  private String failure = "";
+  private long recordedEpoch;
+
+  /** No lease that this or an earlier gate has granted runs from a later time. */
+  private long leasedNanos;
+
+  private long renewedNanos;
+
+  /** What the head was last told in this session: to serve, or to refuse. */
+  private Optional<Boolean> serving = Optional.empty();
+
+  /** Present from the answer to {@link HeadAction.Connect} until the session fails. */
+  private Optional<ActiveHead> session = Optional.empty();
+
+  /** Present while {@code CATCHING_UP}. */
+  private Optional<RecoveryTarget> recovery = Optional.empty();
+
+  HeadPublisher(ClusterState cluster, SiteState site, long nowNanos) {
+    this.cluster = cluster;
+    this.site = site;
+    spares = new SpareHeads(site, nowNanos);
+    leasedNanos = cluster.leadership().leaderAtNanos();
+  }
+
+  void review(Step step) {
+    if (isPublishing()) {
+      session.orElseThrow().review(step);
+    }
+    recovery.ifPresent(target -> target.review(site.publishedAtMostAsReviewed()));
+    spares.advance(step);
+    advance(step);
+  }
+
+  void copyChanged(CopyState copy, Step step) {
+    if (isPublishing()) {
+      session.orElseThrow().chooseCopy(copy.shard().number(), step);
+    }
+    if (phase != Phase.DISCONNECTED) {
+      advance(step);
+    }
+  }
+
+  void handle(SpareHeadEvent event, Step step) {
+    spares.handle(event, step);
+    advance(step);
+  }
+
+  void handle(HeadEvent event, Step step) {
+    if (event instanceof HeadEvent.ProbeConnected probe) {
+      sessionWith(probe.token()).ifPresent(active -> active.probeConnected(probe.copy(), step));
+    } else if (event instanceof HeadEvent.ProbeEnded probe) {
+      sessionWith(probe.token())
+          .ifPresent(active -> active.probeEnded(probe.copy(), probe.answered(), step));
+      copyChanged(cluster.copy(probe.copy()), step);
+    } else {
+      Invariant.check(underWay.isPresent(), "%s answers no action", event);
+      HeadAction action = underWay.get();
+      underWay = Optional.empty();
+      answered(action, event, step);
+      advance(step);
+    }
+  }
+
+  ClusterSnapshot.Heads snapshot() {
+    boolean active = phase != Phase.DISCONNECTED && phase != Phase.CONNECTING;
+    return new ClusterSnapshot.Heads(
+        active ? head : OptionalInt.empty(), failure, spares.snapshot());
+  }
+
+  private void answered(HeadAction action, HeadEvent answer, Step step) {
+    if (answer instanceof HeadEvent.Failed failed) {
+      phase = Phase.DISCONNECTED;
+      failure = failed.reason();
+      session = Optional.empty();
+      recovery = Optional.empty();
+      site.closed();
+    } else if (answer instanceof HeadEvent.RecordRead recorded) {
+      // A new gate starts with the head that readers are on; after a failure, it tries the next.
+      int next = (head.isPresent() ? head.getAsInt() + 1 : recorded.head()) % site.spec().heads();
+      head = OptionalInt.of(next);
+      recordedEpoch = recorded.epoch();
+      spares.setActive(next);
+      start(new HeadAction.Connect(site.name(), next, recordedEpoch), step);
+    } else if (answer instanceof HeadEvent.Connected connected) {
+      session = Optional.of(new ActiveHead(cluster, site, spares, connected, step.now()));
+      if (connected.resumedAt().isPresent()) {
+        begin(Phase.ACTIVE, recordedEpoch, connected.resumedAt().get(), step);
+      } else {
+        start(new HeadAction.Activate(site.name(), head.getAsInt(), connected.token()), step);
+      }
+    } else if (answer instanceof HeadEvent.Activated activated) {
+      begin(Phase.AWAITING_OLD_HEAD, session.orElseThrow().token(), activated.consistent(), step);
+    } else if (action instanceof HeadAction.Serve) {
+      site.opened();
+    } else if (action instanceof HeadAction.Refuse) {
+      site.closed();
+    } else {
+      session.orElseThrow().answered(action, answer, step).ifPresent(next -> start(next, step));
+    }
+  }
+
+  private void begin(Phase first, long epoch, TimedLsn consistent, Step step) {
+    phase = first;
+    failure = "";
+    serving = Optional.empty();
+    site.setHeadEpoch(epoch);
+    site.published(consistent, step);
+    session.orElseThrow().review(step);
+    spares.advance(step);
+    start(new HeadAction.StartProbes(site.name(), session.orElseThrow().token()), step);
+  }
+
+  /** Starts the most urgent action, if the session is free. */
+  private void advance(Step step) {
+    if (underWay.isPresent()) {
+      return;
+    }
+    if (phase == Phase.DISCONNECTED) {
+      phase = Phase.CONNECTING;
+      start(new HeadAction.ReadRecord(site.name()), step);
+      return;
+    }
+    ActiveHead active = session.orElseThrow();
+    if (phase == Phase.AWAITING_OLD_HEAD && hasOldHeadStopped(step)) {
+      phase = Phase.CATCHING_UP;
+      recovery = Optional.of(new RecoveryTarget(cluster, site));
+      active.review(step);
+    }
+    if (phase == Phase.CATCHING_UP && hasRecovered(recovery.orElseThrow(), active.applied())) {
+      phase = Phase.ACTIVE;
+      recovery = Optional.empty();
+    }
+    if (isPublishing()) {
+      active
+          .redirectReaders(step)
+          .or(() -> phase == Phase.ACTIVE ? serveOrRefuse(step) : Optional.empty())
+          .or(() -> active.publish(step))
+          .ifPresent(action -> start(action, step));
+    }
+  }
+
+  private boolean hasOldHeadStopped(Step step) {
+    return site.spec().heads() == 1
+        || site.copies().stream().allMatch(copy -> copy.fence() >= site.headEpoch())
+        || step.since(leasedNanos) >= LEASE_OVER_NANOS;
+  }
+
+  /**
+   * A site that waits for closed tables may never publish its target. But once its copies have
+   * applied that much, it cannot have published more than the last LSN at which all tables were
+   * open.
+   */
+  private boolean hasRecovered(RecoveryTarget target, TimedLsn applied) {
+    TimedLsn whole = site.publishable(applied);
+    if (target.isReachedBy(applied) && site.canShow(whole)) {
+      target.lowerTo(whole.lsn());
+    }
+    return target.isReachedBy(site.consistent());
+  }
+
+  /**
+   * A gate that is cut off together with its head keeps running, but the leases that it grants
+   * expire.
+   */
+  private Optional<HeadAction> serveOrRefuse(Step step) {
+    boolean serve = !site.readsCopyWithOtherSchema();
+    if (serving.equals(Optional.of(serve)) && step.since(renewedNanos) < RENEW_NANOS) {
+      return Optional.empty();
+    }
+    if (serving.isEmpty()) {
+      step.log(
+          "site %s is consistent and open for reading: head %s, at %s",
+          site.name(), head.getAsInt(), site.consistent());
+    }
+    serving = Optional.of(serve);
+    renewedNanos = step.now();
+    if (!serve) {
+      return Optional.of(new HeadAction.Refuse(site.name()));
+    }
+    leasedNanos = cluster.leadership().leaderAtNanos();
+    return Optional.of(
+        new HeadAction.Serve(
+            site.name(),
+            site.spec().heads() > 1
+                ? OptionalLong.of(leasedNanos + LEASE_NANOS)
+                : OptionalLong.empty()));
+  }
+
+  private void start(HeadAction action, Step step) {
+    underWay = Optional.of(action);
+    step.add(action);
+  }
+
+  private boolean isPublishing() {
+    return phase == Phase.CATCHING_UP || phase == Phase.ACTIVE;
+  }
+
+  private Optional<ActiveHead> sessionWith(long token) {
+    return session.filter(active -> active.token() == token);
+  }
+}

@@ -1,0 +1,19 @@
+package tidemark.core.controller;
+
+import java.util.Optional;
+
+/**
+ * One step of the gate's standing session with a head of a site that has several. Answered by
+ * {@link SpareHeadEvent.Maintained} or {@link SpareHeadEvent.Failed}.
+ *
+ * @param activeEpoch if the head's own epoch is lower, it must refuse readers from now on
+ * @param schema empty for the active head, whose schema is changed by {@link HeadAction}s
+ */
+public record MaintainSpareHead(String site, int head, long activeEpoch, Optional<Schema> schema)
+    implements Action {
+  /**
+   * Give the head the tables of the {@code target} catalog, unless it has a later one. It keeps
+   * every name of the {@code published} catalog, and drops no table unless that is the target.
+   */
+  public record Schema(CatalogVersion published, CatalogVersion target) {}
+}

@@ -1,0 +1,48 @@
+package tidemark.core.controller;
+
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Stops the gate for {@code tidemark pause}. Capture goes on filling the queues, and to the workers
+ * it is as if a channel had stalled.
+ *
+ * <p>The gate stops only where it is known to cover all that was ever published, so that a server
+ * which restarts meanwhile can use it as its {@link RecoveryTarget}. It stops before the pause is
+ * stored, so a stored pause is never below an apply limit that has been sent.
+ */
+final class OperatorPause {
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private record Request(long ticket, long wallClockMillis, long nanos) {}
+
+  private final ClusterState cluster;
+  private Optional<Request> waiting = Optional.empty();
+
+  OperatorPause(ClusterState cluster) {
+    this.cluster = cluster;
+  }
+
+  void requested(long wallClockMillis, Step step) {
+    waiting =
+        Optional.of(new Request(cluster.leadership().takeTicket(), wallClockMillis, step.now()));
+  }
+
+  void review(Step step) {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    Request request = waiting.get();
+    WatermarkTracker watermarks = cluster.watermarks();
+    if (cluster.leadership().isGateCurrent(request.ticket())) {
+      Pause pause =
+          watermarks.pause().orElse(new Pause(watermarks.gate(), request.wallClockMillis()));
+      watermarks.setPause(Optional.of(pause));
+      step.add(new Action.StorePause(pause));
+      waiting = Optional.empty();
+    } else if (step.since(request.nanos()) > TIMEOUT_NANOS) {
+      step.add(new Action.RefusePause());
+      waiting = Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package tidemark.core.controller;
+
+import java.util.List;
+import java.util.Map;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+
+/** From the work on a {@link RebuildAction}. */
+public sealed interface RebuildEvent extends Event {
+  String copy();
+
+  /** One frame number for each of the copy's channels. */
+  record FirstFramesRead(String copy, List<Long> firstFrames) implements RebuildEvent {}
+
+  record PlaceholdersCreated(String copy) implements RebuildEvent {}
+
+  /**
+   * During a rebuild from the source: the copies will read the queues from here on, or from a later
+   * start.
+   *
+   * @param gate as it was before the offsets were chosen
+   * @param offsets for each of the copies' channels, a place that its queue has already reached
+   */
+  record StartChosen(String copy, TimedLsn gate, Map<Integer, QueueOffset> offsets)
+      implements RebuildEvent {}
+
+  /**
+   * During a rebuild from the source: it waits for the gate to reach this LSN. Answered by {@link
+   * RebuildAction.CaptureState}.
+   */
+  record AwaitsCapture(String copy, Lsn lsn) implements RebuildEvent {}
+
+  record Finished(String copy) implements RebuildEvent {}
+
+  record Failed(String copy, String reason) implements RebuildEvent {}
+}

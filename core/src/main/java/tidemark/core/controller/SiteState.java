@@ -1,0 +1,373 @@
+package tidemark.core.controller;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tidemark.core.gate.CopyReport;
+import tidemark.core.gate.MaxSkew;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.quarantine.ClosedTableHistory;
+import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.schema.Catalog;
+
+/**
+ * What the gate knows of one site: its copies, its consistent LSN, and which copies its readers
+ * get.
+ */
+final class SiteState {
+  private static final long SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
+
+  private record Sample(long nanos, Lsn consistent) {}
+
+  private final ClusterSpec cluster;
+  private final ClusterSpec.Site spec;
+  private final List<CopyState> copies;
+  private final List<List<CopyState>> byShard;
+  private final PublishedCatalogs catalogs;
+  private final ClosedTableHistory closedTables = new ClosedTableHistory();
+
+  /** For each shard, the copy that answers readers. */
+  private final CopyState[] read;
+
+  /** The consistent LSN over the last {@link ClusterSpec#rowRetention}. */
+  private final Deque<Sample> history = new ArrayDeque<>();
+
+  private Lsn expired = Lsn.ZERO;
+
+  /**
+   * That of the server which readers connect to. It falls only when that returns with less, and
+   * refuses them.
+   */
+  private TimedLsn consistent = TimedLsn.ZERO;
+
+  /** Never falls. */
+  private TimedLsn highestPublished = TimedLsn.ZERO;
+
+  /**
+   * Whether the site has been open in this term, so that {@link #highestPublished} covers all that
+   * readers have seen.
+   */
+  private boolean wasOpen;
+
+  /** The highest LSN that this gate has proposed to any head or found there. It never falls. */
+  private Lsn highestOnHeads = Lsn.ZERO;
+
+  private Lsn publishedAtMostAsReviewed = Lsn.MAX;
+
+  /** How far all shards have applied, when that is further than the site can show. */
+  private TimedLsn appliedBeyondPublished = TimedLsn.ZERO;
+
+  /**
+   * How far the shards that are not waiting for a rebuild have applied, as of the last rebuild from
+   * the source.
+   */
+  private TimedLsn releasedByRebuild = TimedLsn.ZERO;
+
+  /**
+   * The active head's fencing token, which every copy is to adopt; zero until this gate has
+   * connected to a head.
+   */
+  private long headEpoch;
+
+  private boolean open;
+  private boolean promoted;
+  private List<QuarantinedRelation> quarantinedOnHead = List.of();
+
+  SiteState(ClusterSpec cluster, ClusterSpec.Site spec, long nowNanos) {
+    this.cluster = cluster;
+    this.spec = spec;
+    catalogs = new PublishedCatalogs(cluster.firstCatalog(), spec.waitsForClosedTables());
+    copies =
+        spec.copies().stream()
+            .map(copy -> new CopyState(spec, copy, cluster.channels(), nowNanos))
+            .toList();
+    byShard =
+        IntStream.range(0, spec.shards())
+            .mapToObj(
+                shard -> copies.stream().filter(copy -> copy.shard().number() == shard).toList())
+            .toList();
+    read = byShard.stream().map(shard -> shard.get(0)).toArray(CopyState[]::new);
+  }
+
+  ClusterSpec.Site spec() {
+    return spec;
+  }
+
+  String name() {
+    return spec.name();
+  }
+
+  boolean hasHeads() {
+    return spec.heads() > 0;
+  }
+
+  List<CopyState> copies() {
+    return copies;
+  }
+
+  List<CopyState> copiesOf(int shard) {
+    return byShard.get(shard);
+  }
+
+  PublishedCatalogs catalogs() {
+    return catalogs;
+  }
+
+  CopyState read(int shard) {
+    return read[shard];
+  }
+
+  void readFrom(CopyState copy) {
+    read[copy.shard().number()] = copy;
+  }
+
+  TimedLsn consistent() {
+    return consistent;
+  }
+
+  long headEpoch() {
+    return headEpoch;
+  }
+
+  void setHeadEpoch(long epoch) {
+    headEpoch = epoch;
+  }
+
+  void setQuarantinedOnHead(List<QuarantinedRelation> now) {
+    quarantinedOnHead = now;
+  }
+
+  /** The server that readers connect to has all that was published, and lets them in. */
+  void opened() {
+    wasOpen = true;
+    open = true;
+  }
+
+  void closed() {
+    open = false;
+  }
+
+  void promoted() {
+    promoted = true;
+  }
+
+  void published(TimedLsn now, Step step) {
+    if (!now.equals(consistent)) {
+      inStepBaseMoved(step);
+    }
+    consistent = now;
+    highestPublished = highestPublished.max(now);
+    proposedToHead(now);
+    observeClosedTables();
+    catalogs.forgetBelow(now.lsn());
+  }
+
+  /** An LSN counts as published from now on: it may be committed although the answer is lost. */
+  void proposedToHead(TimedLsn lsn) {
+    highestOnHeads = highestOnHeads.max(lsn.lsn());
+  }
+
+  /**
+   * An upper bound on all that the site has published, if this gate is still the leader; {@link
+   * Lsn#MAX} if it knows none.
+   *
+   * <p>Whatever was published, some copy of every shard had applied it. So one shard whose copies
+   * are all accounted for gives a bound, even to a gate that has never seen the head serve. The
+   * heads' own LSN gives one too, unless an apply node can have raised it without this gate, to
+   * reopen the head.
+   */
+  Lsn publishedAtMost() {
+    boolean onlyGatePublishes = spec.heads() > 1 || (hasHeads() && !cluster.hasOwnApplyNodes(spec));
+    Lsn bound = wasOpen && onlyGatePublishes ? highestOnHeads : Lsn.MAX;
+    for (List<CopyState> shard : byShard) {
+      Lsn furthest = Lsn.ZERO;
+      for (CopyState copy : shard) {
+        furthest = furthest.max(copy.publishedAtMost());
+      }
+      bound = bound.min(furthest);
+    }
+    return bound;
+  }
+
+  /** The same, computed once by {@link #review} for all copies that are reviewed in that step. */
+  Lsn publishedAtMostAsReviewed() {
+    return publishedAtMostAsReviewed;
+  }
+
+  void review(Step step) {
+    publishedAtMostAsReviewed = publishedAtMost();
+    if (history.isEmpty() || step.since(history.getLast().nanos()) > SAMPLE_NANOS) {
+      history.add(new Sample(step.now(), consistent.lsn()));
+      observeClosedTables();
+    }
+    while (!history.isEmpty()
+        && step.since(history.getFirst().nanos()) > cluster.rowRetention().toNanos()) {
+      expired = history.removeFirst().consistent();
+    }
+  }
+
+  /**
+   * How far old row versions may be removed. On a single server that is all that is published. A
+   * shard takes its snapshot after the head has read the LSN, so it keeps them for the retention
+   * time.
+   */
+  Lsn rowVersionHorizon() {
+    return hasHeads() ? expired : Lsn.MAX;
+  }
+
+  /**
+   * How far a copy may apply. In-step mode counts from the copy's own consistent LSN, which keeps
+   * its channels together whether or not the head reads it. Behind a head it also counts from the
+   * site's, which keeps the shards together.
+   */
+  TimedLsn applyLimit(CopyState copy) {
+    TimedLsn own = copy.confirmed();
+    return cluster.skew().limit(hasHeads() ? own.floor(applied().max(releasedByRebuild)) : own);
+  }
+
+  /** Something that {@link #applyLimit} counts from has changed. */
+  void inStepBaseMoved(Step step) {
+    if (!cluster.skew().equals(MaxSkew.UNLIMITED)) {
+      step.applyLimitsChanged();
+    }
+  }
+
+  /**
+   * All shards have come this far, though the site cannot show it yet. In-step mode counts from
+   * here meanwhile, or they could never get to where it can.
+   */
+  void appliedBeyondPublished(TimedLsn applied, Step step) {
+    if (!applied.equals(appliedBeyondPublished)) {
+      appliedBeyondPublished = applied;
+      inStepBaseMoved(step);
+    }
+  }
+
+  /**
+   * A rebuild has let go of the frames up to here, so in-step mode must let the other shards pass
+   * them too.
+   */
+  void releasedByRebuild(TimedLsn applied, Step step) {
+    releasedByRebuild = applied;
+    inStepBaseMoved(step);
+  }
+
+  /** What the site may publish once all its shards have applied this much. */
+  TimedLsn publishable(TimedLsn applied) {
+    return spec.waitsForClosedTables() ? lastWhole(applied) : applied;
+  }
+
+  /** A copy that was filled from the source cannot show what came before its snapshot. */
+  boolean canShow(TimedLsn lsn) {
+    for (CopyState copy : read) {
+      if (!lsn.lsn().covers(copy.floor())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Whether the head reads a copy that is known to lack the views of the published schema. Such a
+   * copy refuses the head's connections, so the head had better refuse its readers with SQLSTATE
+   * 40001.
+   */
+  boolean readsCopyWithOtherSchema() {
+    Lsn changed = lastSchemaChange();
+    for (CopyState copy : read) {
+      if (copy.isKnownToBeBelow(changed)
+          || (copy.views().isPresent() && !hasPublishedViews(copy))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * False if the copy is below the last published schema change, as after an old disk, or has just
+   * been built with a later schema.
+   */
+  boolean hasPublishedViews(CopyState copy) {
+    return copy.views().isPresent()
+        && copy.consistent().lsn().covers(lastSchemaChange())
+        && (consistent.lsn().covers(copy.floor())
+            || copy.views().get().fingerprint().equals(publishedCatalog().viewsFingerprint()));
+  }
+
+  CatalogVersion publishedCatalog() {
+    return catalogs.at(consistent.lsn());
+  }
+
+  List<CopyReport> reports(long nowNanos) {
+    // Rows moved by key updates below this LSN may be unavailable: a shard that was filled from a
+    // snapshot never stored them, and the others may have removed them.
+    Lsn floor = copies.stream().map(CopyState::floor).reduce(consistent.lsn(), Lsn::max);
+    return copies.stream()
+        .map(copy -> copy.report(floor, cluster.giveUp(), promoted, nowNanos))
+        .toList();
+  }
+
+  ClusterSnapshot.Site snapshot(
+      WatermarkTracker watermarks,
+      List<ClusterSnapshot.Copy> copySnapshots,
+      ClusterSnapshot.Heads heads) {
+    TimedLsn frontier = spec.waitsForClosedTables() ? applied() : consistent;
+    return new ClusterSnapshot.Site(
+        spec,
+        consistent,
+        Optional.of(highestPublished.lsn()).filter(lsn -> wasOpen && !lsn.equals(Lsn.ZERO)),
+        watermarks.gateOf(spec),
+        watermarks.heldAt(spec),
+        open && Arrays.stream(read).noneMatch(CopyState::hasFailed),
+        promoted,
+        new ClusterSnapshot.Frontier(
+            frontier, closedTables.dated(readableAt(frontier)), lastWhole(frontier)),
+        catalogs.copy(),
+        heads,
+        copySnapshots,
+        Arrays.stream(read).map(copy -> copySnapshots.get(copies.indexOf(copy))).toList());
+  }
+
+  /** How far all shards have come, whether or not the site shows it. */
+  private TimedLsn applied() {
+    return consistent.max(appliedBeyondPublished);
+  }
+
+  private Lsn lastSchemaChange() {
+    return publishedCatalog().since().min(consistent.lsn());
+  }
+
+  private void observeClosedTables() {
+    if (!spec.waitsForClosedTables() && (!closedTables.isEmpty() || !quarantined().isEmpty())) {
+      closedTables.observe(readableAt(consistent), recordedWhole(consistent));
+    }
+  }
+
+  /** The last LSN up to this one at which no table was closed; zero if there was none. */
+  private TimedLsn lastWhole(TimedLsn applied) {
+    return closedTables.lastWhole(recordedWhole(applied));
+  }
+
+  private TimedLsn recordedWhole(TimedLsn applied) {
+    return QuarantinedRelation.lastWhole(applied, quarantined(), lsn -> catalogs.at(lsn).catalog());
+  }
+
+  private Catalog readableAt(TimedLsn at) {
+    return QuarantinedRelation.closeIn(catalogs.at(at.lsn()).catalog(), at.lsn(), quarantined());
+  }
+
+  /** What the head, or a copy that it reads, has closed by itself. */
+  private List<QuarantinedRelation> quarantined() {
+    List<QuarantinedRelation> all = new ArrayList<>(quarantinedOnHead);
+    for (CopyState copy : read) {
+      all.addAll(copy.quarantined());
+    }
+    return all;
+  }
+}
