@@ -1,6 +1,7 @@
 package tidemark.node.io.source.objects;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ import tidemark.node.base.postgres.Sql;
  * replaced attempt can never remove what its successor made.
  */
 public final class SourceObjects {
+  private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(5);
   private static final Pattern NAME = Pattern.compile("tidemark_([0-9a-f]{12})_(\\d+)");
 
   private static final RateLimitedLog BUSY =
@@ -319,13 +321,15 @@ public final class SourceObjects {
     session.call(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND usename = session_user",
         "tidemark " + physicalReader(name));
-    for (int timeoutMillis : new int[] {200, 5000}) {
-      session.call(
-          "SELECT pg_terminate_backend(active_pid, ?) FROM pg_replication_slots"
-              + " WHERE slot_name = ? AND active",
-          timeoutMillis,
-          name);
-    }
+    // pg_terminate_backend can wait by itself, but looks only every 100 ms, and signals only once.
+    String terminate =
+        "SELECT pg_terminate_backend(active_pid), pg_sleep(0.01) FROM pg_replication_slots"
+            + " WHERE slot_name = ? AND active";
+    long deadline = System.nanoTime() + EVICTION_TIMEOUT.toNanos();
+    boolean held;
+    do {
+      held = !session.texts(terminate, name).isEmpty();
+    } while (held && System.nanoTime() - deadline < 0);
   }
 
   /** The purpose, in {@code application_name}, of a connection that streams the physical WAL. */

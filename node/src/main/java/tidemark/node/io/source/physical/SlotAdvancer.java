@@ -38,9 +38,6 @@ final class SlotAdvancer {
   /** The walsender that held the slot may take a moment to exit. */
   private static final int TRIES_WHILE_IN_USE = 10;
 
-  /** After this much WAL the source is asked for a new place at which decoding can restart. */
-  private static final long RESTART_POINT_BYTES = 4 << 20;
-
   private static final Map<Integer, Integer> FIRST_SAFE_MINOR_RELEASES =
       Map.of(15, 13, 16, 9, 17, 5);
 
@@ -54,10 +51,6 @@ final class SlotAdvancer {
       WHERE pronamespace = 'pg_catalog'::regnamespace AND NOT has_function_privilege(oid, 'EXECUTE')
         AND proname IN ('pg_replication_slot_advance', 'pg_logical_slot_peek_binary_changes')""";
 
-  /** The function exists from PostgreSQL 16 on, and needs a grant. */
-  private static final String MAY_LOG_SNAPSHOT =
-      "SELECT has_function_privilege(to_regprocedure('pg_log_standby_snapshot()'), 'EXECUTE')";
-
   private final SlotAccess access;
   private final PhysicalDecoding decoding;
   private final SampleAudit audit = new SampleAudit();
@@ -68,7 +61,6 @@ final class SlotAdvancer {
   // For its own thread.
   private Lsn advanced = Lsn.ZERO;
   private long advancedNanos = System.nanoTime();
-  private Lsn lastRestartPoint = Lsn.ZERO;
 
   SlotAdvancer(SlotAccess access, PhysicalDecoding decoding, Lsn released) {
     this.access = access;
@@ -116,7 +108,6 @@ final class SlotAdvancer {
   private PhysicalFailure keepAdvancing(Session session) throws SQLException, InterruptedException {
     // An advance takes as long as the WAL is that an open transaction has kept.
     session.withNetworkTimeout(Duration.ZERO);
-    boolean mayLogSnapshot = session.queryBoolean(MAY_LOG_SNAPSHOT);
     int timesInUse = 0;
     for (long pauseMillis = 0; ; ) {
       Thread.sleep(Math.max(SHORTEST_PAUSE.toMillis(), pauseMillis));
@@ -135,9 +126,6 @@ final class SlotAdvancer {
         long began = System.nanoTime();
         advance(session, audit.holdBack(target));
         pauseMillis = PAUSE_FACTOR * (System.nanoTime() - began) / 1_000_000;
-        if (mayLogSnapshot && target.bits() - lastRestartPoint.bits() > RESTART_POINT_BYTES) {
-          lastRestartPoint = session.lsn("SELECT pg_log_standby_snapshot()");
-        }
         timesInUse = 0;
       } catch (SQLException e) {
         if (!PhysicalFailure.isSlotInUse(e) || ++timesInUse == TRIES_WHILE_IN_USE) {

@@ -12,4 +12,9 @@ BEGIN
     END IF;
     EXECUTE format('GRANT rds_replication TO %I', {role});
   END;
+  BEGIN
+    EXECUTE format('GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot() TO %I', {role});
+  EXCEPTION WHEN insufficient_privilege OR undefined_function THEN
+    NULL; -- PostgreSQL 15 lacks it, and a hosted service may withhold it. A failover of capture then takes longer.
+  END;
 END
