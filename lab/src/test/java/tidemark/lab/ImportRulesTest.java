@@ -106,7 +106,7 @@ class ImportRulesTest {
   @Test
   void nodesLayersDependOnlyDownward() {
     List<String> layers =
-        List.of("command", "role", "bootstrap", "status", "embedded", "io", "base");
+        List.of("command", "role", "bootstrap", "status", "io", "embedded", "base");
     for (int upper = 0; upper < layers.size(); upper++) {
       for (String lower : layers.subList(upper + 1, layers.size())) {
         noClasses()
@@ -124,6 +124,24 @@ class ImportRulesTest {
         .should()
         .resideInAnyPackage(
             layers.stream().map(layer -> "tidemark.node." + layer + "..").toArray(String[]::new))
+        .check(ALL);
+  }
+
+  /** A placement policy is the one thing that BookKeeper means its users to extend. */
+  @Test
+  void onlyEmbeddedPatchesBookKeeperOrZooKeeper() {
+    DescribedPredicate<JavaClass> libraryClass =
+        resideInAnyPackage("org.apache.bookkeeper..", "org.apache.zookeeper..");
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("tidemark.node.embedded..")
+        .and()
+        .doNotHaveSimpleName("LedgerPlacementPolicy")
+        .should()
+        .beAssignableTo(libraryClass)
+        .orShould()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.zookeeper.server..")
         .check(ALL);
   }
 

@@ -15,7 +15,6 @@ import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
-import tidemark.node.embedded.bookkeeper.QueueServer;
 import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
 import tidemark.node.io.cluster.LiveNodes;
 import tidemark.node.io.cluster.NodeLinkServer;
@@ -24,6 +23,7 @@ import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.role.apply.ApplyRole;
 import tidemark.node.role.capture.CaptureRole;
 import tidemark.node.role.gate.GateRole;
+import tidemark.node.role.queue.QueueServer;
 import tidemark.node.status.StatusServer;
 
 /** A running member of a cluster. {@code run} is a cluster of one. */

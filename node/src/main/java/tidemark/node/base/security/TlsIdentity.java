@@ -134,7 +134,7 @@ public final class TlsIdentity {
    * The TLS context for BookKeeper. Bookies use BoringSSL where Netty can load it. Clients must
    * not: it decrypts into direct buffers, and BookKeeper fails to release some responses.
    */
-  SslContext forNetty(boolean server) throws SSLException {
+  public SslContext forNetty(boolean server) throws SSLException {
     SslContextBuilder builder =
         server
             ? SslContextBuilder.forServer(keys).clientAuth(ClientAuth.REQUIRE).startTls(true)

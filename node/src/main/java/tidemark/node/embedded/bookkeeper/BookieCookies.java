@@ -16,7 +16,7 @@ import tidemark.node.base.config.ConfigException;
  * writes them, and then stores a duplicate in ZooKeeper. It refuses to start if the files do not
  * match that duplicate, or the directory.
  */
-final class BookieCookies {
+public final class BookieCookies {
   private static final String NAME = "VERSION";
   private static final Pattern FOLDER = Pattern.compile("journalDir: \"([^\\\\]*)/journal\"");
 
@@ -25,13 +25,13 @@ final class BookieCookies {
   /**
    * Clears what a first start left if it was cut short. Only for a bookie that is not registered.
    */
-  static void removeIfUnused(Path folder) throws IOException {
+  public static void removeIfUnused(Path folder) throws IOException {
     if (isUnused(folder)) {
       FileUtils.cleanDirectory(folder.toFile());
     }
   }
 
-  static boolean isUnused(Path folder) throws IOException {
+  public static boolean isUnused(Path folder) throws IOException {
     try (Stream<Path> all = Files.walk(folder)) {
       return all.filter(Files::isRegularFile).allMatch(file -> file.endsWith(NAME));
     }
@@ -41,7 +41,7 @@ final class BookieCookies {
    * Syncs the cookies. BookKeeper does not, so a power loss could leave a bookie that it does not
    * recognise.
    */
-  static void sync(Path folder) throws IOException {
+  public static void sync(Path folder) throws IOException {
     for (String part : List.of("journal", "ledgers")) {
       Path cookie = folder.resolve(part).resolve("current").resolve(NAME);
       for (Path path = cookie; path.startsWith(folder.getParent()); path = path.getParent()) {
@@ -52,7 +52,7 @@ final class BookieCookies {
     }
   }
 
-  static void checkNotMoved(Path folder) throws IOException {
+  public static void checkNotMoved(Path folder) throws IOException {
     Path cookie = folder.resolve("journal").resolve("current").resolve(NAME);
     Matcher made = FOLDER.matcher(Files.exists(cookie) ? Files.readString(cookie) : "");
     if (made.find() && !made.group(1).equals(folder.toString())) {

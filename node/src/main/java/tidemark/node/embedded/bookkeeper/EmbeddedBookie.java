@@ -27,7 +27,7 @@ import tidemark.node.base.task.Scope;
  * is ready. BookKeeper's own server opens the port first, which someone doing a rolling restart
  * would take as the sign to stop the next node.
  */
-final class EmbeddedBookie {
+public final class EmbeddedBookie {
   private static final StatsLogger NO_STATISTICS = NullStatsLogger.INSTANCE;
 
   private final Scope scope;
@@ -39,7 +39,7 @@ final class EmbeddedBookie {
   private volatile boolean closing;
 
   /** Opens the storage. */
-  EmbeddedBookie(Scope scope, ServerConfiguration settings) throws Exception {
+  public EmbeddedBookie(Scope scope, ServerConfiguration settings) throws Exception {
     this.scope = scope;
     this.settings = settings;
     MetadataBookieDriver driver =
@@ -58,14 +58,14 @@ final class EmbeddedBookie {
     scope.own(this::close);
   }
 
-  Bookie bookie() {
+  public Bookie bookie() {
     return bookie;
   }
 
-  /** Replays the journal, registers, and then listens. */
-  void start() throws Exception {
+  /** Replays the journal, registers, and then listens. All ledgers must have this master key. */
+  public void start(byte[] masterKey) throws Exception {
     for (Journal journal : bookie.getJournals()) {
-      JournalKeys.repair(journal);
+      JournalKeys.repair(journal, masterKey);
     }
     bookie.start();
     check();
@@ -77,7 +77,7 @@ final class EmbeddedBookie {
   }
 
   /** Throws if it has failed. */
-  void check() throws IOException {
+  public void check() throws IOException {
     storage.check();
     if (!bookie.isRunning()) {
       throw new IOException(

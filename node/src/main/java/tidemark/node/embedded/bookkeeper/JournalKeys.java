@@ -4,11 +4,9 @@ import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.Journal;
 import org.apache.bookkeeper.bookie.LogMark;
-import tidemark.node.io.queue.LedgerClient;
 
 /**
  * Repairs a ledger's master key where the bookie's journal was cut short in the middle of it.
@@ -28,8 +26,7 @@ final class JournalKeys {
   private JournalKeys() {}
 
   /** Must run before the journal is replayed. */
-  static void repair(Journal journal) throws IOException, GeneralSecurityException {
-    byte[] key = LedgerClient.key();
+  static void repair(Journal journal, byte[] key) throws IOException {
     byte[] whole =
         ByteBuffer.allocate(Integer.BYTES + key.length).putInt(key.length).put(key).array();
     LogMark logMark = journal.getLastLogMark().getCurMark();

@@ -92,7 +92,7 @@ final class PatchedLedgerStorage extends DbLedgerStorage {
   }
 
   /**
-   * A ledger in limbo takes entries: {@link LedgerRepair} has fenced it again if it ever was
+   * A ledger in limbo takes entries: {@code LedgerRepair} has fenced it again if it ever was
    * fenced.
    */
   @Override

@@ -17,8 +17,6 @@ import org.apache.zookeeper.server.embedded.ZooKeeperServerEmbedded;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
-import tidemark.node.base.security.GuardedQuorumPeer;
-import tidemark.node.base.security.ZooKeeperClientPort;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 

@@ -14,7 +14,6 @@ import org.apache.zookeeper.server.quorum.Vote;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.node.RateLimitedLog;
-import tidemark.node.base.security.GuardedQuorumPeer;
 
 /**
  * A ZooKeeper server that assumes its disk is old or empty until it has caught up with a leader

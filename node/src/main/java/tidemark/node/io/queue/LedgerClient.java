@@ -32,6 +32,7 @@ import tidemark.node.base.config.ExternalServices;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.embedded.bookkeeper.UnpackedLibraries;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /** A node's BookKeeper client. It connects when it is first needed. */

@@ -14,9 +14,10 @@ import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
 import org.apache.zookeeper.KeeperException;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
-import tidemark.node.base.security.BookKeeperTls;
 import tidemark.node.base.security.ExistingTls;
 import tidemark.node.base.task.Scope;
+import tidemark.node.embedded.bookkeeper.BookKeeperTls;
+import tidemark.node.embedded.bookkeeper.HeapBuffers;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /** A connected BookKeeper client, and how it is set up. */

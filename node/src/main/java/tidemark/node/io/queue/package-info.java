@@ -14,6 +14,6 @@
  * ledger. From then on its predecessor can neither append to that ledger nor add another.
  *
  * <p>This package is the BookKeeper client's side. The embedded bookies are in {@code
- * tidemark.node.embedded.bookkeeper}.
+ * tidemark.node.role.queue}.
  */
 package tidemark.node.io.queue;

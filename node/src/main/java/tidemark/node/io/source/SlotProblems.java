@@ -5,7 +5,7 @@ import tidemark.core.log.Lsn;
 import tidemark.node.base.config.ConfigException;
 
 /** The ways in which a source can stop being the one that we were reading. */
-final class SlotProblems {
+public final class SlotProblems {
   private static final String RESYNC =
       "Run \"tidemark resync --all\", which copies the tables again and keeps the replica's grants"
           + " and your own objects.";
@@ -16,7 +16,7 @@ final class SlotProblems {
 
   private SlotProblems() {}
 
-  static void checkSystem(Source.Slot slot, String system) {
+  public static void checkSystem(Source.Slot slot, String system) {
     if (!slot.system().equals(system)) {
       throw new ConfigException(
           "the source is not the one that the replica was copied from",
@@ -34,7 +34,7 @@ final class SlotProblems {
     }
   }
 
-  static void checkNotAhead(Lsn released, Lsn needed) {
+  public static void checkNotAhead(Lsn released, Lsn needed) {
     if (!needed.covers(released)) {
       throw new ProblemException(
           "the source has released log that is in neither the queues nor the replica's reach",

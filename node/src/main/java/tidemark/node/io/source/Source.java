@@ -257,7 +257,7 @@ public interface Source {
   /** A source whose streams take turns with another decoder, if it is a PostgreSQL server. */
   static Source of(Config config, Optional<DecoderSwitch> decoderSwitch) {
     return config.source() instanceof SourceUri.Generator generator
-        ? new GeneratorSource(generator)
+        ? GeneratorProvider.find().sourceAt(generator)
         : new PostgresSource((DatabaseUri) config.source(), config, decoderSwitch);
   }
 }

@@ -106,7 +106,7 @@ class TornKeyTest {
     settings.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 2);
     settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 2);
     EmbeddedBookie server = new EmbeddedBookie(scope, settings);
-    server.start();
+    server.start(LedgerClient.key());
     return server.bookie();
   }
 

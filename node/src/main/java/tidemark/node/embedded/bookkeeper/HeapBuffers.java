@@ -1,4 +1,4 @@
-package tidemark.node.io.queue;
+package tidemark.node.embedded.bookkeeper;
 
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
@@ -12,7 +12,7 @@ import io.netty.buffer.UnpooledHeapByteBuf;
  * With pooled buffers, a node that drains a backlog from slow bookies runs out of direct memory
  * within a minute, and then cannot read at all.
  */
-final class HeapBuffers extends AbstractByteBufAllocator {
+public final class HeapBuffers extends AbstractByteBufAllocator {
   @Override
   public ByteBuf ioBuffer(int initialCapacity) {
     return heapBuffer(initialCapacity);

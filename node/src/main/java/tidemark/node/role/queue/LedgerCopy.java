@@ -1,4 +1,4 @@
-package tidemark.node.embedded.bookkeeper;
+package tidemark.node.role.queue;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

@@ -1,4 +1,4 @@
-package tidemark.node.base.security;
+package tidemark.node.embedded.bookkeeper;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,6 +11,7 @@ import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.tls.SecurityException;
 import org.apache.bookkeeper.tls.SecurityHandlerFactory;
+import tidemark.node.base.security.TlsIdentity;
 
 /**
  * TLS for BookKeeper, with this process's {@link TlsIdentity}. Public because BookKeeper

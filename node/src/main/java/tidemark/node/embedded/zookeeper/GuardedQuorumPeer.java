@@ -1,4 +1,4 @@
-package tidemark.node.base.security;
+package tidemark.node.embedded.zookeeper;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +18,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 import org.apache.zookeeper.util.ServiceUtils;
+import tidemark.node.base.security.HandshakeLimiter;
 import tidemark.node.base.task.Scope;
 
 /**
@@ -27,23 +28,23 @@ import tidemark.node.base.task.Scope;
  * <p>ZooKeeper handles the handshakes on its election port one at a time, so a few idle connections
  * keep every voter out, with or without TLS. Here each handshake has its own thread.
  */
-public class GuardedQuorumPeer extends QuorumPeer {
+class GuardedQuorumPeer extends QuorumPeer {
   private static final int MAX_HANDSHAKES = 32;
 
   private final CompletableFuture<Void> started;
 
   /** A subclass's constructor. */
   @FunctionalInterface
-  public interface Maker {
+  interface Maker {
     GuardedQuorumPeer make(CompletableFuture<Void> started) throws SaslException;
   }
 
-  protected GuardedQuorumPeer(CompletableFuture<Void> started) throws SaslException {
+  GuardedQuorumPeer(CompletableFuture<Void> started) throws SaslException {
     this.started = started;
   }
 
   /** Returns once the peer has loaded its data and listens. It stops with the scope. */
-  public static void start(Scope scope, Properties settings, Maker maker) throws Exception {
+  static void start(Scope scope, Properties settings, Maker maker) throws Exception {
     QuorumPeerConfig config = new QuorumPeerConfig();
     config.parseProperties(settings);
     // ZooKeeper must not carry on as if a snapshot had been written. Throwing instead of exiting

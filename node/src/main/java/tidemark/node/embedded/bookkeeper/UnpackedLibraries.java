@@ -1,4 +1,4 @@
-package tidemark.node.io.queue;
+package tidemark.node.embedded.bookkeeper;
 
 import com.scurrilous.circe.checksum.Crc32cIntChecksum;
 import io.netty.buffer.Unpooled;

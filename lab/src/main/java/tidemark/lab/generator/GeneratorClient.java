@@ -1,4 +1,4 @@
-package tidemark.node.io.source;
+package tidemark.lab.generator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -25,9 +25,14 @@ import tidemark.node.Json;
 import tidemark.node.base.config.SourceUri;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.GeneratorProvider;
+import tidemark.node.io.source.SlotProblems;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.WalFingerprint;
+import tidemark.node.io.source.WalPositionProbe;
 
-/** The client's side of {@code docs/generator-protocol.md}. */
-final class GeneratorSource implements Source {
+/** A node's side of {@code docs/generator-protocol.md}. */
+public final class GeneratorClient implements Source {
   private static final int SILENCE_MILLIS = 10_000;
   private static final int MAX_BLOCK_BYTES = 1 << 28;
   private static final int PIECES = 4;
@@ -35,6 +40,14 @@ final class GeneratorSource implements Source {
 
   /** Before its first row, the generator plays its WAL from the start. */
   private static final int COPY_SILENCE_MILLIS = 300_000;
+
+  /** Public because a node finds it with a {@link java.util.ServiceLoader}. */
+  public static final class Provider implements GeneratorProvider {
+    @Override
+    public Source sourceAt(SourceUri.Generator uri) {
+      return new GeneratorClient(uri, new byte[0]);
+    }
+  }
 
   private record Description(String system, Lsn released, Catalog catalog) {}
 
@@ -45,11 +58,7 @@ final class GeneratorSource implements Source {
    */
   private final byte[] limit;
 
-  GeneratorSource(SourceUri.Generator uri) {
-    this(uri, new byte[0]);
-  }
-
-  private GeneratorSource(SourceUri.Generator uri, byte[] limit) {
+  private GeneratorClient(SourceUri.Generator uri, byte[] limit) {
     this.uri = uri;
     this.limit = limit;
   }
@@ -60,7 +69,7 @@ final class GeneratorSource implements Source {
     ByteWriter request =
         new ByteWriter(json.length).int32(partition.number()).int32(partition.count());
     request.int32(json.length).bytes(json, 0, json.length);
-    return partition.count() == 1 ? this : new GeneratorSource(uri, request.toArray());
+    return partition.count() == 1 ? this : new GeneratorClient(uri, request.toArray());
   }
 
   @Override

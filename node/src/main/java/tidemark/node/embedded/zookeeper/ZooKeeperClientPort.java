@@ -1,4 +1,4 @@
-package tidemark.node.base.security;
+package tidemark.node.embedded.zookeeper;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,6 +9,8 @@ import org.apache.zookeeper.server.NIOServerCnxn;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.security.HandshakeLimiter;
+import tidemark.node.base.security.TlsIdentity;
 
 /**
  * ZooKeeper's client port. Without TLS, ZooKeeper allocates up to a megabyte for whatever length

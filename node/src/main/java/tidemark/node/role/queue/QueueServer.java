@@ -1,4 +1,4 @@
-package tidemark.node.embedded.bookkeeper;
+package tidemark.node.role.queue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,13 +13,15 @@ import tidemark.core.ProblemException;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.NodeConfig;
-import tidemark.node.base.security.BookKeeperTls;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.embedded.bookkeeper.BookKeeperTls;
+import tidemark.node.embedded.bookkeeper.BookieCookies;
+import tidemark.node.embedded.bookkeeper.EmbeddedBookie;
+import tidemark.node.embedded.bookkeeper.UnpackedLibraries;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.QueueClient;
-import tidemark.node.io.queue.UnpackedLibraries;
 
 /** The queue role: a BookKeeper storage node (a bookie) in this process. */
 public final class QueueServer {
@@ -69,13 +71,13 @@ public final class QueueServer {
     if (config.queue().replicationFactor() > 1) {
       LedgerRepair repair =
           new LedgerRepair(ledgers, server.bookie(), BookieId.parse(settings.getBookieId()));
-      server.start();
+      server.start(LedgerClient.key());
       // A nested scope ends first, so the storage is not closed while the repair uses it.
       scope
           .own(new Scope())
           .spawnWithRetry(new Retry("repairing the queues"), unused -> repair.run());
     } else {
-      server.start();
+      server.start(LedgerClient.key());
     }
     while (true) {
       server.check();

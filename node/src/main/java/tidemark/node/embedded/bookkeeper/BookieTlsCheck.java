@@ -1,4 +1,4 @@
-package tidemark.node.base.security;
+package tidemark.node.embedded.bookkeeper;
 
 import java.io.Closeable;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +11,7 @@ import org.apache.bookkeeper.auth.BookieAuthProvider;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieConnectionPeer;
+import tidemark.node.base.security.HandshakeLimiter;
 
 /**
  * Lets only cluster members use a bookie. BookKeeper's TLS is an upgrade that the client requests,

@@ -1,4 +1,4 @@
-package tidemark.node.embedded.bookkeeper;
+package tidemark.node.role.queue;
 
 import java.time.Duration;
 import java.util.ArrayList;
