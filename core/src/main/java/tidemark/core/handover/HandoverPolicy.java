@@ -13,7 +13,7 @@ import tidemark.core.log.Lsn;
  */
 public final class HandoverPolicy {
   static final Duration FIRST_PAUSE = Duration.ofMillis(100);
-  static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+  public static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
   /**
    * After this long at work, with some progress, giving up no longer counts as a repeated failure.
@@ -44,6 +44,7 @@ public final class HandoverPolicy {
    */
   public record NextTry(Duration pause, Lsn notBefore) {}
 
+  private final Duration longestPause;
   private State state = State.PREPARING;
   private String obstacle = "";
   private String lastFallback = "";
@@ -54,6 +55,14 @@ public final class HandoverPolicy {
   private long auditedTransactions;
   private long pauseNanos;
   private long sinceNanos;
+
+  public HandoverPolicy() {
+    this(LONGEST_PAUSE);
+  }
+
+  public HandoverPolicy(Duration longestPause) {
+    this.longestPause = longestPause;
+  }
 
   /** A walsender has been started. Returns when the physical decoder may try, if at all. */
   public Optional<NextTry> walsenderStarted(long nowNanos) {
@@ -101,7 +110,7 @@ public final class HandoverPolicy {
     pauseNanos =
         wasStable || pauseNanos == 0
             ? FIRST_PAUSE.toNanos()
-            : Math.min(2 * pauseNanos, LONGEST_PAUSE.toNanos());
+            : Math.min(2 * pauseNanos, longestPause.toNanos());
     if (state == State.PHYSICAL) {
       fallbacks++;
       lastFallback = reason;

@@ -416,6 +416,24 @@ class SchemaTrackingTest {
     assertNeverWrong("TABLE pairs");
   }
 
+  /** The source's index is not rebuilt, so its rows can become equal, or impossible to compare. */
+  @Test
+  void aKeyOfACompositeTypeIsNotReliedOn() {
+    source.execute(
+        "CREATE TYPE code AS (a int, b int); CREATE DOMAIN codes AS code[]",
+        "CREATE TABLE coded (k code PRIMARY KEY, v int); INSERT INTO coded VALUES ('(1,1)', 1), ('(1,2)', 2), ('(1,3)', 3)",
+        "CREATE TABLE nested (k int PRIMARY KEY, v int); INSERT INTO nested VALUES (1, 1), (2, 2), (3, 3)",
+        "ALTER TABLE nested ALTER k TYPE codes USING ARRAY[ROW(1, k)::code]");
+    for (String change : List.of("DROP ATTRIBUTE b", "ADD ATTRIBUTE j json")) {
+      source.execute("ALTER TYPE code " + change);
+      for (String table : List.of("coded", "nested")) {
+        assertNeverWrong("TABLE " + table + " ORDER BY v");
+        source.execute("DELETE FROM %1$s WHERE v = (SELECT min(v) FROM %1$s)".formatted(table));
+        assertNeverWrong("TABLE " + table + " ORDER BY v");
+      }
+    }
+  }
+
   @Test
   void theComparisonFindsWhatNoTriggerReported() {
     String triggers =

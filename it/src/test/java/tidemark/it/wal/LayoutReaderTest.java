@@ -145,6 +145,18 @@ class LayoutReaderTest {
         .hasFieldOrPropertyWithValue("reason", Reason.UNSUPPORTED_TABLE);
   }
 
+  /** Only PostgreSQL 15 can do this, and it keeps the view in the publication. */
+  @Test
+  void aPublishedTableThatBecameAViewIsLeftOut() throws SQLException {
+    Database old = Servers.newDatabase(Postgres.Version.V15);
+    old.execute(
+        "CREATE TABLE t (id int); CREATE TABLE viewed (id int)",
+        "CREATE PUBLICATION first FOR TABLE t; CREATE PUBLICATION second FOR TABLE viewed",
+        "CREATE RULE \"_RETURN\" AS ON SELECT TO viewed DO INSTEAD SELECT 1 AS id");
+
+    assertThat(table(LayoutReader.read(open(old), PUBLICATIONS)).name()).isEqualTo("t");
+  }
+
   @Test
   void anotherEncodingIsRefused() throws SQLException {
     database.execute("CREATE DATABASE latin TEMPLATE template0 ENCODING 'LATIN1'");

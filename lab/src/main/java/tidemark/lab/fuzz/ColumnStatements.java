@@ -71,7 +71,18 @@ final class ColumnStatements {
   }
 
   List<Option> unloggedAmongOtherActions() {
-    return List.of(onRoot(1, table -> "SET UNLOGGED, " + anyAction(table)));
+    return List.of(
+        onRoot(
+            1,
+            table -> "SET UNLOGGED" + (mayCombineRewrite(table) ? ", " + anyAction(table) : "")));
+  }
+
+  /**
+   * PostgreSQL takes {@code SET UNLOGGED} and {@code SET ACCESS METHOD} for a rewrite of a
+   * partitioned table too, and never builds an index that the same command adds to the partitions.
+   */
+  private static boolean mayCombineRewrite(Table table) {
+    return !table.partitioned();
   }
 
   /** Statements that cannot run inside a transaction. */
@@ -119,7 +130,10 @@ final class ColumnStatements {
             this::dropConstraint,
             unused -> "REPLICA IDENTITY " + random.oneOf("FULL", "DEFAULT", "NOTHING"),
             unused ->
-                random.oneOf("SET LOGGED", "SET TABLESPACE spare", "SET ACCESS METHOD heap2"));
+                random.oneOf(
+                    "SET LOGGED",
+                    "SET TABLESPACE spare",
+                    mayCombineRewrite(table) ? "SET ACCESS METHOD heap2" : "SET LOGGED"));
     return random.pick(actions).apply(table);
   }
 

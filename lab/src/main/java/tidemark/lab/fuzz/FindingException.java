@@ -19,6 +19,8 @@ final class FindingException extends RuntimeException {
     CLOSED_FOR_NEW_PARTITION,
     /** {@code tidemark verify} reported a difference that no reader saw. */
     VERIFY_DIFFERS,
+    /** The audit of the physical decoder found a message that is not the walsender's. */
+    DECODER_MISMATCH,
     /** A statement on the source failed because of Tidemark. */
     SOURCE_ERROR,
     /** A statement on the source waited for a lock because of Tidemark. */

@@ -20,6 +20,7 @@ final class FuzzCounts {
     STATEMENTS_WAITED_FOR_TIDEMARK,
     COMMITS,
     KILLS,
+    PHYSICAL_DECODER_TAKEOVERS,
     /** Answers of one table each. */
     READS_COMPARED,
     /** The table was locked on the source when its state was recorded. */

@@ -120,7 +120,8 @@ final class StepRunner implements AutoCloseable {
         LocalCluster.between(source.uri(), replica)
             .shape(ONE_NODE)
             .channels(4)
-            .jvmOption("-XX:TieredStopAtLevel=1");
+            .jvmOption("-XX:TieredStopAtLevel=1")
+            .jvmOption("-Dtidemark.longestHandoverPauseMillis=100");
     launcher.ifPresent(cluster::launcher);
     tidemark = cluster.start();
 
@@ -264,6 +265,20 @@ final class StepRunner implements AutoCloseable {
     if (!await(() -> !verify.isAlive()) || verify.log().contains("\"verdict\":\"different\"")) {
       throw new FindingException(
           Kind.VERIFY_DIFFERS, "verify found a difference, or did not end: " + verify.log());
+    }
+    checkDecoderAudit();
+  }
+
+  /** A difference has its tables resynced, so readers may never have met it. */
+  private void checkDecoderAudit() {
+    for (ChildProcess node : tidemark.nodes()) {
+      counts.add(
+          Count.PHYSICAL_DECODER_TAKEOVERS,
+          node.log().lines().filter(line -> line.contains("physical decoder takes over")).count());
+    }
+    String mismatch = tidemark.status().path("decoding").path("mismatch").asText();
+    if (!mismatch.isEmpty()) {
+      throw new FindingException(Kind.DECODER_MISMATCH, mismatch);
     }
   }
 

@@ -1,5 +1,6 @@
 package tidemark.node.io.source.physical;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -22,7 +23,13 @@ import tidemark.node.io.source.Source;
 public final class PhysicalDecoding implements DecoderSwitch {
   private static final Logger LOG = LoggerFactory.getLogger(PhysicalDecoding.class);
 
-  private final HandoverPolicy policy = new HandoverPolicy();
+  /** For the fuzzer, whose constant DDL would otherwise leave nearly all work to the walsender. */
+  private static final Duration LONGEST_PAUSE =
+      Duration.ofMillis(
+          Long.getLong(
+              "tidemark.longestHandoverPauseMillis", HandoverPolicy.LONGEST_PAUSE.toMillis()));
+
+  private final HandoverPolicy policy = new HandoverPolicy(LONGEST_PAUSE);
   private final RateLimitedLog obstacles = new RateLimitedLog(LOG);
   private final Consumer<DecoderStatus> observer;
 

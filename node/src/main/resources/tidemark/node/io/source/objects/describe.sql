@@ -81,6 +81,7 @@ LATERAL (
          array_remove(array_agg(substr(pg_get_indexdef(indexrelid), 1 + length(format('CREATE %sINDEX %I ON %s USING ',
            CASE WHEN indisunique THEN 'UNIQUE ' END, (parse_ident(indexrelid::regclass::text))[2], id::regclass)))) FILTER (WHERE NOT is_key), NULL) AS others
   FROM (SELECT indexrelid, indisunique, indkey, indclass, indnkeyatts,
-               indimmediate AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END AS is_key
+               indimmediate AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
+                 AND NOT ({thorough} AND {is_on_composite}) AS is_key
         FROM pg_index WHERE indrelid = id AND indisvalid AND indislive AND c.kind = 'TABLE'
           AND indexrelid::regclass::text <> indexrelid::text ORDER BY indexrelid) index) indexes

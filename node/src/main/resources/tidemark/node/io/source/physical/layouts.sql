@@ -19,7 +19,7 @@ SELECT current_setting('server_version_num')::int AS version, (pg_control_system
           AND NOT puballtables AND NOT pubviaroot
           AND NOT EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid)
           AND NOT EXISTS (SELECT FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid
-                          WHERE prpubid = p.oid AND relkind <> 'r')) AS plain_publications,
+                          WHERE prpubid = p.oid AND relkind = 'p')) AS plain_publications,
        EXISTS (SELECT FROM pg_publication p
                WHERE pubname = ANY ({publications}) AND to_jsonb(p) ->> 'pubgencols' = 's') AS publishes_generated
 FROM pg_database WHERE datname = current_database();
