@@ -90,7 +90,8 @@ final class CatalogDraft {
 
   /**
    * Closes the tables whose values can print the name of an object of these kinds. A resync will
-   * bring the new names, so the old digests no longer count.
+   * bring the new names, so the old digests no longer count. A table that awaits one has no rows to
+   * lose, and emptying it would give it new storage at each of a run of drops.
    */
   void invalidateNames(Collection<ObjectKind> kinds) {
     if (kinds.isEmpty()) {
@@ -99,6 +100,7 @@ final class CatalogDraft {
     NestedTypes nested = new NestedTypes(types.values());
     for (Table table : relations.values()) {
       if (!partitioned.contains(table.id())
+          && !isAwaitingResync(table.id())
           && !Collections.disjoint(ObjectKind.printedBy(table, nested), kinds)) {
         requireResync(table.id(), Cause.NAMES_CHANGED);
       }

@@ -14,6 +14,7 @@ import tidemark.core.ddl.SchemaChange.Origin;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason.Cause;
+import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.SourceSchemaState.Storage;
 import tidemark.core.schema.TypeOid;
@@ -62,6 +63,28 @@ class CatalogUpdaterTest {
 
     apply(Origin.COMPARISON, now(), new Relation(LEAF).storage(3, 2));
     assertThat(catalog.closed().get(LEAF).cause()).isEqualTo(Cause.UNSEEN_DDL);
+  }
+
+  @Test
+  void aRenameEmptiesATableThatPrintsNamesOnlyIfItMayHaveRows() {
+    int regclass = 2205;
+    SchemaChange rename = new SchemaChange.NamesChanged(List.of(ObjectKind.RELATION), 1);
+    start(new Relation(LEAF).value(regclass));
+    SchemaChange.Outcome first = rename.applyTo(catalog);
+    assertThat(first.emptied()).containsExactly(LEAF);
+
+    SchemaChange.Outcome second = rename.applyTo(first.catalog());
+    assertThat(second.emptied()).isEmpty();
+    assertThat(second.catalog().isStale(LEAF)).isTrue();
+
+    Catalog copying =
+        ddl(Origin.COMPARISON, now(), new Relation(LEAF).value(regclass))
+            .beginningResync(LEAF, 7)
+            .applyTo(second.catalog())
+            .catalog();
+    assertThat(copying.isResyncing(LEAF, 7)).isTrue();
+    assertThat(rename.applyTo(copying).emptied()).containsExactly(LEAF);
+    assertThat(rename.applyTo(copying).catalog().isStale(LEAF)).isTrue();
   }
 
   @Test
