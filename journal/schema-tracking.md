@@ -105,3 +105,37 @@ Three ways to learn the savepoint without `pg_lock_status()` were weighed, and n
 `CREATE TABLE` and `ADD PRIMARY KEY` account for nearly half of the remaining cost of a schema load: each changes the replica identity, and the first also changes a publication.
 
 **The replica was much slower than the source at DDL** until it made [changes in groups](ddl-in-groups.md): about 30 ms for each statement. On 4 cores it finished the schema load above 58 s after the source, and 70 s after it when the load was one transaction.
+
+## The known defects, and their tests
+
+Before the redesign, 32 defects were each written down as a case that fails on `995185f`. Each was checked against the body of a test. Unless a class is named, the test is in `SchemaTrackingTest`.
+
+| Case | Test |
+|---|---|
+| A hold without its posting; `ATTACH` under a lock timeout; a wait for an unrelated transaction | `aNewPartitionIsReadableAtOnceBesideOpenTransactionsThatCreateTables`; the last also `SourceInterferenceTest.createMoreTablesThanThereArePublications` |
+| `INHERIT` with grandchildren | `grandchildrenComeAndGoWithTheirParent` |
+| DDL inside a rewrite | `aRewriteIsNoticedWhateverDdlRunsInsideIt` |
+| A rewrite beside another event trigger; a column added to an audit table | `anotherEventTriggerMayRunDdlAndWriteToTheAlteredTable` |
+| A table made under `EXPLAIN ANALYZE` | `theComparisonFindsWhatNoTriggerReported` |
+| A partition made, and a label renamed, in an old snapshot (two cases) | `anOldSnapshotNeedNotKnowWhatOthersDidMeanwhile` |
+| A comment taken for a command | `aCommentThatLooksLikeACommandLosesNoRow` |
+| A change of type that respells | `aChangeOfTypeWithoutARewriteCanRespellTheValues` |
+| A column generated from `tableoid`; one generated under another locale | `LocaleTest.aLaterTableIsClosedOnlyIfItsGeneratedColumnWouldDiffer` |
+| A head with another collation | `LocaleTest.checkRefusesSuchAColumnAndAHeadThatSortsUnlikeItsShards` |
+| `SELECT FOR SHARE` loses rows | `ViewsTest.rowLocksAreRefused` |
+| A promotion widens privileges | `DefinitionsTest.aPromotionGoesByTheLastReadingAndWidensNoPrivilege` |
+| The source deadlocks | `SourceInterferenceTest.createTablesCrosswise` |
+| DDL floods the WAL | `SourceInterferenceTest.assertLittleWal` |
+| The source refuses updates beside an event trigger | `SourceInterferenceTest.aUsersEventTriggerSeesOnlyTheUsersCommandsInTheirTransactions` |
+| The source refuses updates while an index is dropped | `SourceInterferenceTest.dropTheIdentityIndexUnderAReader` |
+| A schema renamed under a shared type | `aRenamedSchemaTakesItsTypesFromOtherSchemasTablesToo` |
+| A key that names a dropped table | `QuarantineTest.missingRows` |
+| Tables without columns | `tablesWithoutColumnsAreFollowed` |
+| A wide table without a key | `ViewsTest.aWideTableWithoutAKeyIsFollowed` |
+| A collation of one's own | `OwnTypesTest.valuesReadTheSameAndTheOperatorIsTold` |
+| A byte with no UTF-8 form | `EncodingTest.inTheFirstCopyInTheStreamAndInAResync` |
+| One's own view on a widened table | `ViewsTest.ownViewsSurviveChangesToOtherColumns` |
+| A column added to three years of partitions | `LargeSchemaChangeTest`, with 40 partitions and a lock table that is smaller in proportion |
+| Readers starve a schema change | `ViewsTest.readersCannotStarveAChange` |
+| The resync of a parent on shards | `ViewsTest.aParentWithRowsOfItsOwnOpensAgain` |
+| A resync waits for another database | `ResyncTest.onlyATablesOwnWritersAndFailuresKeepItClosed` |
