@@ -27,7 +27,7 @@ final class InterferenceCheck {
 
   /** Before SET UNLOGGED, Tidemark takes the very lock that the command would take next. */
   private static final Pattern COMMANDS_OWN_LOCK =
-      Pattern.compile("LOCK ONLY (.+) IN ACCESS EXCLUSIVE MODE /\\* as the command will");
+      Pattern.compile("LOCK (?:ONLY )?(.+) IN ACCESS EXCLUSIVE MODE /\\* as the command will");
 
   private static final Pattern ENTRY_START =
       Pattern.compile("(?m)^(?=[^|\\n]*\\|(LOG|WARNING|ERROR|FATAL): )");
