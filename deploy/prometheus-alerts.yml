@@ -65,7 +65,7 @@ groups:
           summary: The slot holds {{ $value | humanizePercentage }} of max_slot_wal_keep_size. Beyond that, all tables have to be copied again with tidemark resync --all.
 
       # Set this to a part of the source's free disk.
-      - alert: TidemarkRetainsMuchLog
+      - alert: TidemarkRetainsMuchWal
         expr: max by (job) (tidemark_source_retained_bytes) > 20 * 2^30
         for: 5m
         labels: {severity: warning}
@@ -92,15 +92,15 @@ groups:
         annotations:
           summary: The physical decoder's output differed from pgoutput's, so the replica may have wrong rows.
 
-      - alert: TidemarkChannelTroubled
-        expr: count by (job) (max by (job, channel) (min_over_time(tidemark_channel_troubled[5m])) == 1)
+      - alert: TidemarkChannelProblem
+        expr: count by (job) (max by (job, channel) (min_over_time(tidemark_channel_has_problem[5m])) == 1)
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} channels have been in trouble for five minutes."
 
       - alert: TidemarkNodeDown
-        expr: max by (job, member) (tidemark_node_up) == 0 or max by (job, member) (tidemark_node_troubled) == 1
+        expr: max by (job, member) (tidemark_node_up) == 0 or max by (job, member) (tidemark_node_has_problem) == 1
         for: 2m
         labels: {severity: warning}
         annotations:

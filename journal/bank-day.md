@@ -21,10 +21,10 @@ All three come from a table with few live rows and a large index, which the plan
 | What was seen | Cause | Now |
 |---|---|---|
 | Lag rose to 21 s, with apply on 10 cores, most of it walking an index | `advance()` found its progress row by `ctid`, but also compared `commits`. Estimating five rows, the planner read the channels' whole index for that | The comparison is written so that it cannot use the index |
-| In a later, short day, every analytical reader hung for minutes in a join of 100 rows | Vacuum had found the undo table empty. The planner then prices a scan of its whole index like a probe, and did one for each row while the table filled again. Reproduced by `EXPLAIN` on 15 and 18 | `seem_filled()` sets the statistics to one row for each page |
+| In a later, short day, every analytical reader hung for minutes in a join of 100 rows | Vacuum had found the undo table empty. The planner then prices a scan of its whole index like a probe, and did one for each row while the table filled again. Reproduced by `EXPLAIN` on 15 and 18 | `inflate_row_estimate()` sets the statistics to one row for each page |
 | The hottest row, in an old snapshot | It fetched every newer version, to find that it could not see it | See [old snapshots](old-snapshots.md#the-holders-own-look-ups) |
 
-Before PostgreSQL 18, `seem_filled()` needs a superuser, and otherwise does nothing. After an autovacuum it runs up to one clean-up round late. An undo table
+Before PostgreSQL 18, `inflate_row_estimate()` needs a superuser, and otherwise does nothing. After an autovacuum it runs up to one clean-up round late. An undo table
 that has no pages at all is still scanned for each row of a join, which matters only if it is first filled during that join.
 
 ## Why it never recovered

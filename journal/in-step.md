@@ -38,7 +38,7 @@ server, or the publisher, was unavailable for about a minute. Why is **not known
 at the small size reproduced it. The scenario now reports the two times separately.
 
 ## After a rebuild
-A black-box fault test saw 2 MB between the highest `applied_lsn` and the lowest `reach_lsn` (the resolved LSN), at a skew of 256 kB, in the last second of a rebuild.
+A black-box fault test saw 2 MB between the highest `applied_lsn` and the lowest `resolved_lsn` (the resolved LSN), at a skew of 256 kB, in the last second of a rebuild.
 No channel was really ahead. All had been loaded from one snapshot, but their stored resolved LSN stays below the gate, and `tidemark.progress` showed
 that. It now shows the snapshot's LSN. Reading that code turned up a real defect: when a single-server replica came back with an old disk, the workers applied to it under
 the earlier apply limit until the gate had queried it again. Now the limit is withdrawn while the server is unreachable. No test forces that race.

@@ -162,7 +162,7 @@ class PauseAndWaitTest {
         () -> {
           JsonNode status = cluster.status();
           assertThat(status.path("state").asText()).isEqualTo("paused");
-          assertThat(status.get("channels").findValuesAsText("mark"))
+          assertThat(status.get("channels").findValuesAsText("watermark_lsn"))
               .isNotEmpty()
               .allMatch(watermark -> Lsn.parse(watermark).covers(later));
         });

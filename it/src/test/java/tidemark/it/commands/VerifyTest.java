@@ -199,7 +199,7 @@ class VerifyTest {
           .contains("Not checked: public.fine", "closed to readers");
 
       replication.run().kill();
-      assertThat(outcome(replication.cluster().command("verify", "--patience=1"), 1))
+      assertThat(outcome(replication.cluster().command("verify", "--stall-timeout=1"), 1))
           .contains("no copy can be read", "has to be running");
     }
   }

@@ -63,7 +63,7 @@ class SchemaChangeTest {
   @ParameterizedTest
   @EnumSource
   void everyKindOfChangeIsFollowed(Pairing pairing) {
-    List<String> story = story("revisions.sql");
+    List<String> story = story("schema-changes.sql");
     Map<String, String> settings = new HashMap<>(Map.of("shared_buffers", "32MB"));
     if (pairing == Pairing.NEW_TO_OLD_SHARDS) {
       settings.put("debug_logical_replication_streaming", "immediate");
@@ -84,7 +84,7 @@ class SchemaChangeTest {
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
   void soAreThoseOfTheRarerTablesAndTypes(Pairing pairing) {
-    List<String> story = story("rare-revisions.sql");
+    List<String> story = story("rare-schema-changes.sql");
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(story.get(0));
@@ -125,7 +125,7 @@ class SchemaChangeTest {
   @SideBySide
   @Test
   void changesMadeWhileTidemarkIsDownAreFollowed() throws IOException {
-    List<String> story = story("revisions.sql");
+    List<String> story = story("schema-changes.sql");
     try (Postgres server = Site.smallServer()) {
       Database source = server.createDatabase("source");
       source.execute(story.get(0));
@@ -189,9 +189,9 @@ class SchemaChangeTest {
 
   /** Returns how many of its transactions committed. The others ran into another session's. */
   private static int interfere(Database source, int session) {
-    Random random = new Random(Long.getLong("revisions.seed", 1) * 10 + session);
+    Random random = new Random(Long.getLong("ddl.seed", 1) * 10 + session);
     int committed = 0;
-    for (int round = 0; round < Integer.getInteger("revisions.commands", 20); round++) {
+    for (int round = 0; round < Integer.getInteger("ddl.commands", 20); round++) {
       StringBuilder script =
           new StringBuilder(
               random.nextInt(3) == 0

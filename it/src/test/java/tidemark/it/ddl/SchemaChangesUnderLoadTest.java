@@ -54,7 +54,7 @@ class SchemaChangesUnderLoadTest {
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
   void noReaderSeesARevisionApartFromItsTransaction(Pairing pairing) {
-    Random random = new Random(Long.getLong("revisions.seed", 1));
+    Random random = new Random(Long.getLong("ddl.seed", 1));
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
@@ -62,7 +62,7 @@ class SchemaChangesUnderLoadTest {
         Replication replication = running.replication();
         replication.catchUp();
         try (Books books = new Books(replication)) {
-          for (int round = 0; round < Integer.getInteger("revisions.rounds", 2); round++) {
+          for (int round = 0; round < Integer.getInteger("ddl.rounds", 2); round++) {
             for (String encodedChange : SCHEMA_CHANGES) {
               source.execute("BEGIN; " + encodedChange + "; COMMIT");
               if (round > 0 && random.nextBoolean()) {
@@ -130,7 +130,7 @@ class SchemaChangesUnderLoadTest {
   @ParameterizedTest
   @CsvSource({"1, 1, 0, 100ms", "2, 2, 2, 16MB"})
   void revisionsSurviveTheLossOfAReplicaServer(int shards, int copies, int heads, String skew) {
-    Random random = new Random(Long.getLong("revisions.seed", 1));
+    Random random = new Random(Long.getLong("ddl.seed", 1));
     try (Postgres server = Site.smallServer();
         Site site = Site.start(new Site.Layout(shards, copies, heads, false), Site::smallServer)) {
       Database source = server.createDatabase("source");

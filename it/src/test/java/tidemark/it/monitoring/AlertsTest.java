@@ -66,18 +66,18 @@ class AlertsTest {
     prometheus.expectAlerts(well + "up 1\n");
     prometheus.expectAlerts("up 0\n", "Unreachable");
     prometheus.expectAlerts(with(down, lag, 99), "Down", "Lagging");
-    prometheus.expectAlerts(with(stalled, lag, 99), "Waiting", "Lagging", "ChannelTroubled");
+    prometheus.expectAlerts(with(stalled, lag, 99), "Waiting", "Lagging", "ChannelProblem");
     prometheus.expectAlerts(with(paused, lag, 99), "PausedLong");
     prometheus.expectAlerts(with(well, "tidemark_readable", 0), "Unreadable");
     prometheus.expectAlerts(with(well, "tidemark_closed_tables", 1), "TableClosed");
-    prometheus.expectAlerts(with(well, "tidemark_source_retained_bytes", 3e10), "RetainsMuchLog");
+    prometheus.expectAlerts(with(well, "tidemark_source_retained_bytes", 3e10), "RetainsMuchWal");
     prometheus.expectAlerts(
-        with(well, "tidemark_source_retained_bytes", 6e10), "RetainsMuchLog", "SlotAtRisk");
+        with(well, "tidemark_source_retained_bytes", 6e10), "RetainsMuchWal", "SlotAtRisk");
     prometheus.expectAlerts(with(well, "tidemark_queue_bytes", 16e9), "QueuesFilling");
     prometheus.expectAlerts(with(well, "tidemark_throttled", 1), "Throttled");
     prometheus.expectAlerts(with(well, "tidemark_decoder_mismatch", 1), "DecoderMismatch");
     prometheus.expectAlerts(with(well, "tidemark_node_up", 0), "NodeDown");
-    prometheus.expectAlerts(with(well, "tidemark_node_troubled", 1), "NodeDown");
+    prometheus.expectAlerts(with(well, "tidemark_node_has_problem", 1), "NodeDown");
     prometheus.expectAlerts(well + "tidemark_copy_following{copy=\"far\"} 0\n", "CopyBehind");
     prometheus.expectAlerts(with(well, "tidemark_warnings", 1), "Warning");
     prometheus.expectAnswers(with(stalled, "tidemark_throttled", 1), Prometheus.dashboardQueries());

@@ -69,7 +69,7 @@ class MonitoringTest {
       }
       awaitAllWell(replication);
       assertThat(replication.run().log().lines().filter(line -> line.contains("WARN")))
-          .as("the same trouble is logged once a minute")
+          .as("the same problem is logged once a minute")
           .hasSizeBetween(2, 8);
     }
   }
@@ -105,7 +105,7 @@ class MonitoringTest {
                 "SELECT (state, wait_channel, wait_tables, wait_reason) FROM tidemark.status"))
         .startsWith("(waiting," + channel + ",{public.holds},")
         .contains(reason);
-    assertThat(replica.rows("SELECT channel FROM tidemark.channels WHERE trouble IS NOT NULL"))
+    assertThat(replica.rows("SELECT channel FROM tidemark.channels WHERE problem IS NOT NULL"))
         .containsExactly("" + channel);
   }
 
@@ -225,14 +225,14 @@ class MonitoringTest {
                 .containsExactly("following", "waiting");
             assertThat(head.rows("SELECT name FROM tidemark.nodes WHERE NOT up"))
                 .containsExactly("apply2");
-            assertThat(head.rows("SELECT name FROM tidemark.copies WHERE trouble IS NOT NULL"))
+            assertThat(head.rows("SELECT name FROM tidemark.copies WHERE problem IS NOT NULL"))
                 .containsExactly("remote");
             assertThat(get(page, "readyz?site=remote&lag=1s").statusCode()).isEqualTo(503);
           });
       assertThat(finish(cluster.command("status"), 0))
           .contains("Nodes that are down or in trouble: apply2.")
           .containsPattern("Site remote: .* pid " + lock.pid())
-          .containsPattern("trouble\napply2 .* DOWN|channels\napply2 .* DOWN");
+          .containsPattern("problem\napply2 .* DOWN|channels\napply2 .* DOWN");
     }
   }
 

@@ -17,7 +17,7 @@ import tidemark.lab.rig.ReplicaLock;
 /** The status page, in a real browser, of a real replicator. */
 class PageTest {
   private static final String HOSTILE = "<img src=x onerror=alert(1)></text><script>&amp;'";
-  private static final String TROUBLED = "#bars .troubled";
+  private static final String WITH_PROBLEM = "#bars .has-problem";
 
   @SideBySide
   @ParameterizedTest
@@ -56,12 +56,12 @@ class PageTest {
   }
 
   private static void assertShowsTheStall(Browser browser, ReplicaLock lock) {
-    assertThat(browser.texts(TROUBLED)).hasSize(1);
+    assertThat(browser.texts(WITH_PROBLEM)).hasSize(1);
     String channel = browser.text("#bars text.flag");
     assertThat(browser.text("#reason"))
         .startsWith("Waiting for " + channel + " (public." + HOSTILE + ")")
         .contains("lock held by pid " + lock.pid());
-    assertThat(browser.text("#stages .blamed")).startsWith("Apply");
+    assertThat(browser.text("#stages .awaited")).startsWith("Apply");
     assertThat(browser.text("#channels tr:nth-child(2)")).contains(HOSTILE, "pid " + lock.pid());
     assertThat(browser.text("#nodes")).contains("gate (leads)");
     assertThat(browser.texts("#trends canvas")).hasSize(3);
@@ -69,11 +69,12 @@ class PageTest {
     double consistent = browser.measure("#bars .consistent line", "top");
     double gate = browser.measure("#bars .gate line", "top");
     assertThat(consistent - gate).isGreaterThan(100);
-    assertThat(browser.measure(TROUBLED + " .reach", "top")).isCloseTo(consistent, within(2.0));
-    assertThat(browser.measure("#bars .channel .reach", "top")).isCloseTo(gate, within(10.0));
-    assertThat(browser.measure(TROUBLED, "width")).isGreaterThan(3.5);
+    assertThat(browser.measure(WITH_PROBLEM + " .resolved", "top"))
+        .isCloseTo(consistent, within(2.0));
+    assertThat(browser.measure("#bars .channel .resolved", "top")).isCloseTo(gate, within(10.0));
+    assertThat(browser.measure(WITH_PROBLEM, "width")).isGreaterThan(3.5);
 
-    browser.pointAt(TROUBLED);
+    browser.pointAt(WITH_PROBLEM);
     assertThat(browser.text("#tip")).startsWithIgnoringCase(channel + " ").contains(HOSTILE);
   }
 }

@@ -168,7 +168,7 @@ class SourceLostTest {
   @ParameterizedTest
   @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
   void theSchemaIsThatOfTheFinalLsn(Pairing pairing) throws SQLException {
-    List<String> story = List.of(Schemas.script("taken-back.sql").split("(?=-- then )"));
+    List<String> story = List.of(Schemas.script("rolled-back-changes.sql").split("(?=-- then )"));
     Database source = Servers.newDatabase(pairing.from);
     Database expected = Servers.newDatabase(pairing.from);
     source.execute(story.get(0));

@@ -46,7 +46,8 @@ class LongTransactionTest {
       replication.assertSameAfter(
           "DO $$ BEGIN FOR i IN 2..1000 LOOP UPDATE t SET v = i WHERE k = %s; COMMIT; END LOOP; END $$"
               .formatted(key));
-      eventually(() -> assertThat(value(reader, "SELECT tidemark.lingering()")).isEqualTo("t"));
+      eventually(
+          () -> assertThat(value(reader, "SELECT tidemark.is_long_transaction()")).isEqualTo("t"));
 
       reader.execute("SET enable_seqscan = off; PREPARE one AS SELECT v FROM t WHERE k = " + key);
       String entries =

@@ -44,12 +44,13 @@ class InStepTest {
                   .formatted(round));
           replication.catchUp();
           String spread =
-              spare.value("SELECT max(applied_lsn) - min(reach_lsn) FROM tidemark.progress");
+              spare.value("SELECT max(applied_lsn) - min(resolved_lsn) FROM tidemark.progress");
           assertThat(Long.parseLong(spread)).isLessThanOrEqualTo(SKEW_BYTES);
         }
       }
       String reached =
-          "SELECT min(reach_lsn) >= '%s' FROM tidemark.progress".formatted(replication.sourceLsn());
+          "SELECT min(resolved_lsn) >= '%s' FROM tidemark.progress"
+              .formatted(replication.sourceLsn());
       eventually(() -> assertThat(spare.value(reached)).isEqualTo("t"));
       replication.assertSame();
     }

@@ -144,7 +144,7 @@ class RebuildTest {
               site.heads()
                   .get(0)
                   .database()
-                  .value("SELECT max(applied_lsn) - min(reach_lsn) FROM tidemark.progress"))
+                  .value("SELECT max(applied_lsn) - min(resolved_lsn) FROM tidemark.progress"))
           .as("no channel is ahead of another")
           .isEqualTo("0");
 

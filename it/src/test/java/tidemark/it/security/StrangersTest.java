@@ -50,7 +50,7 @@ class StrangersTest {
   private Config config;
   private NodeConfig worker;
 
-  private interface Trouble {
+  private interface Attack {
     void make(LocalCluster cluster) throws Exception;
   }
 
@@ -91,7 +91,7 @@ class StrangersTest {
         });
   }
 
-  private void replicate(boolean tls, Trouble trouble) throws Exception {
+  private void replicate(boolean tls, Attack attack) throws Exception {
     try (Postgres server = Postgres.start();
         Bank bank =
             Bank.open(
@@ -106,7 +106,7 @@ class StrangersTest {
         worker = config.member("queue1");
         cluster.awaitReadable(TIMEOUT);
         bank.startLoad();
-        trouble.make(cluster);
+        attack.make(cluster);
         CheckReport report = checker.finish(bank.stopLoad(), TIMEOUT);
         assertThat(report.details()).as(cluster::logTails).isEmpty();
         assertThat(report.readsChecked()).isPositive();

@@ -39,7 +39,8 @@ record TidemarkCluster(LocalCluster cluster) implements Replicator {
 
           @Override
           public boolean hasReceived(Lsn lsn) {
-            List<String> watermarks = cluster.status().path("channels").findValuesAsText("mark");
+            List<String> watermarks =
+                cluster.status().path("channels").findValuesAsText("watermark_lsn");
             return !watermarks.isEmpty()
                 && watermarks.stream().allMatch(watermark -> Lsn.parse(watermark).covers(lsn));
           }

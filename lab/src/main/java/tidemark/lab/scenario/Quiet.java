@@ -142,13 +142,13 @@ final class Quiet {
 
   /** Returns an LSN from well inside the cut, which only a manifest can vouch for. */
   private static Lsn expectNoFreeze(ScenarioRun run, QueueProxy.Cut cut, double began) {
-    String trouble =
-        run.awaitStatus("the channel's trouble", status -> troubleOf(status).contains("heartbeat"))
+    String problem =
+        run.awaitStatus("the channel's trouble", status -> problemOf(status).contains("heartbeat"))
             .channels()
             .get(CHANNEL)
-            .trouble();
-    double named = run.event("status: channel " + CHANNEL + ": " + trouble);
-    run.sheet().kept(cut + ": the status names the channel and the cause", trouble);
+            .problem();
+    double named = run.event("status: channel " + CHANNEL + ": " + problem);
+    run.sheet().kept(cut + ": the status names the channel and the cause", problem);
     run.sheet().atMost(cut + ": named after", named - began, 2, "s");
     run.hold(began, cutLength(run.scale()));
     double worst = run.worstP99Between(began, run.now());
@@ -167,11 +167,11 @@ final class Quiet {
     proxy.heal();
     double healed = run.event("the way is open again");
     run.sheet().atMost(cut + ": lag is under 1 s again after", run.recover(healed), 15, "s");
-    run.awaitStatus("the channel's trouble to end", status -> troubleOf(status).isEmpty());
+    run.awaitStatus("the channel's trouble to end", status -> problemOf(status).isEmpty());
     run.sheet().kept(cut + ": the channel reconnects by itself", "");
   }
 
-  private static String troubleOf(Status status) {
-    return Objects.requireNonNullElse(status.channels().get(CHANNEL).trouble(), "");
+  private static String problemOf(Status status) {
+    return Objects.requireNonNullElse(status.channels().get(CHANNEL).problem(), "");
   }
 }

@@ -40,7 +40,8 @@ final class Stall {
 
   /** The channels that have not got past {@code bound}, by the replica's progress rows. */
   private static List<Integer> behind(ScenarioRun run, Lsn bound) {
-    String sql = "SELECT channel FROM tidemark.progress WHERE reach_lsn <= '%s'".formatted(bound);
+    String sql =
+        "SELECT channel FROM tidemark.progress WHERE resolved_lsn <= '%s'".formatted(bound);
     return run.servers().replica().rows(sql).stream().map(Integer::valueOf).toList();
   }
 
@@ -70,7 +71,9 @@ final class Stall {
         "the other channels to read on to " + end,
         status ->
             status.channels().stream()
-                .allMatch(each -> each.channel() == channel || Lsn.parse(each.mark()).covers(end)));
+                .allMatch(
+                    each ->
+                        each.channel() == channel || Lsn.parse(each.watermarkLsn()).covers(end)));
     run.await("reads to be answered", () -> run.checks().readsChecked() > before.readsChecked());
     FindingSheet findings = run.sheet();
     run.expectWaiting(fault, bound);

@@ -114,7 +114,7 @@ final class Throttle {
 
   private static Lsn highestWatermark(Status status) {
     return status.channels().stream()
-        .map(each -> Lsn.parse(each.mark()))
+        .map(each -> Lsn.parse(each.watermarkLsn()))
         .reduce(Lsn.ZERO, Lsn::max);
   }
 

@@ -92,7 +92,7 @@ final class Metrics {
       decoding(status.decoding());
     }
     if (status.copying() != null) {
-      set(MetricDefinition.COPIED_RATIO, none, status.copying().percent() / 100.0);
+      set(MetricDefinition.SYNC_PROGRESS_RATIO, none, status.copying().percent() / 100.0);
     }
   }
 
@@ -164,7 +164,7 @@ final class Metrics {
     Labels labels = Labels.of("channel", Integer.toString(channel.channel()));
     set(MetricDefinition.CHANNEL_LAG_SECONDS, labels, seconds(channel.lagMs()));
     set(MetricDefinition.CHANNEL_QUEUE_BYTES, labels, channel.queuedBytes());
-    flag(MetricDefinition.CHANNEL_TROUBLED, labels, channel.trouble() != null);
+    flag(MetricDefinition.CHANNEL_HAS_PROBLEM, labels, channel.problem() != null);
   }
 
   private void node(Status.Node node) {
@@ -172,7 +172,7 @@ final class Metrics {
     if (node.up() != null) {
       flag(MetricDefinition.NODE_UP, labels, node.up());
     }
-    flag(MetricDefinition.NODE_TROUBLED, labels, node.trouble() != null);
+    flag(MetricDefinition.NODE_HAS_PROBLEM, labels, node.problem() != null);
     if (node.roles().contains("apply")) {
       set(MetricDefinition.NODE_CHANNELS, labels, node.channels());
     }

@@ -62,7 +62,7 @@ public record Status(
       return switch (wait.cause()) {
         case SOURCE, CAPTURE, QUEUE, APPLY, REPLICA -> wait.moving() ? BEHIND : WAITING;
         case CLOSED_TABLE -> WAITING;
-        case COPY -> COPYING;
+        case SYNC -> COPYING;
         case PAUSE -> PAUSED;
         case PROMOTED -> PROMOTED;
         case DOWN -> DOWN;
@@ -84,7 +84,7 @@ public record Status(
     APPLY,
     REPLICA,
     CLOSED_TABLE,
-    COPY,
+    SYNC,
     PAUSE,
     PROMOTED,
     DOWN;
@@ -119,18 +119,18 @@ public record Status(
    * @param readLsn how far capture has read it
    * @param retainedBytes how much WAL the source keeps because of our slot
    * @param limitBytes the size beyond which the source invalidates the slot, if it has a limit
-   * @param trouble why the other figures are missing
+   * @param problem why the other figures are missing
    */
   public record Source(
-      String lsn, String readLsn, Long retainedBytes, Long limitBytes, String trouble) {
+      String lsn, String readLsn, Long retainedBytes, Long limitBytes, String problem) {
     public static Source of(
-        Optional<WalPositionProbe.Reading> reading, Optional<Lsn> read, Optional<String> trouble) {
+        Optional<WalPositionProbe.Reading> reading, Optional<Lsn> read, Optional<String> problem) {
       return new Source(
           reading.map(known -> known.flushed().max(read.orElse(Lsn.ZERO)).toString()).orElse(null),
           read.map(Lsn::toString).orElse(null),
           reading.flatMap(WalPositionProbe.Reading::retainedBytes).orElse(null),
           reading.flatMap(WalPositionProbe.Reading::limitBytes).orElse(null),
-          trouble.orElse(null));
+          problem.orElse(null));
     }
   }
 
@@ -149,12 +149,12 @@ public record Status(
   public record Channel(
       int channel,
       List<String> tables,
-      String mark,
-      String reach,
+      String watermarkLsn,
+      String resolvedLsn,
       long lagMs,
       long queuedBytes,
       String node,
-      String trouble) {}
+      String problem) {}
 
   /**
    * One node of the cluster.
@@ -170,7 +170,7 @@ public record Status(
       Boolean up,
       List<String> leads,
       int channels,
-      String trouble) {}
+      String problem) {}
 
   /**
    * One site.
@@ -211,7 +211,7 @@ public record Status(
    * @param read whether its site's readers get their rows from it
    */
   public record Copy(
-      String name, String state, String consistentLsn, long lagMs, boolean read, String trouble) {}
+      String name, String state, String consistentLsn, long lagMs, boolean read, String problem) {}
 
   @JsonProperty
   public State state() {

@@ -43,7 +43,7 @@ public final class StatusSummary {
       case QUEUE -> verb + "the queues: " + why;
       case CLOSED_TABLE -> verb + "closed tables: " + why;
       case CAPTURE, APPLY -> verb + wait.cause() + ": " + why;
-      case COPY, PAUSE, PROMOTED, DOWN ->
+      case SYNC, PAUSE, PROMOTED, DOWN ->
           why.substring(0, 1).toUpperCase(Locale.ROOT) + why.substring(1);
     };
   }

@@ -27,10 +27,10 @@ public final class StatusTable {
    */
   private static final String POST =
       """
-      INSERT INTO tidemark_data.notice AS old
+      INSERT INTO tidemark_data.posted_status AS old
       SELECT true, clock_timestamp(), pg_backend_pid(), ?, clock_timestamp(), ? FROM tidemark_data.%s
       WHERE (queues IS NULL OR queues = ?) AND to_regclass('tidemark.promotion') IS NULL
-      ON CONFLICT (one) DO UPDATE SET posted_at = excluded.posted_at, pid = excluded.pid, brief = excluded.brief,
+      ON CONFLICT (one) DO UPDATE SET posted_at = excluded.posted_at, pid = excluded.pid, document = excluded.document,
         channels_at = CASE excluded.channels WHEN '' THEN old.channels_at ELSE excluded.channels_at END,
         channels = CASE excluded.channels WHEN '' THEN old.channels ELSE excluded.channels END
       RETURNING channels <> ''
@@ -70,19 +70,19 @@ public final class StatusTable {
    * Writes the status. Returns whether the row now has the channels, from this call or an earlier
    * one.
    *
-   * @param brief the status without the channels
+   * @param document the status without the channels
    */
-  public boolean post(long queues, String brief, Optional<String> channels) throws SQLException {
+  public boolean post(long queues, String document, Optional<String> channels) throws SQLException {
     installed = installed || install();
     return installed
-        && session.queryBoolean(POST.formatted(owner()), brief, channels.orElse(""), queues);
+        && session.queryBoolean(POST.formatted(owner()), document, channels.orElse(""), queues);
   }
 
   /** A replica that an earlier version has set up lacks the views. */
   private boolean install() throws SQLException {
     if (!session.hasRelation("tidemark_data." + owner()) || PromotedCheck.isPromoted(session)) {
       return false;
-    } else if (!session.hasRelation("tidemark_data.notice")) {
+    } else if (!session.hasRelation("tidemark_data.posted_status")) {
       session.execute("BEGIN; " + ReaderSchema.statusViews(head) + " COMMIT");
     }
     return true;
@@ -104,8 +104,8 @@ public final class StatusTable {
             """
             SELECT (SELECT '0/0'::pg_lsn + nullif(lsn, 0) FROM tidemark.consistent)::text,
                    (extract(epoch FROM lag) * 1000)::int8,
-                   EXISTS (SELECT FROM tidemark_data.notice, pg_stat_get_activity(notice.pid)), state <> 'down',
-                   (SELECT brief::json ->> 'closed' FROM tidemark_data.notice), readable
+                   EXISTS (SELECT FROM tidemark_data.posted_status, pg_stat_get_activity(posted_status.pid)), state <> 'down',
+                   (SELECT document::json ->> 'closed' FROM tidemark_data.posted_status), readable
             FROM tidemark.status
             """,
             row ->

@@ -76,8 +76,8 @@ public final class StatusText {
     Status.Source source = status.source();
     if (source.lsn() != null) {
       say(PLAIN, "Source  at " + source.lsn() + ", retains " + retained(source));
-    } else if (source.trouble() != null) {
-      say(PLAIN, "Source  cannot be asked what it retains: " + firstLine(source.trouble()));
+    } else if (source.problem() != null) {
+      say(PLAIN, "Source  cannot be asked what it retains: " + firstLine(source.problem()));
     }
     if (status.decoding() != null) {
       decoder(status.decoding());
@@ -114,11 +114,12 @@ public final class StatusText {
 
   private void channels(List<Status.Channel> channels) {
     TextTable grid =
-        new TextTable(">channel", ">lag", ">queued", "mark", "reach", "node", "tables", "trouble");
+        new TextTable(
+            ">channel", ">lag", ">queued", "watermark", "resolved", "node", "tables", "problem");
     channels.stream()
         .sorted(
-            Comparator.comparing((Status.Channel channel) -> channel.trouble() == null)
-                .thenComparing(channel -> Lsn.parse(channel.reach()))
+            Comparator.comparing((Status.Channel channel) -> channel.problem() == null)
+                .thenComparing(channel -> Lsn.parse(channel.resolvedLsn()))
                 .thenComparing(channel -> -channel.queuedBytes()))
         .limit(rows)
         .forEach(
@@ -127,20 +128,20 @@ public final class StatusText {
                     channel.channel(),
                     showMillis(channel.lagMs()),
                     showBytes(channel.queuedBytes()),
-                    channel.mark(),
-                    channel.reach(),
+                    channel.watermarkLsn(),
+                    channel.resolvedLsn(),
                     Objects.toString(channel.node(), "-"),
                     StatusSummary.few(channel.tables()),
-                    firstLine(channel.trouble())));
+                    firstLine(channel.problem())));
     show(grid, channels.size(), 1);
   }
 
   private void nodes(List<Status.Node> nodes) {
-    TextTable grid = new TextTable("node", "host", "state", "roles", ">channels", "trouble");
+    TextTable grid = new TextTable("node", "host", "state", "roles", ">channels", "problem");
     nodes.stream()
         .sorted(
             Comparator.comparing((Status.Node node) -> !Boolean.FALSE.equals(node.up()))
-                .thenComparing(node -> node.trouble() == null))
+                .thenComparing(node -> node.problem() == null))
         .limit(rows)
         .forEach(
             node ->
@@ -152,7 +153,7 @@ public final class StatusText {
                         .map(role -> node.leads().contains(role) ? role + " (leads)" : role)
                         .collect(Collectors.joining(", ")),
                     node.roles().contains("apply") ? node.channels() : null,
-                    firstLine(node.trouble())));
+                    firstLine(node.problem())));
     show(grid, nodes.size(), 2);
   }
 
@@ -170,11 +171,11 @@ public final class StatusText {
   }
 
   private void copies(List<Status.Copy> copies) {
-    TextTable grid = new TextTable("copy", "state", ">lag", "consistent", "read", "trouble");
+    TextTable grid = new TextTable("copy", "state", ">lag", "consistent", "read", "problem");
     copies.stream()
         .sorted(
             Comparator.comparing((Status.Copy copy) -> copy.state().equals("following"))
-                .thenComparing(copy -> copy.trouble() == null))
+                .thenComparing(copy -> copy.problem() == null))
         .limit(rows)
         .forEach(
             copy ->
@@ -184,7 +185,7 @@ public final class StatusText {
                     showMillis(copy.lagMs()),
                     copy.consistentLsn(),
                     copy.read() ? "yes" : "no",
-                    firstLine(copy.trouble())));
+                    firstLine(copy.problem())));
     show(grid, copies.size(), 2);
   }
 

@@ -27,7 +27,7 @@ final class StatusWarnings {
     statusWarnings.add(
         "Nodes that are down or in trouble",
         status.nodes().stream()
-            .filter(node -> Boolean.FALSE.equals(node.up()) || node.trouble() != null)
+            .filter(node -> Boolean.FALSE.equals(node.up()) || node.problem() != null)
             .map(Status.Node::name)
             .toList());
     statusWarnings.add(
@@ -39,7 +39,7 @@ final class StatusWarnings {
     statusWarnings.add(
         "Channels in trouble, which hold nothing back yet",
         status.channels().stream()
-            .filter(channel -> status.waitingFor() == null && channel.trouble() != null)
+            .filter(channel -> status.waitingFor() == null && channel.problem() != null)
             .map(channel -> Integer.toString(channel.channel()))
             .toList());
     return statusWarnings.sentences;

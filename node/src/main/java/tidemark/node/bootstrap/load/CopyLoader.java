@@ -318,7 +318,7 @@ public final class CopyLoader {
     }
     session.execute("BEGIN");
     if (!session.queryBoolean("SELECT attempt = ? FROM tidemark_data.setup FOR SHARE", attempt)) {
-      throw Installation.overtaken();
+      throw Installation.takenOver();
     }
     return session;
   }

@@ -53,7 +53,7 @@ final class VerifyCommand implements Callable<Integer> {
   private int limit;
 
   @Option(
-      names = "--patience",
+      names = "--stall-timeout",
       paramLabel = "SECONDS",
       description = "How long a copy may stand still (default: ${DEFAULT-VALUE}).",
       defaultValue = "30")
@@ -63,7 +63,9 @@ final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     if (jobs < 1 || timeout < 1 || limit < 1 || limit > MOST_ROWS) {
       throw new ConfigException(
-          "--jobs and --patience must be at least 1, and --limit from 1 to " + MOST_ROWS, "", "");
+          "--jobs and --stall-timeout must be at least 1, and --limit from 1 to " + MOST_ROWS,
+          "",
+          "");
     }
     VerifyRequest request =
         new VerifyRequest(tables, copies, jobs, limit, Duration.ofSeconds(timeout));

@@ -37,6 +37,8 @@ final class OwnerCheck {
 
   private static String query(String authors, String ifMissing) {
     return Sql.template(
-        OwnerCheck.class, "unassumable.sql", Map.of("authors", authors, "if_missing", ifMissing));
+        OwnerCheck.class,
+        "unassumable-roles.sql",
+        Map.of("authors", authors, "if_missing", ifMissing));
   }
 }

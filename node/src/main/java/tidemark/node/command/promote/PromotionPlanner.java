@@ -74,7 +74,7 @@ final class PromotionPlanner {
       if (server.stored("notes", String[].class).isEmpty()) {
         server.begin("planning the steps", true);
         ConversionSteps steps = plan(server, definitions, setup.plan(), logins);
-        server.session().execute("BEGIN; " + Sql.load(getClass(), "tools.sql"));
+        server.session().execute("BEGIN; " + Sql.load(getClass(), "step-functions.sql"));
         server.session().execute(OwnerCheck.runAsFunctions());
         if (server.isHead()) {
           headLayout(setup).revertTo(server.session(), catalog, lsn);

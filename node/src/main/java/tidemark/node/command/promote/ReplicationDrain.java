@@ -80,7 +80,8 @@ public final class ReplicationDrain {
       status = awaitGate();
     }
     List<String> notes = new ArrayList<>();
-    Lsn highest = status.channels().stream().map(c -> Lsn.parse(c.mark())).reduce(gate, Lsn::max);
+    Lsn highest =
+        status.channels().stream().map(c -> Lsn.parse(c.watermarkLsn())).reduce(gate, Lsn::max);
     if (!siteGate(status).covers(gate(status))) {
       notes.add(
           "The site waits for closed tables, so it ends where every table was whole. What the queues hold up to %s is left out."

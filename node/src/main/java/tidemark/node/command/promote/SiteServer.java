@@ -135,7 +135,7 @@ final class SiteServer {
   Optional<CopyContents> contents() throws SQLException {
     return session
         .first(
-            Sql.load(SiteServer.class, "standing.sql"),
+            Sql.load(SiteServer.class, "copy-contents.sql"),
             row ->
                 new CopyContents(
                     row.getString(1),

@@ -26,7 +26,7 @@ public record ChannelPosition(
 
   public static ChannelPosition read(ResultSet row) throws SQLException {
     QueueOffset frame =
-        new QueueOffset(row.getLong("frames"), row.getLong("bytes"), timedLsn(row, "mark"));
+        new QueueOffset(row.getLong("frames"), row.getLong("bytes"), timedLsn(row, "watermark"));
     ChannelProgress.Cursor cursor =
         new ChannelProgress.Cursor(
             frame, row.getInt("item"), row.getLong("passed"), row.getLong("attempt"));
@@ -34,7 +34,7 @@ public record ChannelPosition(
         row.getInt("channel"),
         row.getLong("commits"),
         new ChannelProgress(
-            timedLsn(row, "applied"), row.getLong("ordinal"), timedLsn(row, "reach"), cursor));
+            timedLsn(row, "applied"), row.getLong("ordinal"), timedLsn(row, "resolved"), cursor));
   }
 
   /** In the order of the table's columns. */

@@ -27,7 +27,7 @@ public final class Installation {
    * empty then looks like one that is still down, so they retry, rather than like one that lacks
    * their table.
    */
-  public static final String READY_MARKER = "tidemark_data.door";
+  public static final String READY_MARKER = "tidemark_data.ready_marker";
 
   public static final String CREATE_READY_MARKER =
       "CREATE TEXT SEARCH CONFIGURATION " + READY_MARKER + " (COPY = simple)";
@@ -133,7 +133,7 @@ public final class Installation {
         begun.attempt(),
         copy.place(),
         last)) {
-      throw overtaken();
+      throw takenOver();
     }
     session.execute(
         """
@@ -181,10 +181,10 @@ public final class Installation {
         """
         INSERT INTO tidemark.consistent SELECT %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark.consistent);
         UPDATE tidemark_data.shard SET collected = greatest(collected, %1$d), fence = 0;
-        INSERT INTO tidemark_data.channel (channel, commits, applied_lsn, applied_micros, ordinal, reach_lsn, reach_micros)
+        INSERT INTO tidemark_data.channel (channel, commits, applied_lsn, applied_micros, ordinal, resolved_lsn, resolved_micros)
           SELECT unnest(ARRAY%2$s), 0, %1$d, 0, 0, %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark_data.channel);
         UPDATE tidemark_data.channel SET epoch = 0, commits = commits + 1,
-          frames = 0, bytes = 0, mark_lsn = %1$d, mark_micros = 0, item = 0, passed = 0, attempt = 0
+          frames = 0, bytes = 0, watermark_lsn = %1$d, watermark_micros = 0, item = 0, passed = 0, attempt = 0
         """
             .formatted(start.bits(), channels));
   }
@@ -225,7 +225,7 @@ public final class Installation {
         queues,
         setup,
         expected.attempt())) {
-      throw overtaken();
+      throw takenOver();
     }
     session.execute("DELETE FROM tidemark_data.piece");
   }
@@ -265,7 +265,7 @@ public final class Installation {
         .toList();
   }
 
-  public static SQLException overtaken() {
+  public static SQLException takenOver() {
     return new SQLException("another node has taken over preparing the replica", "40001");
   }
 
@@ -274,7 +274,7 @@ public final class Installation {
         Map.of(
             "format",
             Integer.toString(VersionedFormat.LAYOUT.written()),
-            "spelling",
+            "text_format",
             Database.TEXT_FORMAT_CLAUSES,
             "readable",
             ReaderSchema.functions(false),

@@ -18,7 +18,7 @@ public record ReceivedWalExtent(TimedLsn lastCommit, Lsn furthest) {
       """
       SELECT coalesce(last.applied_lsn, 0), coalesce(last.applied_micros, 0),
              greatest(collected, (SELECT greatest(lsn, durable_lsn) FROM tidemark.consistent),
-                      (SELECT max(greatest(applied_lsn, reach_lsn)) FROM tidemark_data.channel))
+                      (SELECT max(greatest(applied_lsn, resolved_lsn)) FROM tidemark_data.channel))
       FROM tidemark_data.setup CROSS JOIN tidemark_data.shard LEFT JOIN (
         SELECT * FROM tidemark_data.channel WHERE applied_micros > 0 ORDER BY applied_lsn DESC LIMIT 1) last ON true
       WHERE id = ? AND setup IS NOT NULL

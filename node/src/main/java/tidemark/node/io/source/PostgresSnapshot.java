@@ -32,7 +32,7 @@ import tidemark.node.io.source.objects.SourceCatalog;
 
 /** The tables as an {@link ExportedSnapshot} shows them. */
 final class PostgresSnapshot implements Source.Snapshot {
-  static final String STAMP = Sql.load(PostgresSnapshot.class, "stamp.sql");
+  static final String STAMP = Sql.load(PostgresSnapshot.class, "storage-stamp.sql");
 
   /** Rows carry 32 bits of their transaction's id, which orders those less than 2^31 apart. */
   private static final long COMPARABLE_TRANSACTIONS = 1L << 30;

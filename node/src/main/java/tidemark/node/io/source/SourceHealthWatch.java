@@ -22,7 +22,8 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
 
   private static final String RISKS = Sql.load(SourceHealthWatch.class, "check-slot.sql");
 
-  private static final String FORCE_WAL_FLUSH = Sql.load(SourceHealthWatch.class, "nudge.sql");
+  private static final String FORCE_WAL_FLUSH =
+      Sql.load(SourceHealthWatch.class, "force-wal-flush.sql");
 
   private final Database database;
   private final Source.Slot slot;

@@ -40,8 +40,8 @@ CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL);
 -- The key grows with every update, so the newest version is found at once, however many an old snapshot keeps.
 CREATE TABLE tidemark_data.channel (
   channel int, epoch int8, commits int8,
-  applied_lsn int8, applied_micros int8, ordinal int8, reach_lsn int8, reach_micros int8,
-  frames int8, bytes int8, mark_lsn int8, mark_micros int8, item int, passed int8, attempt int8,
+  applied_lsn int8, applied_micros int8, ordinal int8, resolved_lsn int8, resolved_micros int8,
+  frames int8, bytes int8, watermark_lsn int8, watermark_micros int8, item int, passed int8, attempt int8,
   PRIMARY KEY (channel, applied_lsn, commits)
 ) WITH (vacuum_truncate = off);
 
@@ -64,7 +64,7 @@ CREATE TABLE tidemark_data.fragment (name text COLLATE "C" NOT NULL, start int N
 ALTER TABLE tidemark_data.fragment ALTER bytes SET STORAGE EXTERNAL;
 CREATE INDEX ON tidemark_data.fragment (name, start);
 
--- Rows whose key changed, on their way to the new key's channel. The columns are as set_aside() gives them.
+-- Rows whose key changed, on their way to the new key's channel. The columns are as handover_value() gives them.
 CREATE TABLE tidemark_data.handover (handover int8 PRIMARY KEY, _tm_to int8 NOT NULL, columns text[] NOT NULL);
 
 -- The keys that a batch inserted, until it is published. With the undo tables, they name every row
@@ -82,12 +82,12 @@ CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int
 -- back to the one before; "renewed" names the tables that got new storage, and "touched" the views that
 -- have to be made again. The views have the names and columns of the last catalog that is "shown".
 -- "source" is empty, unless this copy could not create all of the source's catalog and holds a reduced one.
--- "catalog" is empty if applying "revision" to the row before gives it; see CatalogStore. A large revision takes
+-- "catalog" is empty if applying "schema_change" to the row before gives it; see CatalogStore. A large revision takes
 -- several transactions and rows: in all but the last, "advanced" counts the tables that it has changed so far.
 CREATE TABLE tidemark_data.catalog (
   number int8 PRIMARY KEY, lsn int8 NOT NULL, catalog text NOT NULL,
   revert text NOT NULL DEFAULT '', renewed int4[] NOT NULL DEFAULT '{}', touched int4[] NOT NULL DEFAULT '{}', shown bool NOT NULL DEFAULT true,
-  source text NOT NULL DEFAULT '', revision text NOT NULL DEFAULT '', stamp int8 NOT NULL DEFAULT 0, advanced int NOT NULL DEFAULT 0);
+  source text NOT NULL DEFAULT '', schema_change text NOT NULL DEFAULT '', stamp int8 NOT NULL DEFAULT 0, advanced int NOT NULL DEFAULT 0);
 CREATE INDEX ON tidemark_data.catalog (number) WHERE NOT shown;
 
 -- Has a row while a site that waits for closed tables leaves views on the storage of an earlier catalog (see ViewDeferral).
@@ -101,7 +101,7 @@ CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8, run_l
 CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF EXISTS (SELECT FROM tidemark.serving WHERE since OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time()) THEN
-    RETURN CASE WHEN tidemark.lsn() OPERATOR(pg_catalog.>=) floor THEN true ELSE tidemark.overtaken() END;
+    RETURN CASE WHEN tidemark.lsn() OPERATOR(pg_catalog.>=) floor THEN true ELSE tidemark.refuse_newer_plan() END;
   ELSIF EXISTS (SELECT FROM tidemark.consistent) THEN
     RAISE 'the replica is catching up' USING ERRCODE = '40001',
       DETAIL = 'It has started anew, and has not yet proved that it holds all that was published.',
@@ -122,19 +122,19 @@ SELECT channel,
        '0/0'::pg_lsn + greatest(applied_lsn, lsn, durable_lsn) AS applied_lsn,
        'epoch'::timestamptz + greatest(applied_micros, micros, durable_micros) * interval '1 microsecond' AS applied_at,
        ordinal,
-       '0/0'::pg_lsn + greatest(reach_lsn, applied_lsn, lsn, durable_lsn) AS reach_lsn
+       '0/0'::pg_lsn + greatest(resolved_lsn, applied_lsn, lsn, durable_lsn) AS resolved_lsn
 FROM tidemark_data.channel, tidemark.consistent;
 
-CREATE FUNCTION tidemark_data.advance(progress text[], applied_before int8[], patience text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.advance(progress text[], applied_before int8[], lock_wait text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   done int8;
 BEGIN
-  patience := set_config('lock_timeout', patience, true);
+  lock_wait := set_config('lock_timeout', lock_wait, true);
   UPDATE tidemark_data.channel c
-  SET (commits, applied_lsn, applied_micros, ordinal, reach_lsn, reach_micros,
-       frames, bytes, mark_lsn, mark_micros, item, passed, attempt)
-    = (n.commits, n.applied_lsn, n.applied_micros, n.ordinal, n.reach_lsn, n.reach_micros,
-       n.frames, n.bytes, n.mark_lsn, n.mark_micros, n.item, n.passed, n.attempt)
+  SET (commits, applied_lsn, applied_micros, ordinal, resolved_lsn, resolved_micros,
+       frames, bytes, watermark_lsn, watermark_micros, item, passed, attempt)
+    = (n.commits, n.applied_lsn, n.applied_micros, n.ordinal, n.resolved_lsn, n.resolved_micros,
+       n.frames, n.bytes, n.watermark_lsn, n.watermark_micros, n.item, n.passed, n.attempt)
   FROM unnest(progress::tidemark_data.channel[]) WITH ORDINALITY n,
        LATERAL (SELECT ctid AS tid FROM tidemark_data.channel
                 WHERE channel = n.channel AND applied_lsn = applied_before[n.ordinality] AND commits = n.commits - 1 LIMIT 1) stored
@@ -149,7 +149,7 @@ END $$;
 -- Vacuum finds undo empty whenever its table has been quiet for a second. The planner then prices a scan of undo's whole
 -- index like one probe, and a join does that scan for each of its rows, while undo fills again: it may never end.
 -- So the planner is told of one row to a page. Before PostgreSQL 18, only a superuser can tell it.
-CREATE FUNCTION tidemark_data.seem_filled(undo regclass) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.inflate_row_estimate(undo regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   seen record;
 BEGIN
@@ -167,7 +167,7 @@ END $$;
 
 CREATE FUNCTION tidemark_data.refuse(name text, relation int4) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  PERFORM tidemark.complete(name, ARRAY[relation]);
+  PERFORM tidemark.not_quarantined(name, ARRAY[relation]);
   RAISE 'a shard cannot serve this snapshot' USING ERRCODE = '40001',
     DETAIL = 'The shard is behind, the snapshot is older than the retention, or the head has been replaced.',
     HINT = 'Try again. A transaction of several statements needs REPEATABLE READ.';
@@ -182,7 +182,7 @@ END $$;
 -- Indexes the rows of a keyless table by their text, which every type has. The settings make it the
 -- same for whoever rebuilds such an index.
 CREATE FUNCTION tidemark_data.digest(record) RETURNS int8 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE
-  {spelling} SET search_path = pg_catalog SET quote_all_identifiers = off AS $$
+  {text_format} SET search_path = pg_catalog SET quote_all_identifiers = off AS $$
 BEGIN
   RETURN hashtextextended($1::text COLLATE "C", 0);
 END $$;
@@ -218,7 +218,7 @@ BEGIN
 END $$;
 
 -- A value for the handover table: "=" and itself, or if it is large, "@length name" of the fragments that it becomes.
-CREATE FUNCTION tidemark_data.set_aside(value text, name text, until int8) RETURNS text LANGUAGE plpgsql STRICT AS $$
+CREATE FUNCTION tidemark_data.handover_value(value text, name text, until int8) RETURNS text LANGUAGE plpgsql STRICT AS $$
 DECLARE
   whole bytea;
 BEGIN
@@ -249,7 +249,7 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION tidemark_data.missing(name text, missing int8) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.raise_missing_rows(name text, missing int8) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE '% of the rows that the source changed are missing from table %', missing, name USING ERRCODE = 'TM002';
 END $$;
@@ -257,4 +257,4 @@ END $$;
 {status}
 GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress TO PUBLIC;
-GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.lsn, tidemark.floor, tidemark.lingering, tidemark.overtaken, tidemark.consistent_lsn TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.lsn, tidemark.floor, tidemark.is_long_transaction, tidemark.refuse_newer_plan, tidemark.consistent_lsn TO PUBLIC;

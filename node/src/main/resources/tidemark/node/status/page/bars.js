@@ -1,4 +1,4 @@
-// A bar for each channel, as high as it has come in the source's log, and two lines across them all.
+// A bar for each channel, as high as it has come in the source's WAL, and two lines across them all.
 import { bytes, millis, position, shape, tables } from './words.js';
 
 const MARGIN = { top: 24, right: 118, bottom: 40 };
@@ -6,7 +6,7 @@ const LABEL_HEIGHT = 32;
 const LETTER_WIDTH = 7;
 
 /** One among a thousand must still catch the eye. */
-const TROUBLED_WIDTH = 4;
+const PROBLEM_WIDTH = 4;
 
 const svg = document.getElementById('bars');
 const tip = document.getElementById('tip');
@@ -19,7 +19,7 @@ export function drawBars(status, rate) {
   const width = svg.clientWidth - MARGIN.right;
   const floor = svg.clientHeight - MARGIN.bottom;
   const consistent = position(status.consistent_lsn);
-  const top = Math.max(consistent, ...channels.map(channel => position(channel.mark)));
+  const top = Math.max(consistent, ...channels.map(channel => position(channel.watermark_lsn)));
   const span = 1.25 * Math.max(top - consistent, rate / 2, 4096);
   const frame = {
     width,
@@ -27,30 +27,30 @@ export function drawBars(status, rate) {
     step: width / channels.length,
     y: lsn => Math.min(floor, MARGIN.top + ((top - position(lsn)) / span) * (floor - MARGIN.top)),
   };
-  const blamed = status.waiting_for?.channel;
-  const isTroubled = channel => channel.trouble !== null || channel.channel === blamed;
+  const awaited = status.waiting_for?.channel;
+  const showsProblem = channel => channel.problem !== null || channel.channel === awaited;
   svg.replaceChildren(
-    ...channels.filter(channel => !isTroubled(channel)).map(channel => bar(frame, channel, false)),
-    ...channels.filter(isTroubled).map(channel => bar(frame, channel, true)),
+    ...channels.filter(channel => !showsProblem(channel)).map(channel => bar(frame, channel, false)),
+    ...channels.filter(showsProblem).map(channel => bar(frame, channel, true)),
     ...numbers(frame),
     ...groups(frame),
     ...levels(frame, status),
-    ...flag(frame, channels[blamed] ?? channels.find(isTroubled)),
+    ...flag(frame, channels[awaited] ?? channels.find(showsProblem)),
   );
   showTip();
 }
 
-function bar(frame, channel, troubled) {
+function bar(frame, channel, hasProblem) {
   const gap = frame.step >= 5 ? Math.max(1, frame.step * 0.14) : 0;
-  const width = Math.max(frame.step - gap, troubled ? TROUBLED_WIDTH : 0);
+  const width = Math.max(frame.step - gap, hasProblem ? PROBLEM_WIDTH : 0);
   const x = (channel.channel + 0.5) * frame.step - width / 2;
   const upTo = (name, lsn) =>
     shape('rect', { class: name, x, width, y: frame.y(lsn), height: frame.floor - frame.y(lsn) });
   return shape(
     'g',
-    { class: troubled ? 'channel troubled' : 'channel', 'data-channel': channel.channel },
-    upTo('mark', channel.mark),
-    upTo('reach', channel.reach),
+    { class: hasProblem ? 'channel has-problem' : 'channel', 'data-channel': channel.channel },
+    upTo('watermark', channel.watermark_lsn),
+    upTo('resolved', channel.resolved_lsn),
   );
 }
 
@@ -118,18 +118,18 @@ function flag(frame, channel) {
 function showTip() {
   const width = svg.clientWidth - MARGIN.right;
   const step = width / channels.length;
-  const isNear = each => Math.abs((each.channel + 0.5) * step - pointer) <= TROUBLED_WIDTH;
+  const isNear = each => Math.abs((each.channel + 0.5) * step - pointer) <= PROBLEM_WIDTH;
   const channel = pointer === null
     ? undefined
-    : channels.find(each => each.trouble !== null && isNear(each)) ?? channels[Math.floor(pointer / step)];
+    : channels.find(each => each.problem !== null && isNear(each)) ?? channels[Math.floor(pointer / step)];
   tip.hidden = channel === undefined;
   if (channel === undefined) return;
   tip.textContent = [
     `Channel ${channel.channel} on ${channel.node ?? 'no node'}`,
     tables(channel.tables),
-    `queued to ${channel.mark}, applied to ${channel.reach}`,
+    `queued to ${channel.watermark_lsn}, applied to ${channel.resolved_lsn}`,
     `${millis(channel.lag_ms)} behind, ${bytes(channel.queued_bytes)} waiting`,
-    channel.trouble,
+    channel.problem,
   ].filter(Boolean).join('\n');
   tip.style.left = `${pointer > width / 2 ? pointer - tip.offsetWidth : pointer + 32}px`;
 }

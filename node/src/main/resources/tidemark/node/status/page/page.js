@@ -36,7 +36,7 @@ function show() {
   showAnswer(status);
   showStages(status);
   byId('tide').hidden = status.channels.length === 0;
-  byId('count').textContent = `(${status.channels.length}), by how far each has come in the source's log`;
+  byId('count').textContent = `(${status.channels.length}), by how far each has come in the source's WAL`;
   if (status.channels.length > 0) drawBars(status, history.at(-1)?.written ?? 0);
   byId('fill').value = status.queues ? status.queues.bytes / status.queues.cap_bytes : 0;
   drawTrends(history);
@@ -63,16 +63,16 @@ function showStages(status) {
   const { source, queues, channels } = status;
   const limit = source.limit_bytes === null ? '' : ` of ${bytes(source.limit_bytes)}`;
   const retains = source.retained_bytes === null ? '' : `retains ${bytes(source.retained_bytes)}${limit} for us`;
-  const troubled = channels.filter(channel => channel.trouble !== null).length;
+  const withProblem = channels.filter(channel => channel.problem !== null).length;
   const appliers = new Set(channels.map(channel => channel.node).filter(Boolean)).size;
   const stages = {
-    source: ['Source', source.lsn, source.trouble ? 'does not answer' : retains],
+    source: ['Source', source.lsn, source.problem ? 'does not answer' : retains],
     capture: ['Capture', source.read_lsn, status.throttled ? 'throttled' : status.capture && `on ${status.capture}`],
     queue: ['Queues, to the gate', status.gate_lsn, queues && `hold ${bytes(queues.bytes)} of ${bytes(queues.cap_bytes)}`],
     apply: [
       'Apply',
       channels.length > 0 && `${channels.length} channels`,
-      channels.length > 0 && (troubled > 0 ? `${troubled} in trouble` : `on ${appliers} node${appliers === 1 ? '' : 's'}`),
+      channels.length > 0 && (withProblem > 0 ? `${withProblem} with a problem` : `on ${appliers} node${appliers === 1 ? '' : 's'}`),
     ],
     replica: [
       'Replica',
@@ -84,7 +84,7 @@ function showStages(status) {
     ...Object.entries(stages).map(([cause, [name, figure, note]]) =>
       element(
         'li',
-        { class: status.waiting_for?.cause === cause ? 'blamed' : '', 'data-stage': cause },
+        { class: status.waiting_for?.cause === cause ? 'awaited' : '', 'data-stage': cause },
         element('span', {}, name),
         element('b', {}, figure || '–'),
         element('small', {}, note || '\u00a0'),
@@ -99,25 +99,25 @@ function showTables({ closed, channels, nodes, sites, copies }) {
     ['reason', 'prose', table => table.reason],
     ['fix', 'prose', table => table.fix],
   ]);
-  const troubled = each => each.trouble !== null;
+  const hasProblem = each => each.problem !== null;
   const lag = each => each.lag_ms == null ? '?' : millis(each.lag_ms);
-  const trouble = each => firstLine(each.trouble);
-  const slowest = channels.toSorted((a, b) => position(a.reach) - position(b.reach) || b.queued_bytes - a.queued_bytes);
-  showTable('channels', worstFirst(slowest, troubled).slice(0, WORST_CHANNELS), troubled, [
+  const problem = each => firstLine(each.problem);
+  const slowest = channels.toSorted((a, b) => position(a.resolved_lsn) - position(b.resolved_lsn) || b.queued_bytes - a.queued_bytes);
+  showTable('channels', worstFirst(slowest, hasProblem).slice(0, WORST_CHANNELS), hasProblem, [
     ['channel', 'number', each => each.channel],
     ['lag', 'number', lag],
     ['queued', 'number', each => bytes(each.queued_bytes)],
     ['node', '', each => each.node ?? '–'],
     ['tables', 'names', each => tables(each.tables)],
-    ['trouble', 'prose', trouble],
+    ['problem', 'prose', problem],
   ]);
-  showTable('nodes', nodes, node => node.up === false || troubled(node), [
+  showTable('nodes', nodes, node => node.up === false || hasProblem(node), [
     ['node', '', node => node.name],
     ['host', '', node => node.host],
     ['state', '', node => (node.up === null ? 'unknown' : node.up ? 'up' : 'down')],
     ['roles', 'prose', node => node.roles.map(role => (node.leads.includes(role) ? `${role} (leads)` : role)).join(', ')],
     ['channels', 'number', node => (node.roles.includes('apply') ? node.channels : '')],
-    ['trouble', 'prose', trouble],
+    ['problem', 'prose', problem],
   ]);
   showTable('sites', copies.length > 1 ? sites : [], site => site.state === 'waiting' || site.closed !== null, [
     ['site', '', site => site.name],
@@ -126,13 +126,13 @@ function showTables({ closed, channels, nodes, sites, copies }) {
     ['consistent', '', site => site.consistent_lsn],
     ['read it at', 'prose', site => site.head ?? ''],
   ]);
-  showTable('copies', copies.length > 1 ? copies : [], copy => copy.state !== 'following' || troubled(copy), [
+  showTable('copies', copies.length > 1 ? copies : [], copy => copy.state !== 'following' || hasProblem(copy), [
     ['copy', '', copy => copy.name],
     ['state', '', copy => copy.state],
     ['lag', 'number', lag],
     ['consistent', '', copy => copy.consistent_lsn],
     ['read', '', copy => (copy.read ? 'yes' : 'no')],
-    ['trouble', 'prose', trouble],
+    ['problem', 'prose', problem],
   ]);
 }
 

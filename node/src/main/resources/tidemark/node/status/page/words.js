@@ -25,7 +25,7 @@ export function tables(names) {
     : `${names.slice(0, TABLES_NAMED).join(', ')} and ${names.length - TABLES_NAMED} more`;
 }
 
-/** An LSN as a number, exact for the first 8 PiB of log. */
+/** An LSN as a number, exact for the first 8 PiB of WAL. */
 export function position(lsn) {
   const [high, low] = (lsn ?? '0/0').split('/');
   return parseInt(high, 16) * 2 ** 32 + parseInt(low, 16);

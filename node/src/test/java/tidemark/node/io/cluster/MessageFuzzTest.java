@@ -36,7 +36,7 @@ class MessageFuzzTest {
           new QueueEnd(
               new DurableWatermark(300, 1L << 40, TIMED_LSN), new QueueEnd.Segment(2, 9, 250)),
           QueueEnd.UNKNOWN);
-  private static final List<ChannelProblem> TROUBLES =
+  private static final List<ChannelProblem> PROBLEMS =
       List.of(new ChannelProblem(999, ChannelProblem.Kind.OTHER, "its queue is slow"));
 
   static List<Message> messages() {
@@ -56,7 +56,7 @@ class MessageFuzzTest {
             TIMED_LSN,
             TimedLsn.ZERO,
             List.of(new ChannelEnd(999, ENDS.get(0))),
-            TROUBLES,
+            PROBLEMS,
             Optional.of(Capture.Throttle.QUEUES_FULL),
             1L << 40,
             TIMED_LSN),
@@ -75,7 +75,7 @@ class MessageFuzzTest {
                     3,
                     200,
                     List.of(new ResolvedLsn(TIMED_LSN, Lsn.ZERO), ResolvedLsn.NONE),
-                    TROUBLES))),
+                    PROBLEMS))),
         new Message.PushHello(-5),
         new Message.WantedChannels(List.of(0, 999)),
         new Message.PushedFrames(

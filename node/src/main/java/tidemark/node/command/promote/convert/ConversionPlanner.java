@@ -98,7 +98,7 @@ public final class ConversionPlanner {
     steps.add(
         ConversionPhase.TIDY,
         "removing Tidemark's other objects",
-        Sql.load(getClass(), "tidy.sql"));
+        Sql.load(getClass(), "remove-objects.sql"));
     if (role != PromotedRole.SHARD) {
       reportWhatCannotBe();
     }
@@ -222,7 +222,8 @@ public final class ConversionPlanner {
           "; SELECT tidemark.run(%s) WHERE NOT (%s)"
               .formatted(
                   Sql.literal(validate),
-                  TableSteps.call("vouch", check.targetKind(), check.target(), check.name()));
+                  TableSteps.call(
+                      "mark_check_valid", check.targetKind(), check.target(), check.name()));
     } else if (check.valid()) {
       steps.add(ConversionPhase.VALIDATION, "validating " + check.subject(), validate);
     }

@@ -22,7 +22,7 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
   public String make(Relation relation, Table table, ConversionSteps steps) throws SQLException {
     List<String> sql = new ArrayList<>();
     sql.add(
-        "CREATE SCHEMA IF NOT EXISTS %s; SELECT tidemark.unveil(%s, %s, %s)"
+        "CREATE SCHEMA IF NOT EXISTS %s; SELECT tidemark.expose_storage(%s, %s, %s)"
             .formatted(
                 Sql.name(table.schema()),
                 Sql.literal(new TableLayout(table).current()),

@@ -22,7 +22,7 @@ record TableSteps(
     boolean hasRows = family.stream().anyMatch(each -> !outline.rowsOf(each.owner()).isEmpty());
     List<String> sql = new ArrayList<>();
     for (Relation relation : family) {
-      sql.add(call("step_aside", relation.name(), former(relation)));
+      sql.add(call("move_view_aside", relation.name(), former(relation)));
     }
     for (Relation relation : family) {
       Optional<Table> table = outline.table(relation.owner());
@@ -40,7 +40,7 @@ record TableSteps(
       }
     }
     for (Relation relation : family) {
-      sql.add(call("succeed", relation.name(), former(relation)));
+      sql.add(call("replace_view", relation.name(), former(relation)));
     }
     String script = String.join(";\n", sql);
     if (!hasRows) {
@@ -71,7 +71,7 @@ record TableSteps(
     }
     for (Table table : outline.incomplete()) {
       String aside = new TableLayout(table).name("incomplete");
-      String keep = call("unveil", new TableLayout(table).current(), "tidemark", aside);
+      String keep = call("expose_storage", new TableLayout(table).current(), "tidemark", aside);
       steps.require(
           ConversionPhase.CONVERT,
           "setting aside " + table.qualifiedName(),
@@ -135,7 +135,7 @@ record TableSteps(
     return String.join(
         ";\n",
         asOwner.apply(addCheck),
-        call("vouch", "TABLE", relation.name(), "_tm_given"),
+        call("mark_check_valid", "TABLE", relation.name(), "_tm_given"),
         asOwner.apply(
             "%s; ALTER TABLE %s DROP CONSTRAINT _tm_given".formatted(statement, relation.name())));
   }
@@ -243,7 +243,7 @@ record TableSteps(
     return "former_view_" + Integer.toUnsignedString(relation.owner());
   }
 
-  /** Calls a function of {@code tools.sql}. */
+  /** Calls a function of {@code step-functions.sql}. */
   static String call(String function, String... arguments) {
     return "SELECT tidemark.%s(%s)"
         .formatted(function, String.join(", ", Lists.transform(List.of(arguments), Sql::literal)));

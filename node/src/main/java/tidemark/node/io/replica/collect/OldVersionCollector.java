@@ -201,7 +201,7 @@ public final class OldVersionCollector {
 
   /** Call after anything that updates the planner's row count of an undo table. See install.sql. */
   private void seemFilled(String undo) throws SQLException {
-    tolerateLock("SELECT tidemark_data.seem_filled('" + undo + "')");
+    tolerateLock("SELECT tidemark_data.inflate_row_estimate('" + undo + "')");
   }
 
   private Optional<String> firstRow(String rows) throws SQLException {

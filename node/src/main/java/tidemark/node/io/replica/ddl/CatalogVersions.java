@@ -158,7 +158,7 @@ public final class CatalogVersions {
   public static String replaceLatest(ReducedCatalog catalog) {
     CatalogStore.Columns columns =
         CatalogStore.whole(new Entry(0, Lsn.ZERO, catalog.held(), catalog.source()));
-    return "UPDATE tidemark_data.catalog SET stamp = %d, revision = '', catalog = %s, source = %s WHERE number = (SELECT max(number) FROM tidemark_data.catalog)"
+    return "UPDATE tidemark_data.catalog SET stamp = %d, schema_change = '', catalog = %s, source = %s WHERE number = (SELECT max(number) FROM tidemark_data.catalog)"
         .formatted(columns.stamp(), Sql.literal(columns.catalog()), Sql.literal(columns.source()));
   }
 
@@ -169,10 +169,10 @@ public final class CatalogVersions {
     }
     List<CatalogStore.Columns> columns = store.columnsFor(additions);
     session.call(
-        "INSERT INTO tidemark_data.catalog (number, lsn, stamp, revision, catalog, source, advanced, revert, renewed, touched, shown)"
-            + " SELECT number, lsn, stamp, revision, catalog, source, advanced, revert, renewed::int4[], touched::int4[], false"
+        "INSERT INTO tidemark_data.catalog (number, lsn, stamp, schema_change, catalog, source, advanced, revert, renewed, touched, shown)"
+            + " SELECT number, lsn, stamp, schema_change, catalog, source, advanced, revert, renewed::int4[], touched::int4[], false"
             + " FROM unnest(?::int8[], ?::int8[], ?::int8[], ?::text[], ?::text[], ?::text[], ?::int4[], ?::text[], ?::text[], ?::text[])"
-            + " entry(number, lsn, stamp, revision, catalog, source, advanced, revert, renewed, touched)",
+            + " entry(number, lsn, stamp, schema_change, catalog, source, advanced, revert, renewed, touched)",
         additions.stream().mapToLong(each -> each.entry().number()).toArray(),
         additions.stream().mapToLong(each -> each.entry().since().bits()).toArray(),
         columns.stream().mapToLong(CatalogStore.Columns::stamp).toArray(),

@@ -93,7 +93,8 @@ public final class ReaderEviction {
     String ids =
         tables.stream().map(Integer::toUnsignedString).collect(Collectors.joining(",", "{", "}"));
     String dislodge =
-        Sql.template(ReaderEviction.class, "dislodge.sql", Map.of("ids", Sql.literal(ids)));
+        Sql.template(
+            ReaderEviction.class, "wait-for-autovacuum.sql", Map.of("ids", Sql.literal(ids)));
     session.execute("DO " + Sql.literal(dislodge));
   }
 }

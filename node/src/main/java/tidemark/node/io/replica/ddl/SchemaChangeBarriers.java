@@ -42,7 +42,8 @@ public final class SchemaChangeBarriers {
 
   private static final int TABLES_NAMED = 3;
 
-  private static final String BARRIER_STATE = Sql.load(SchemaChangeBarriers.class, "meeting.sql");
+  private static final String BARRIER_STATE =
+      Sql.load(SchemaChangeBarriers.class, "barrier-state.sql");
 
   public static final String ARRIVE =
       "INSERT INTO tidemark_data.arrival SELECT * FROM unnest(?::int4[], ?::int8[], ?::int4[])"
@@ -51,7 +52,9 @@ public final class SchemaChangeBarriers {
   private static final String END_BARRIER =
       "INSERT INTO tidemark_data.arrival (channel, made) VALUES (-1, ?) ON CONFLICT (channel) DO UPDATE SET made = excluded.made";
 
-  /** The row of {@code meeting.sql}. Until all channels have arrived, the run's length is 0. */
+  /**
+   * The row of {@code barrier-state.sql}. Until all channels have arrived, the run's length is 0.
+   */
   private record BarrierArrivals(Set<Long> over, int commonRunLength) {}
 
   /**

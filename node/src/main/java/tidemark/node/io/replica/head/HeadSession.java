@@ -94,7 +94,7 @@ public final class HeadSession {
     // Rebuilt queues restart the fencing tokens of leases, as on the shards.
     session.call(
         "WITH rebuilt AS (UPDATE tidemark_data.head SET queues = ? WHERE queues <> ? RETURNING 1)"
-            + " UPDATE tidemark.consistent SET epoch = 0, keeper = 0 FROM rebuilt",
+            + " UPDATE tidemark.consistent SET epoch = 0, gate_token = 0 FROM rebuilt",
         layout.queues(),
         layout.queues());
   }
@@ -108,7 +108,7 @@ public final class HeadSession {
     session.execute("BEGIN");
     TimedLsn consistent =
         update(
-            "UPDATE tidemark.consistent SET epoch = ?, keeper = ? WHERE keeper < ?",
+            "UPDATE tidemark.consistent SET epoch = ?, gate_token = ? WHERE gate_token < ?",
             epoch,
             epoch,
             epoch);
@@ -125,7 +125,7 @@ public final class HeadSession {
   public Optional<TimedLsn> resume(long turn, long epoch) throws SQLException {
     gateToken = epoch;
     return session.first(
-        "UPDATE tidemark.consistent SET keeper = ? WHERE keeper < ? AND epoch = ? AND epoch > 0"
+        "UPDATE tidemark.consistent SET gate_token = ? WHERE gate_token < ? AND epoch = ? AND epoch > 0"
             + " AND EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())"
             + " RETURNING lsn, micros",
         Session::timedLsn,
@@ -277,7 +277,8 @@ public final class HeadSession {
    */
   public void readFrom(Copy copy, Optional<SchemaMarker> marker) throws SQLException {
     session.execute("BEGIN");
-    update("UPDATE tidemark.consistent SET keeper = keeper WHERE keeper = ?", gateToken);
+    update(
+        "UPDATE tidemark.consistent SET gate_token = gate_token WHERE gate_token = ?", gateToken);
     server(copy).pointAt(copy);
     if (marker.isPresent()) {
       server(copy).require(marker.get());
@@ -308,7 +309,7 @@ public final class HeadSession {
   public TimedLsn publish(TimedLsn next) throws SQLException {
     return update(
         "UPDATE tidemark.consistent SET lsn = greatest(lsn, ?), micros = greatest(micros, ?),"
-            + " mismatched = CASE WHEN lsn <= ? THEN ?::int4[] ELSE mismatched END WHERE keeper = ?",
+            + " mismatched = CASE WHEN lsn <= ? THEN ?::int4[] ELSE mismatched END WHERE gate_token = ?",
         next.lsn().bits(),
         next.micros(),
         next.lsn().bits(),

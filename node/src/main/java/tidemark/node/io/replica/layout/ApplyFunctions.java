@@ -50,7 +50,11 @@ public record ApplyFunctions(TableLayout layout) {
         CREATE OR REPLACE FUNCTION %s(text[], text[], text[], text[]) RETURNS void LANGUAGE plpgsql AS %s;
         CREATE OR REPLACE FUNCTION %s(text[], text[], text[], text[], int, OUT _tm_copy text, OUT _tm_rows text) LANGUAGE plpgsql AS %s;
         """
-        .formatted(apply(), body("keep.sql", parked), applyInBulk(), body("keep-bulk.sql", parked));
+        .formatted(
+            apply(),
+            body("save-undo.sql", parked),
+            applyInBulk(),
+            body("save-undo-bulk.sql", parked));
   }
 
   /** Ends every row at this LSN. */
@@ -77,7 +81,7 @@ public record ApplyFunctions(TableLayout layout) {
    * blanks.
    */
   private String setAside(int position) {
-    return "CASE WHEN num_nulls(s.%1$s) = 0 THEN tidemark_data.set_aside(concat(s.%1$s), h.name || '.%2$d', h.until) END"
+    return "CASE WHEN num_nulls(s.%1$s) = 0 THEN tidemark_data.handover_value(concat(s.%1$s), h.name || '.%2$d', h.until) END"
         .formatted(layout.column(position), position);
   }
 
@@ -105,7 +109,7 @@ public record ApplyFunctions(TableLayout layout) {
     values.put("assignments", assignments());
     values.put("stored_size", storedSize(parked));
     values.put("copy", Sql.literal(copyToUndo(parked)));
-    values.put("keep", Sql.template(ApplyFunctions.class, keep, values));
+    values.put("save_undo", Sql.template(ApplyFunctions.class, keep, values));
     String delete = table.isKeyless() ? "delete-keyless.sql" : "delete.sql";
     values.put("delete", Sql.template(ApplyFunctions.class, delete, values));
     return Sql.literal(Sql.template(ApplyFunctions.class, "apply.sql", values));

@@ -302,7 +302,7 @@ public final class ReaderViews {
     diff.after().parents().stream()
         .filter(parent -> parent.id() == id)
         .forEach(parent -> relations.addAll(parent.members()));
-    return "AND (SELECT tidemark.complete(%s, '{%s}'))\n"
+    return "AND (SELECT tidemark.not_quarantined(%s, '{%s}'))\n"
         .formatted(
             Sql.literal(view.schema() + "." + view.name()),
             relations.stream().map(String::valueOf).collect(Collectors.joining(",")));

@@ -19,7 +19,7 @@ import tidemark.node.base.postgres.Sql;
  */
 public final class DelegatedInstall {
   /** Stand-ins for the functions' arguments, with no character that quoting would change. */
-  private static final String NAME = "@footprint@";
+  private static final String NAME = "@objects_schema@";
 
   private static final String PURPOSE = "@purpose@";
 
@@ -89,8 +89,8 @@ public final class DelegatedInstall {
     Optional<String> schema =
         session.first(
             USABLE
-                + " AND NOT EXISTS (SELECT FROM pg_namespace footprint WHERE footprint.nspname = ?"
-                + " AND NOT pg_has_role(n.nspowner, footprint.nspowner, 'USAGE'))",
+                + " AND NOT EXISTS (SELECT FROM pg_namespace objects_schema WHERE objects_schema.nspname = ?"
+                + " AND NOT pg_has_role(n.nspowner, objects_schema.nspowner, 'USAGE'))",
             row -> row.getString(1),
             name);
     if (schema.isPresent()) {
@@ -105,7 +105,7 @@ public final class DelegatedInstall {
   }
 
   /** Drops one of those. The role keeps its {@code REPLICATION} and {@code SELECT}. */
-  public static void resign(Session session, String schema) throws SQLException {
-    session.call("SELECT " + schema + ".resign()");
+  public static void uninstall(Session session, String schema) throws SQLException {
+    session.call("SELECT " + schema + ".uninstall()");
   }
 }

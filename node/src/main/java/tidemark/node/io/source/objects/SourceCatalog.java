@@ -219,9 +219,9 @@ public final class SourceCatalog {
     return versions;
   }
 
-  /** See {@code release-requested.sql}. */
+  /** See {@code unpublish-requested.sql}. */
   public void unpublishRequested(Session session) throws SQLException {
-    session.call(query("release-requested.sql"));
+    session.call(query("unpublish-requested.sql"));
   }
 
   /** The tables that cannot be replicated as they are, given the result of {@link #describeAll}. */

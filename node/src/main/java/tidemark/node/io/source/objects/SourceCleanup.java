@@ -79,7 +79,7 @@ public final class SourceCleanup {
       SourceObjects.remove(session, found.name());
     }
     for (String schema : delegations) {
-      DelegatedInstall.resign(session, schema);
+      DelegatedInstall.uninstall(session, schema);
     }
   }
 

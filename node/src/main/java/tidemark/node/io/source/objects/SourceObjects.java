@@ -196,7 +196,7 @@ public final class SourceObjects {
   static String script(String name, String purpose) {
     SourceCatalog catalog = new SourceCatalog(name);
     Map<String, String> values = new HashMap<>();
-    values.put("spelling", Database.TEXT_FORMAT_CLAUSES);
+    values.put("text_format", Database.TEXT_FORMAT_CLAUSES);
     values.put("purpose", Sql.literal(purpose));
     values.put(
         "settings",
@@ -239,7 +239,7 @@ public final class SourceObjects {
 
   /** All installations in the database, whoever made them, and however little is left of them. */
   public static List<Found> find(Session session) throws SQLException {
-    String query = Sql.load(SourceObjects.class, "footprint.sql");
+    String query = Sql.load(SourceObjects.class, "list-objects.sql");
     List<Found> found = new ArrayList<>();
     for (Matcher name : all(session)) {
       found.addAll(

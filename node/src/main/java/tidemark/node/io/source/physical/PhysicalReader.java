@@ -29,7 +29,7 @@ import tidemark.node.io.source.objects.SourceObjects;
  */
 final class PhysicalReader {
   private static final Logger LOG = LoggerFactory.getLogger(PhysicalReader.class);
-  private static final String FORCE_WAL_FLUSH = Sql.load(Source.class, "nudge.sql");
+  private static final String FORCE_WAL_FLUSH = Sql.load(Source.class, "force-wal-flush.sql");
 
   /** A larger row is left to the walsender, whose messages can be read in pieces. */
   private static final int LARGEST_ROW_BYTES =

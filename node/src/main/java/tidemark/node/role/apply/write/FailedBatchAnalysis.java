@@ -22,7 +22,7 @@ import tidemark.node.io.replica.quarantine.QuarantineTable;
 record FailedBatchAnalysis(Session session, SchemaChangeBarriers barriers, long epoch) {
   private static final String LOCK_TIMEOUT = "1s";
 
-  /** Raised by {@code tidemark_data.missing()}. No index is the cause of that. */
+  /** Raised by {@code tidemark_data.raise_missing_rows()}. No index is the cause of that. */
   private static final String MISSING_ROWS = "TM002";
 
   /**

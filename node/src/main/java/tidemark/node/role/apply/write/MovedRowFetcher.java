@@ -46,7 +46,7 @@ public final class MovedRowFetcher implements AutoCloseable {
         handover);
   }
 
-  /** Takes the columns as {@code set_aside()} spells them. */
+  /** Takes the columns as {@code handover_value()} spells them. */
   private static Tuple parse(String[] columns) {
     Map<Integer, LargeValue> large = new HashMap<>();
     for (int i = 0; i < columns.length; i++) {

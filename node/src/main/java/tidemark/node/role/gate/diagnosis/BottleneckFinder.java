@@ -2,11 +2,11 @@ package tidemark.node.role.gate.diagnosis;
 
 import static tidemark.node.status.Status.Cause.APPLY;
 import static tidemark.node.status.Status.Cause.CAPTURE;
-import static tidemark.node.status.Status.Cause.COPY;
 import static tidemark.node.status.Status.Cause.PROMOTED;
 import static tidemark.node.status.Status.Cause.QUEUE;
 import static tidemark.node.status.Status.Cause.REPLICA;
 import static tidemark.node.status.Status.Cause.SOURCE;
+import static tidemark.node.status.Status.Cause.SYNC;
 
 import java.time.Instant;
 import java.util.Comparator;
@@ -92,9 +92,9 @@ record BottleneckFinder(
     if (!site.site().waitsForClosedTables()) {
       return Optional.empty();
     }
-    boolean troubled = slowestCopy().trouble(slowestCopy().laggard()).isPresent();
+    boolean hasProblem = slowestCopy().trouble(slowestCopy().laggard()).isPresent();
     String besides =
-        (troubled ? apply(BACKLOG) : brokenCapture())
+        (hasProblem ? apply(BACKLOG) : brokenCapture())
             .map(wait -> "; besides, " + wait.cause() + ": " + wait.reason())
             .orElse("");
     String reason = "the site is set to publish nothing until every table is whole" + besides;
@@ -110,7 +110,7 @@ record BottleneckFinder(
     } else if (copy.failure().isEmpty()) {
       return Optional.empty();
     } else if (copy.phase() == CopyPhase.BUILDING) {
-      return waitFor(COPY, "copy " + copy.copy().name() + ": " + copy.failure());
+      return waitFor(SYNC, "copy " + copy.copy().name() + ": " + copy.failure());
     }
     return waitFor(REPLICA, on(copy, copy.failure()));
   }
@@ -153,7 +153,7 @@ record BottleneckFinder(
     if (!obstacle.isEmpty()) {
       // An attempt that reports has its queues, so what it lacks is the source.
       Status.Cause cause = upstream.heard().isPresent() ? SOURCE : CAPTURE;
-      return waitFor(upstream.notes().copying() == null ? cause : COPY, obstacle);
+      return waitFor(upstream.notes().copying() == null ? cause : SYNC, obstacle);
     }
     int all = controller.watermarks().captures();
     int silent = all - upstream.reports().size();

@@ -207,7 +207,7 @@ public final class UpstreamPoller {
     CaptureWarnings.Page now = notes;
     Status.Wait wait =
         Status.Wait.of(
-            now.copying() == null ? Status.Cause.CAPTURE : Status.Cause.COPY,
+            now.copying() == null ? Status.Cause.CAPTURE : Status.Cause.SYNC,
             now.obstacle().isEmpty() ? "it has not reported yet" : now.obstacle());
     return Status.preparing(
         wait,

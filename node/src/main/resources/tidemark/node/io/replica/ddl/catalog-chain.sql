@@ -1,7 +1,7 @@
 -- What it takes to work out one catalog: the rows back to the last that is stored whole, or whose stamp is
 -- among those given. It is one statement, since a sweep may remove old rows at any time.
 WITH known AS (SELECT ?::int8[] AS stamps), wanted AS (SELECT number FROM tidemark_data.catalog {choice} LIMIT 1)
-SELECT c.number, c.lsn, c.stamp, c.revision,
+SELECT c.number, c.lsn, c.stamp, c.schema_change,
        CASE WHEN c.stamp <> ALL (stamps) THEN c.catalog END, CASE WHEN c.stamp <> ALL (stamps) THEN c.source END
 FROM known, wanted, LATERAL (
   SELECT number FROM tidemark_data.catalog WHERE number <= wanted.number AND (stamp = ANY (stamps) OR catalog <> '')

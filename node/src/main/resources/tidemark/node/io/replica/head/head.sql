@@ -19,10 +19,10 @@ DO $$ BEGIN
 END $$;
 
 -- One row. "epoch" is that of this head's last turn as the active one; the shards must agree with it.
--- A turn can outlast a gate, so "keeper" is another epoch, which shuts out the earlier gates.
+-- A turn can outlast a gate, so "gate_token" is another epoch, which shuts out the earlier gates.
 -- "mismatched" lists the relations that the head holds otherwise than they were at "lsn"; see matches_lsn().
 CREATE TABLE tidemark.consistent WITH (vacuum_truncate = off) AS
-SELECT 0::int8 AS lsn, 0::int8 AS micros, 0::int8 AS epoch, 0::int8 AS keeper, ARRAY[]::int4[] AS mismatched;
+SELECT 0::int8 AS lsn, 0::int8 AS micros, 0::int8 AS epoch, 0::int8 AS gate_token, ARRAY[]::int4[] AS mismatched;
 
 -- As on a copy, with a lease: a head that is cut off together with some copies cannot be fenced there.
 CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, until float8 NOT NULL);
@@ -53,7 +53,7 @@ DECLARE
   taken float8 := tidemark.uptime() - greatest(age, 0);
 BEGIN
   IF EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time() AND until > taken) THEN
-    RETURN CASE WHEN tidemark.lsn() >= floor THEN true ELSE tidemark.overtaken() END;
+    RETURN CASE WHEN tidemark.lsn() >= floor THEN true ELSE tidemark.refuse_newer_plan() END;
   END IF;
   RAISE 'this head is not serving' USING ERRCODE = '40001',
     DETAIL = 'Another head is the active one, or this one has not yet reached all that was published.',
@@ -113,9 +113,9 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION tidemark_data.serve(my_keeper int8, until float8) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.serve(my_gate_token int8, until float8) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM FROM tidemark.consistent WHERE keeper = my_keeper FOR UPDATE;
+  PERFORM FROM tidemark.consistent WHERE gate_token = my_gate_token FOR UPDATE;
   IF NOT FOUND THEN
     RAISE 'another gate has taken this head over';
   END IF;

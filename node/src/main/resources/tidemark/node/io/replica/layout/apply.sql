@@ -12,9 +12,9 @@ BEGIN
 
   IF $2 IS NOT NULL THEN
     {delete}
-    {keep}
+    {save_undo}
     IF _tm_done <> cardinality($2) THEN
-      PERFORM tidemark_data.missing({name}, cardinality($2) - _tm_done);
+      PERFORM tidemark_data.raise_missing_rows({name}, cardinality($2) - _tm_done);
     END IF;
   END IF;
 
@@ -24,9 +24,9 @@ BEGIN
       FROM unnest($3::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid, s.* FROM {current} s WHERE {newest_of_key} LIMIT 1) b
       WHERE t.ctid = b._tm_tid
       RETURNING {b_columns}, n._tm_to)
-    {keep}
+    {save_undo}
     IF _tm_done <> cardinality($3) THEN
-      PERFORM tidemark_data.missing({name}, cardinality($3) - _tm_done);
+      PERFORM tidemark_data.raise_missing_rows({name}, cardinality($3) - _tm_done);
     END IF;
   END IF;
 

@@ -12,7 +12,7 @@ GRANT SELECT ON tidemark.quarantined TO PUBLIC;
 
 -- In the view of each table and parent. A quarantine is committed before the first change is skipped,
 -- so a snapshot that sees a consistent LSN at or above that change sees the quarantine too.
-CREATE FUNCTION tidemark.complete(name text, relations int4[]) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+CREATE FUNCTION tidemark.not_quarantined(name text, relations int4[]) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF EXISTS (SELECT FROM tidemark.quarantined
              WHERE relation OPERATOR(pg_catalog.=) ANY (relations) AND lsn OPERATOR(pg_catalog.<=) tidemark.lsn()) THEN
@@ -22,7 +22,7 @@ BEGIN
   END IF;
   RETURN true;
 END $$;
-GRANT EXECUTE ON FUNCTION tidemark.complete TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark.not_quarantined TO PUBLIC;
 
 CREATE FUNCTION tidemark_data.require_free(name text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

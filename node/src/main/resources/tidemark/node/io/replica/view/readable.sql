@@ -23,12 +23,12 @@ BEGIN
 END $$;
 
 -- Called once by the planner, like floor(). It only picks between two plans, both right under any snapshot.
-CREATE FUNCTION tidemark.lingering() RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+CREATE FUNCTION tidemark.is_long_transaction() RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
 BEGIN
   RETURN pg_catalog.clock_timestamp() OPERATOR(pg_catalog.-) pg_catalog.now() OPERATOR(pg_catalog.>) interval '5 s';
 END $$;
 
-CREATE FUNCTION tidemark.overtaken() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+CREATE FUNCTION tidemark.refuse_newer_plan() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   RAISE 'this statement was planned under a later snapshot' USING ERRCODE = '40001', HINT = 'Run DISCARD PLANS, and try again.';
 END $$;

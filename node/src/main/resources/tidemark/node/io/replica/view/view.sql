@@ -12,6 +12,6 @@ CREATE OR REPLACE VIEW {view} AS
 SELECT {columns} FROM {versions}, tidemark.floor() _tm_floor
 WHERE (SELECT tidemark.guard(_tm_floor)) {shard_guard}
   AND EXISTS (SELECT WHERE _tm_to > _tm_floor)
-  AND (NOT tidemark.lingering() OR _tm_from <= ANY ((SELECT ARRAY[tidemark.lsn()])::int8[]))
+  AND (NOT tidemark.is_long_transaction() OR _tm_from <= ANY ((SELECT ARRAY[tidemark.lsn()])::int8[]))
   AND (CASE WHEN _tm_from <= (SELECT tidemark.lsn()) THEN 1 END) IS NOT NULL
   AND (CASE WHEN _tm_to > (SELECT tidemark.lsn()) THEN 1 END) IS NOT NULL;

@@ -181,7 +181,7 @@ BEGIN
     END IF;
   END IF;
   IF _relations IS NOT NULL OR _types || _schemas || _dropped || _dropped_types || _dropped_schemas <> '{}' THEN
-    PERFORM {name}.write_notice(_savepoint, 'Ddl', json_strip_nulls(json_build_object(
+    PERFORM {name}.write_message(_savepoint, 'Ddl', json_strip_nulls(json_build_object(
       'origin', 'TRIGGER', 'command', tg_tag, 'snapshot', {snapshot}, 'relations', _relations, 'types', _described_types,
       'altered_types', nullif(array_remove(_types, NULL), '{}')::int4[],
       'schemas', (SELECT json_object_agg(id::int4, (parse_ident(id::regnamespace::text))[1]) FROM unnest(_schemas) id),

@@ -55,7 +55,7 @@ LATERAL (
          -- The catalog already has the types of the columns that the transaction did not touch.
          CASE WHEN {thorough} THEN array_agg(atttypid) FILTER (WHERE atttypid >= 16384 AND (own OR NOT {in_trigger}))
            || array_agg(attcollation) FILTER (WHERE attcollation >= 16384 AND (own OR NOT {in_trigger})) END AS types
-  FROM (SELECT DISTINCT ON (attnum) xmin, age(xmin) BETWEEN -100000000 AND 0 AS own, {carried} AS carried, attnum, attname, atttypid, atttypmod,
+  FROM (SELECT DISTINCT ON (attnum) xmin, age(xmin) BETWEEN -100000000 AND 0 AS own, {is_in_wal} AS carried, attnum, attname, atttypid, atttypmod,
                attcollation, attgenerated, attisdropped, atthasdef, atthasmissing, attmissingval,
                -- Printing a value of a row type locks the table that it belongs to. If that is taken, this table is closed instead.
                CASE WHEN {in_trigger} AND atttypid >= 16384 AND atthasmissing THEN set_config('lock_timeout', '1ms', true) END

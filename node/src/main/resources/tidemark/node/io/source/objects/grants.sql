@@ -15,34 +15,34 @@ DO {sandbox};
 DROP SCHEMA IF EXISTS {name} CASCADE;
 CREATE SCHEMA {name};
 
-CREATE FUNCTION {name}.remove(footprint text) RETURNS void LANGUAGE plpgsql STRICT SECURITY DEFINER
+CREATE FUNCTION {name}.remove(objects_schema text) RETURNS void LANGUAGE plpgsql STRICT SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp AS $delegated$
 DECLARE
   removal text;
 BEGIN
-  IF footprint COLLATE "C" !~ '^tidemark_[0-9a-f]{12}_[0-9]{1,9}$' THEN
+  IF objects_schema COLLATE "C" !~ '^tidemark_[0-9a-f]{12}_[0-9]{1,9}$' THEN
     RAISE 'that is not a name of Tidemark''s' USING ERRCODE = '42501';
   END IF;
-  removal := concat(format('DROP SCHEMA IF EXISTS %I CASCADE;', footprint),
-    (SELECT string_agg(format('DROP PUBLICATION %I;', pubname), ' ') FROM pg_publication WHERE pubname ~ ('^' || footprint || '(_[0-9]+)?$')));
+  removal := concat(format('DROP SCHEMA IF EXISTS %I CASCADE;', objects_schema),
+    (SELECT string_agg(format('DROP PUBLICATION %I;', pubname), ' ') FROM pg_publication WHERE pubname ~ ('^' || objects_schema || '(_[0-9]+)?$')));
   {silence_triggers}
   EXECUTE removal;
 END $delegated$;
 
-CREATE FUNCTION {name}.install(footprint text, purpose text) RETURNS void LANGUAGE plpgsql STRICT SECURITY DEFINER
+CREATE FUNCTION {name}.install(objects_schema text, purpose text) RETURNS void LANGUAGE plpgsql STRICT SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $delegated$
 BEGIN
-  IF footprint COLLATE "C" !~ '^tidemark_[0-9a-f]{12}_[0-9]{1,9}$' THEN
+  IF objects_schema COLLATE "C" !~ '^tidemark_[0-9a-f]{12}_[0-9]{1,9}$' THEN
     RAISE 'that is not a name of Tidemark''s' USING ERRCODE = '42501';
   END IF;
-  EXECUTE replace({installation}, '@footprint@', footprint);
+  EXECUTE replace({installation}, '@objects_schema@', objects_schema);
   -- The installation may have put the application's schema on the search path, so these names are qualified.
-  EXECUTE pg_catalog.format('COMMENT ON SCHEMA %I IS %L', footprint, purpose);
-  EXECUTE pg_catalog.format('GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA %I TO %I', footprint, {role_name});
+  EXECUTE pg_catalog.format('COMMENT ON SCHEMA %I IS %L', objects_schema, purpose);
+  EXECUTE pg_catalog.format('GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA %I TO %I', objects_schema, {role_name});
 END $delegated$;
 
 -- For "tidemark destroy", which leaves nothing behind.
-CREATE FUNCTION {name}.resign() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+CREATE FUNCTION {name}.uninstall() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp AS $delegated$
 BEGIN
   {silence_triggers}

@@ -7,6 +7,6 @@ SELECT has_primary_key,
        has_virtual_column
 FROM (SELECT coalesce(bool_or(indisprimary), false), coalesce(bool_or(indisreplident), false) FROM pg_index k
       WHERE indrelid = c.oid AND (indisprimary OR indisreplident) AND indimmediate AND indisvalid AND indislive AND NOT {is_on_composite}
-        AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (indkey[:indnkeyatts - 1]) AND NOT {carried})
+        AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (indkey[:indnkeyatts - 1]) AND NOT {is_in_wal})
      ) keys(has_primary_key, has_identity_index),
      (SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped)) columns(has_virtual_column)

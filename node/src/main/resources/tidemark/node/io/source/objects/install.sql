@@ -10,24 +10,24 @@ GRANT USAGE ON SCHEMA {name} TO PUBLIC;
 
 -- Writes a notice of kind $2 into the WAL. It begins with the number $1 of the present savepoint, because PostgreSQL streams
 -- a message under the id of the whole transaction. Its prefix signs it for this transaction alone, as MessageSignature expects.
-CREATE FUNCTION {name}.write_notice(int8, text, json) RETURNS pg_lsn LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+CREATE FUNCTION {name}.write_message(int8, text, json) RETURNS pg_lsn LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
   secret bytea := convert_to({name}.secret(), 'UTF8');
-  notice bytea := convert_to(format('%s %s %s', $1, $2, $3), 'SQL_ASCII'); -- Not converted yet.
+  payload bytea := convert_to(format('%s %s %s', $1, $2, $3), 'SQL_ASCII'); -- Not converted yet.
   xid bytea := int8send(pg_current_xact_id()::text::int8 & 4294967295);
 BEGIN
   IF getdatabaseencoding() <> 'UTF8' THEN
     BEGIN
-      notice := convert(notice, getdatabaseencoding(), 'UTF8');
+      payload := convert(payload, getdatabaseencoding(), 'UTF8');
     EXCEPTION WHEN untranslatable_character OR character_not_in_repertoire THEN
       -- The user's command must not fail for that. Capture converts what it can; see RowTranscoder.
-      notice := convert_to(format('%s Unconverted %s', $1, encode(convert_to(format('%s %s', $2, $3), 'SQL_ASCII'), 'hex')), 'UTF8');
+      payload := convert_to(format('%s Unconverted %s', $1, encode(convert_to(format('%s %s', $2, $3), 'SQL_ASCII'), 'hex')), 'UTF8');
     END;
   END IF;
   IF secret IS NULL THEN
     RETURN pg_logical_emit_message(true, '{name}_unsigned', ''); -- Capture must not go on as if nothing had changed.
   END IF;
-  PERFORM pg_logical_emit_message(true, '{name}_' || encode(sha256(secret || sha256(secret || xid || notice)), 'hex'), notice);
+  PERFORM pg_logical_emit_message(true, '{name}_' || encode(sha256(secret || sha256(secret || xid || payload)), 'hex'), payload);
   -- Logical decoding orders a message by where it ends, and a row by where it begins. If the next record is a row of another
   -- savepoint, the two tie and can change places. This empty message takes the notice's place in that tie.
   RETURN pg_logical_emit_message(true, '{name}', '');
@@ -37,7 +37,7 @@ END $body$;
 CREATE FUNCTION {name}.announce(text, json) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
   PERFORM pg_logical_emit_message(true, '{name}', ''); -- Gives the savepoint a transaction id.
-  RETURN {name}.write_notice(
+  RETURN {name}.write_message(
     (SELECT max((transactionid::text::int8 - pg_current_xact_id()::text::int8) & 4294967295) FROM pg_locks
      WHERE pid = pg_backend_pid() AND locktype = 'transactionid' AND mode = 'ExclusiveLock'), $1, $2);
 END $body$;
@@ -107,7 +107,7 @@ CREATE FUNCTION {name}.describe_types(oid[]) RETURNS json LANGUAGE plpgsql AS {d
 -- Values must be spelled as in Tidemark's own sessions. Anyone can turn on debug_print_plan, and plans can have the secret
 -- in them, so no message may reach the client.
 CREATE FUNCTION {name}.after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-  {settings} {spelling} SET client_min_messages = error AS {after_ddl};
+  {settings} {text_format} SET client_min_messages = error AS {after_ddl};
 CREATE FUNCTION {name}.examine_command(name[], text, text, text) RETURNS void LANGUAGE plpgsql
   {settings} AS {before_ddl};
 -- It runs under the user's search path, so every name in it is qualified. Most commands need no closer look.

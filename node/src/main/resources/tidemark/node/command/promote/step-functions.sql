@@ -10,7 +10,7 @@ END $$;
 -- Marks a NOT VALID check as valid, and returns whether it could. The source has checked these very rows, so a superuser
 -- can say so in the catalog. Anyone else has to scan them, and so does everyone if the tables may have changed since the
 -- definitions were read, or once writers have been let in.
-CREATE FUNCTION tidemark.vouch(kind text, target text, called text) RETURNS bool LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark.mark_check_valid(kind text, target text, called text) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
   tables oid[];
 BEGIN
@@ -45,7 +45,7 @@ BEGIN
 END $$;
 
 -- Frees a table's name, if one of Tidemark's views has it.
-CREATE FUNCTION tidemark.step_aside(called text, former text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark.move_view_aside(called text, former text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   old regclass := to_regclass(called);
 BEGIN
@@ -72,7 +72,7 @@ EXCEPTION WHEN dependent_objects_still_exist THEN
 END $$;
 
 -- Gives the view's readers the table. If they have built on the view, it stays and shows the table.
-CREATE FUNCTION tidemark.succeed(heir regclass, former text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark.replace_view(heir regclass, former text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   old regclass := to_regclass('tidemark.' || former);
   statement text;
@@ -98,7 +98,7 @@ BEGIN
 END $$;
 
 -- Makes the table of current rows the table itself. Nothing here touches a row.
-CREATE FUNCTION tidemark.unveil(storage regclass, schema text, called text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark.expose_storage(storage regclass, schema text, called text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   change text;
 BEGIN

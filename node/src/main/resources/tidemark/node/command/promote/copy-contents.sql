@@ -1,8 +1,8 @@
 -- What a copy holds. The sum changes for as long as its slowest channels get anywhere.
-SELECT id, collected, greatest(lsn, durable_lsn, least_reach), fence,
+SELECT id, collected, greatest(lsn, durable_lsn, least_resolved), fence,
        EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time()),
-       (SELECT sum(ordinal + frames) FROM tidemark_data.channel WHERE reach_lsn <= greatest(lsn, durable_lsn, least_reach)),
+       (SELECT sum(ordinal + frames) FROM tidemark_data.channel WHERE resolved_lsn <= greatest(lsn, durable_lsn, least_resolved)),
        greatest(micros, durable_micros, least_micros), waits
 FROM tidemark_data.setup, tidemark_data.shard, tidemark.consistent,
-     (SELECT min(reach_lsn) AS least_reach, min(reach_micros) AS least_micros FROM tidemark_data.channel) channels
+     (SELECT min(resolved_lsn) AS least_resolved, min(resolved_micros) AS least_micros FROM tidemark_data.channel) channels
 WHERE setup IS NOT NULL

@@ -26,7 +26,7 @@ import tidemark.node.io.source.Source;
 
 /** Capture's catalogs in a real ZooKeeper. */
 @Timeout(120)
-class CatalogArchiveTest {
+class SchemaHistoryTest {
   private static final int COMMITS = 200;
 
   private static final String CLUSTER =

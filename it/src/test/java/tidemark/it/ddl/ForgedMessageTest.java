@@ -17,7 +17,7 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 
 /** Only the source's event trigger can announce a schema change. */
-class ForgedNoticeTest {
+class ForgedMessageTest {
   private static final String RELATIONS_THAT_SHOW =
       """
       SELECT oid::regclass FROM pg_class WHERE relkind IN ('r', 'm', 'S') AND relpersistence <> 't'

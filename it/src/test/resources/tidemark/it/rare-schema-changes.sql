@@ -1,4 +1,4 @@
--- As revisions.sql, for the rarer kinds of tables and types. An "either" is followed from one release and copied from another.
+-- As schema-changes.sql, for the rarer kinds of tables and types. An "either" is followed from one release and copied from another.
 CREATE TABLE calc (k int PRIMARY KEY, a int, twice int GENERATED ALWAYS AS (a * 2) STORED, b int);
 INSERT INTO calc (k, a, b) SELECT k, k, k FROM generate_series(1, 20) k;
 CREATE TABLE calc2 (LIKE calc INCLUDING ALL); INSERT INTO calc2 (k, a, b) SELECT k, a, b FROM calc;

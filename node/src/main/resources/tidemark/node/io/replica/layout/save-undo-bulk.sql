@@ -1,4 +1,4 @@
--- As keep.sql, but hands the versions of at most $5 bytes to the caller (see BulkUndo).
+-- As save-undo.sql, but hands the versions of at most $5 bytes to the caller (see BulkUndo).
 -- The stored size comes first, since asking for it fetches no TOAST.
 , spelled AS MATERIALIZED (
   SELECT g.*, CASE WHEN {stored_size} <= $5 THEN ROW(g.*)::text END AS _tm_text FROM gone g
