@@ -16,7 +16,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No gate of {{ $labels.job }} answers, and the replica stands still.
+          summary: No gate of {{ $labels.job }} answers, so the replica is not advancing.
 
       - alert: TidemarkWaiting
         expr: min by (job, site) (tidemark_state{state="waiting"} and on (job, instance) tidemark_gate_up == 1) == 1
@@ -62,7 +62,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The slot holds {{ $value | humanizePercentage }} of max_slot_wal_keep_size. Beyond that, all tables have to be copied again with tidemark resync --all.
+          summary: The slot holds {{ $value | humanizePercentage }} of max_slot_wal_keep_size. Beyond that, all tables have to be resynced with tidemark resync --all.
 
       # Set this to a part of the source's free disk.
       - alert: TidemarkRetainsMuchWal
@@ -70,7 +70,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The source keeps {{ $value | humanize1024 }}B of log for Tidemark.
+          summary: The source keeps {{ $value | humanize1024 }}B of WAL for Tidemark.
 
       - alert: TidemarkQueuesFilling
         expr: max by (job) (tidemark_queue_bytes / tidemark_queue_cap_bytes) > 0.75
@@ -84,7 +84,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Capture is mostly not reading, so the log piles up on the source.
+          summary: Capture is mostly not reading, so WAL piles up on the source.
 
       - alert: TidemarkDecoderMismatch
         expr: max by (job) (tidemark_decoder_mismatch) == 1
@@ -97,7 +97,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} channels have been in trouble for five minutes."
+          summary: "{{ $value }} channels have had a problem for five minutes."
 
       - alert: TidemarkNodeDown
         expr: max by (job, member) (tidemark_node_up) == 0 or max by (job, member) (tidemark_node_has_problem) == 1
@@ -114,7 +114,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Copy {{ $labels.copy }} is away, being built, or over a minute behind.
+          summary: Copy {{ $labels.copy }} is unreachable, being built, or over a minute behind.
 
       - alert: TidemarkWarning
         expr: max by (job) (tidemark_warnings) > 0

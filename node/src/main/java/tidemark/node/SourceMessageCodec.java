@@ -32,7 +32,7 @@ public final class SourceMessageCodec implements SourceMessage.Codec {
     String[] words = text.split(" ", 2);
     if (words.length < 2 || !KINDS.containsKey(words[0])) {
       throw new CorruptException(
-          "a notice from the source", "It is of no kind that this version knows.");
+          "a logical message from the source", "This release does not know the message's kind.");
     }
     return Json.read(words[1], KINDS.get(words[0]));
   }

@@ -108,7 +108,9 @@ public final class Batch {
     }
     Table table = byId.get(change.table());
     if (table == null || table.columns().size() != change.row().columns()) {
-      throw new CorruptException("a change", "It fits no table with OID " + change.table() + ".");
+      throw new CorruptException(
+          "a change",
+          "The change does not fit the columns of any table with OID " + change.table() + ".");
     }
     newestCommit = newestCommit.max(commit);
     effort += change.kind() == Change.Kind.INSERT ? 1 : REPLACE_EFFORT;

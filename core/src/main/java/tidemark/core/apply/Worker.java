@@ -200,7 +200,9 @@ public final class Worker {
       changeStage(
           batch, new StagedChanges.RollBack(channel, rollback.stream(), rollback.savepoint()));
     } else {
-      throw new CorruptException("a frame of channel " + channel, "It holds a manifest.");
+      throw new CorruptException(
+          "a frame of channel " + channel,
+          "The frame holds a manifest, which belongs in the manifest queue.");
     }
     room -= pendingFrames.finishItem();
     return true;

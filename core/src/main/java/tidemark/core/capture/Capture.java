@@ -64,7 +64,7 @@ public final class Capture {
 
   /** Why reading has to pause. */
   public enum Throttle {
-    QUEUES_NOT_ANSWERING("the queues are not taking frames, or not fast enough"),
+    QUEUES_NOT_ANSWERING("the queues are not accepting frames, or not fast enough"),
     QUEUES_FULL("the queues have reached their cap");
 
     private final String description;

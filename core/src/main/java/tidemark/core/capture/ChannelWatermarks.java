@@ -96,7 +96,7 @@ public final class ChannelWatermarks {
     ByteReader body = new ByteReader("a manifest", frame.body());
     if (!(FrameItem.read(body) instanceof FrameItem.Manifest manifest)
         || manifest.channels().length() > own.size()) {
-      throw body.corrupt("it is not a list of channels");
+      throw body.corrupt("the manifest is not a list of channels");
     }
     manifest.channels().stream().forEach(index -> awaitFrame(index, frame.watermark()));
     defaultWatermark = frame.watermark();

@@ -201,17 +201,19 @@ public record RelationState(
   Optional<Unsupported> unsupported() {
     if (kind == Kind.UNLOGGED_CHILD) {
       return because(
-          "It is unlogged or foreign, so its rows would be missing from its parent on the replica.",
+          "The table is unlogged or foreign, so its rows would be missing from its parent on the replica.",
           "Make it a plain, logged table");
     } else if (columns.stream().anyMatch(column -> column.name().startsWith(RESERVED_PREFIX))) {
-      return because("Column names that begin with _tm_ are Tidemark's own.", "Rename the column");
+      return because(
+          "Column names that begin with _tm_ are reserved for Tidemark.", "Rename the column");
     } else if (hasUndecodableText()) {
       return because(
-          "Its name, or a column's name, default or expression, has bytes that have no form in UTF-8.",
+          "The table's name, or a column's name, default or expression, has bytes that cannot be converted to UTF-8.",
           "Correct that text");
     } else if (columns.size() > MAX_COLUMNS) {
       return because(
-          "It has more than 1,594 columns, which leaves no room for Tidemark's own.", "Split it");
+          "The table has more than 1,594 columns, which leaves no room for Tidemark's own.",
+          "Split it");
     } else if (kind == Kind.TABLE && has(Flag.ASSIGNABLE_GENERATED)) {
       return because(
           "A generated column is a plain column in a parent. An UPDATE of the parent can give it any value, which the WAL leaves out.",
@@ -220,7 +222,7 @@ public record RelationState(
         && (key.isEmpty() || has(Flag.IDENTITY_FULL))
         && columns.stream().anyMatch(column -> column.origin() == Origin.VIRTUAL)) {
       return because(
-          "It has a virtual column, and either no key or REPLICA IDENTITY FULL. Once published, it could not be updated.",
+          "The table has a virtual column, and either no key or REPLICA IDENTITY FULL. Once published, it could not be updated.",
           "Give it a primary key and REPLICA IDENTITY DEFAULT");
     }
     return columns.stream()

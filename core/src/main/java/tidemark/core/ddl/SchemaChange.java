@@ -93,7 +93,7 @@ public sealed interface SchemaChange extends SourceMessage {
 
     /** This description, with a token that begins the resync of a relation. */
     public Ddl beginningResync(int relation, long token) {
-      return with("the copying of a table", relations, Map.of(relation, token));
+      return with("the resync of a table", relations, Map.of(relation, token));
     }
 
     /** This description, with some more relations that could not be read. */
@@ -272,7 +272,7 @@ public sealed interface SchemaChange extends SourceMessage {
 
   /** What to call it in a message. */
   default String command() {
-    return "the copying of a table";
+    return "the resync of a table";
   }
 
   /** For each table, by column number, the value that rows from before a new column have there. */

@@ -35,7 +35,8 @@ final class TypeUpdater {
   private static final String UNSUPPORTED_SCHEMA = "tidemark_unsupported";
 
   private static final Unsupported IN_RESERVED_SCHEMA =
-      new Unsupported("Its schema's name is Tidemark's own.", "Move it to another schema");
+      new Unsupported(
+          "The name of the table's schema is reserved for Tidemark.", "Move it to another schema");
 
   private final CatalogDraft draft;
   private final Catalog before;
@@ -169,14 +170,15 @@ final class TypeUpdater {
     } else if (draft.schemas.getOrDefault(state.schemaId(), "").indexOf(Table.SUBSTITUTE) >= 0) {
       return Optional.of(
           new Unsupported(
-              "Its schema's name has bytes that have no form in UTF-8.", "Rename the schema"));
+              "The name of the table's schema has bytes that cannot be converted to UTF-8.",
+              "Rename the schema"));
     } else if (state.columns().stream()
         .flatMap(column -> Stream.of(column.typeOid(), column.collationOid()))
         .map(described::get)
         .anyMatch(type -> type != null && isInReservedSchema(type))) {
       return Optional.of(
           new Unsupported(
-              "A column's type is temporary, in pg_catalog, or in a schema whose name is Tidemark's own.",
+              "A column's type is temporary, in pg_catalog, or in a schema whose name is reserved for Tidemark.",
               "Move the type to another schema"));
     }
     return state.unsupported();

@@ -150,7 +150,7 @@ public final class HandoverPolicy {
     String reason =
         switch (state) {
           case PREPARING -> "the physical decoder is catching up with the walsender";
-          case PHYSICAL -> "physical decoding is enabled, and nothing is in doubt";
+          case PHYSICAL -> "physical decoding is enabled, and can decode all of the current WAL";
           case BACKING_OFF -> "the physical decoder gave up and will try again: " + obstacle;
           case TURNED_OFF -> "the physical decoder was turned off by its audit";
         };

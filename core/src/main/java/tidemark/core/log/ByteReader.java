@@ -120,7 +120,7 @@ public final class ByteReader {
    */
   public void expectChecksum() {
     if (ByteWriter.checksum(bytes, position) != int32()) {
-      throw corrupt("its checksum does not match");
+      throw corrupt("the checksum does not match");
     }
     expectEnd();
   }
@@ -160,7 +160,7 @@ public final class ByteReader {
 
   private int checked(long length) {
     if (length < 0 || length > remaining()) {
-      throw corrupt("it claims " + length + " more bytes");
+      throw corrupt("a length field claims " + length + " more bytes");
     }
     return (int) length;
   }

@@ -23,7 +23,7 @@ public record ValueFragment(String name, int offset, byte[] bytes) {
   public static ValueFragment of(Change change) {
     Tuple row = change.row();
     if (row.columns() != 2 || !row.hasValue(0) || !row.hasValue(1)) {
-      throw new CorruptException("a fragment", "It lacks its name or its bytes.");
+      throw new CorruptException("a fragment", "The fragment lacks its name or its bytes.");
     }
     byte[] bytes = Arrays.copyOfRange(row.array(), row.from(1), row.to(1));
     return new ValueFragment(row.text(0), change.offset(), bytes);

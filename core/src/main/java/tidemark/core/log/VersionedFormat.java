@@ -56,8 +56,9 @@ public enum VersionedFormat {
     return Optional.of(
         new Problem(
             "%s is from %s release of Tidemark".formatted(what, newer ? "a newer" : "an older"),
-            "Its %s format is %d, and this release reads %s.".formatted(this, version, range()),
-            "Only neighbouring releases may meet, so go through each in turn. See docs/upgrading.md."));
+            "The %s format found is %d, and this release reads %s."
+                .formatted(this, version, range()),
+            "Only consecutive releases are compatible, so upgrade one release at a time. See docs/upgrading.md."));
   }
 
   /** The range of versions that this release can read. */

@@ -58,16 +58,16 @@ public final class RoutingPlanner {
           } else if (chosen.size() > 1 && !PartitionHash.supports(table.get())) {
             problems.add(
                 new Problem(
-                    "cannot slice table " + name,
+                    "cannot split table " + name,
                     "No column of its key is an integer, a UUID, or text in the default collation.",
                     "Give it a single channel in [plan]."));
           } else if (chosen.size() > 1 && !fitsShards(chosen)) {
             problems.add(
                 new Problem(
                     "the plan for " + name + " does not fit the shards",
-                    "Its channels must go round all %d shards in turn, a whole number of times."
+                    "The table's channels must cover all %d shards equally, in order."
                         .formatted(shards),
-                    "Give it a range that starts at a multiple of that number and is a multiple of it long."));
+                    "Give the table a range of channels whose start and length are both multiples of the number of shards."));
           }
         });
     return problems;

@@ -10,47 +10,53 @@ import tidemark.core.log.TimedLsn;
  * @param token identifies the resync that is under way; {@link Catalog#STALE} if there is none
  */
 public record ClosureReason(Cause cause, String detail, TimedLsn since, long token) {
-  private static final String WAIT = "Nothing to do: Tidemark copies the table again by itself.";
+  private static final String WAIT = "Nothing to do: Tidemark resyncs the table automatically.";
 
   /** The kinds of reasons, each with what an operator can do about it. */
   public enum Cause {
-    REQUESTED("A new copy was asked for with \"tidemark resync\".", WAIT),
+    REQUESTED("A resync was requested with \"tidemark resync\".", WAIT),
     NOT_COPIED("The table's rows have not been copied yet.", WAIT),
-    VALUES_CHANGED("DDL on the source changed its rows in a way that the WAL does not show.", WAIT),
-    TYPE_CHANGED("A type that it uses was altered or renamed on the source.", WAIT),
+    VALUES_CHANGED(
+        "DDL on the source changed the table's rows in a way that the WAL does not show.", WAIT),
+    TYPE_CHANGED("A type that the table uses was altered or renamed on the source.", WAIT),
     NAMES_CHANGED(
         "A column of regclass or a similar type may name an object that was renamed or dropped.",
         WAIT),
     FUNCTION_CHANGED(
-        "A function that one of its generated columns uses was altered or overloaded on the source.",
+        "A function that one of the table's generated columns uses was altered or overloaded on the source.",
         WAIT),
-    CONCURRENT_DDL("It was altered by a transaction whose snapshot had missed other DDL.", WAIT),
-    UNSEEN_DDL("It was altered without Tidemark's event trigger noticing.", WAIT),
-    DETACHING("A partition is being detached from it.", "Nothing to do: it opens in a moment."),
+    CONCURRENT_DDL(
+        "The table was altered by a transaction whose snapshot had missed other DDL.", WAIT),
+    UNSEEN_DDL("The table was altered without Tidemark's event trigger noticing.", WAIT),
+    DETACHING(
+        "A partition is being detached from the table.",
+        "Nothing to do: the table reopens in a moment."),
     CHANGING(
-        "A large schema change is being made in steps.", "Nothing to do: it opens after the last."),
-    UNPUBLISHED("It was not in Tidemark's publications, so changes may have been missed.", WAIT),
+        "A large schema change is being made in steps.",
+        "Nothing to do: the table reopens after the last step."),
+    UNPUBLISHED(
+        "The table was not in Tidemark's publications, so changes may have been missed.", WAIT),
     UNSUPPORTED(
-        "It cannot be replicated as it is.",
-        "Change the table as described, or name it in \"exclude\". It then opens by itself."),
+        "The table cannot be replicated as it is.",
+        "Change the table as described, or name it in \"exclude\". The table then reopens automatically."),
     COPY_FAILED(
-        "Tidemark could not read it on the source.",
-        "Fix the error on the source. Tidemark keeps trying, or at once after \"tidemark resync\"."),
+        "Tidemark could not read the table on the source.",
+        "Fix the error on the source. Tidemark keeps retrying; \"tidemark resync\" retries at once."),
     STALE_GENERATED_VALUE(
         "A stored generated value differs from its expression, from which the replica computes it.",
         "Have the source compute it again by updating a column that it is computed from, as in UPDATE t SET a = a,"
-            + " or keep the values with ALTER COLUMN ... DROP EXPRESSION. The table then opens by itself."),
+            + " or keep the values with ALTER COLUMN ... DROP EXPRESSION. The table then reopens automatically."),
     UNDECODABLE_VALUE(
-        "One of its values has bytes that have no form in UTF-8.",
-        "Correct or delete that value on the source. The table then opens by itself."),
+        "A value in the table has bytes that cannot be converted to UTF-8.",
+        "Correct or delete that value on the source. The table then reopens automatically."),
     ROW_TOO_LARGE(
-        "One of its rows is too large for capture's heap.",
+        "A row of the table is too large for capture's heap.",
         "Shorten or delete that row on the source, or give capture a larger heap with"
-            + " TIDEMARK_OPTS=-Xmx4g. The table then opens by itself."),
-    DECODER_MISMATCH("The physical decoder gave other rows for it than pgoutput does.", WAIT),
+            + " TIDEMARK_OPTS=-Xmx4g. The table then reopens automatically."),
+    DECODER_MISMATCH("The physical decoder and pgoutput gave different rows for the table.", WAIT),
     REPLICA_FAILED(
-        "The replica could not apply a change to it.",
-        "Fix the error on the replica. Tidemark copies the table again by itself.");
+        "The replica could not apply a change to the table.",
+        "Fix the error on the replica. Tidemark resyncs the table automatically.");
 
     private final String reason;
     private final String fix;

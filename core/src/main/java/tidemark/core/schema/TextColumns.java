@@ -15,7 +15,7 @@ public final class TextColumns {
   private static final String KEPT = " is kept as text: ";
 
   private static final String BUILT_IN =
-      "a built-in type" + KEPT + "its values mean something only on the source";
+      "a built-in type" + KEPT + "the values are meaningful only on the source";
 
   private TextColumns() {}
 

@@ -54,7 +54,7 @@ public final class PgOutput {
         switch (type) {
           case 'w' -> data(in);
           case 'k' -> keepalive(in);
-          default -> throw in.corrupt("its type is unknown: " + type);
+          default -> throw in.corrupt("the message type is unknown: " + type);
         };
     in.expectEnd();
     return event;
@@ -207,7 +207,7 @@ public final class PgOutput {
       case OVERSIZED ->
           new WalEvent.Undecodable(context, in.int32(), ClosureReason.Cause.ROW_TOO_LARGE);
       case 'R' -> relation(context, in);
-      default -> throw in.corrupt("its tag is unknown: " + tag);
+      default -> throw in.corrupt("the message tag is unknown: " + tag);
     };
   }
 
@@ -305,7 +305,7 @@ public final class PgOutput {
 
   private void move(State from, State to, ByteReader in) {
     if (state != from) {
-      throw in.corrupt("it is out of order");
+      throw in.corrupt("the message is out of order");
     }
     state = to;
   }

@@ -71,7 +71,8 @@ public sealed interface WalEvent {
     public int savepoint() {
       int blank = content.indexOf(' ');
       if (blank < 0 || !content.substring(0, blank).matches("\\d{1,9}")) {
-        throw new CorruptException("a notice from the source", "It names no savepoint.");
+        throw new CorruptException(
+            "a logical message from the source", "The message names no savepoint.");
       }
       return Integer.parseInt(content.substring(0, blank));
     }

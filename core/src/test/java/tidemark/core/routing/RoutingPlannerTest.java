@@ -56,7 +56,7 @@ class RoutingPlannerTest {
     assertThat(planner.problems(List.of(table(1, NUMERIC, 0))))
         .extracting(Problem::message)
         .containsExactlyInAnyOrder(
-            "cannot slice table public.t1", "the plan names the unknown table t9");
+            "cannot split table public.t1", "the plan names the unknown table t9");
   }
 
   private static RoutingPlan plan(

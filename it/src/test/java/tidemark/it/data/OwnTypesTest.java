@@ -19,12 +19,12 @@ import tidemark.lab.rig.Database;
 class OwnTypesTest {
   private static final List<String> WARNINGS =
       List.of(
-          "type public.amount is kept as text: it is a base type",
-          "type public.amounts is kept as text: it is a range",
-          "type public.countdown is kept as text: it is a range",
-          "type public.relations is kept as text: its bounds",
-          "type public.shape is kept as text: it is the row type",
-          "type public.person is kept as text: it holds values of type regrole",
+          "type public.amount is kept as text: the type is a base type",
+          "type public.amounts is kept as text: the type is a range",
+          "type public.countdown is kept as text: the type is a range",
+          "type public.relations is kept as text: the range's bounds",
+          "type public.shape is kept as text: the type is the row type",
+          "type public.person is kept as text: the type holds values of type regrole",
           "type public.level is kept as text: the extension pg_logicalinspect cannot be installed",
           "public.rows.n");
 

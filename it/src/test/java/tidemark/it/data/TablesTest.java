@@ -103,7 +103,7 @@ class TablesTest {
         Statement reader = connection.createStatement()) {
       reader.execute("BEGIN; TABLE b");
       try (Replication replication = Replication.between(source, Servers.newDatabase())) {
-        eventually(() -> assertThat(replication.run().log()).contains("to be free"));
+        eventually(() -> assertThat(replication.run().log()).contains("to be unlocked"));
         // Were both tables locked in one transaction, this would close a circle.
         reader.execute("TABLE a");
         source.execute("INSERT INTO b VALUES (1); UPDATE b SET v = 2; UPDATE a SET v = 2");

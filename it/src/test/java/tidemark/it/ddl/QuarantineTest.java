@@ -118,7 +118,7 @@ class QuarantineTest {
       awaitWitnesses(promoted, 3);
       eventually(
           () ->
-              assertThat(replication.run().log().split("copied 1 rows of public.moods", -1))
+              assertThat(replication.run().log().split("resynced 1 rows of public.moods", -1))
                   .hasSizeGreaterThan(2));
       assertThat(waiting.rows("TABLE witness")).as("through two new copies").hasSize(1);
 
@@ -280,7 +280,7 @@ class QuarantineTest {
       assertClosed("twice(integer) does not exist", "generated WHERE extra = 1");
       assertThat(replication.run().log())
           .as("no copy is made while the table cannot be created")
-          .doesNotContain("copying table public.generated");
+          .doesNotContain("resyncing table public.generated");
 
       front.execute("DROP VIEW taken");
       onCopies(copy -> twice);

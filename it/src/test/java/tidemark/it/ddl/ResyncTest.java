@@ -142,7 +142,7 @@ class ResyncTest {
         String one = "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql IMMUTABLE AS ";
         source.execute(one + "'SELECT 1 / 0'");
         assertThat(finish(replication.cluster().command("resync", "unreadable"), 1))
-            .contains("cannot copy public.unreadable again", "division by zero");
+            .contains("cannot resync public.unreadable", "division by zero");
 
         source.execute("ALTER TABLE a ADD u uuid DEFAULT gen_random_uuid()");
         replication.catchUp();

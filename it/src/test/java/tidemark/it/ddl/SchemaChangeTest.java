@@ -252,6 +252,11 @@ class SchemaChangeTest {
   }
 
   private static long copies(Replication replication) {
-    return replication.run().log().lines().filter(line -> line.contains("again, as of")).count();
+    return replication
+        .run()
+        .log()
+        .lines()
+        .filter(line -> line.contains("resyncing table "))
+        .count();
   }
 }

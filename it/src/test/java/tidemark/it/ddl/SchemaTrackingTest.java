@@ -518,7 +518,7 @@ class SchemaTrackingTest {
         .run()
         .log()
         .lines()
-        .filter(line -> line.contains("copying table public." + table + " again"))
+        .filter(line -> line.contains("resyncing table public." + table + ","))
         .count();
   }
 }

@@ -47,7 +47,8 @@ class SelectionChangeTest {
       replication.run().restart();
       replication.awaitOpen();
       replication.assertSame();
-      assertThat(replication.run().log()).doesNotContain("public.stays again");
+      assertThat(replication.run().log())
+          .doesNotContain("resyncing table public.stays", "rows of public.stays");
     }
   }
 }

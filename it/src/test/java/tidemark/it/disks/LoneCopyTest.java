@@ -23,13 +23,14 @@ class LoneCopyTest {
       run.kill("run");
 
       run.rollBack("run");
-      BooleanSupplier old = run.logs("run", "ERROR: .*the queues are an old copy");
+      BooleanSupplier old = run.logs("run", "ERROR: .*the queues' data is older than the replica");
       run.start("run");
       run.until(old);
       run.kill("run");
 
       PathUtils.deleteDirectory(run.cluster.dataFolder("run").resolve("queue"));
-      BooleanSupplier gone = run.logs("run", "ERROR: .*the only copy of the queues is gone");
+      BooleanSupplier gone =
+          run.logs("run", "ERROR: .*the queues are not replicated, and their data is gone");
       run.start("run");
       run.until(gone);
       run.kill("run");

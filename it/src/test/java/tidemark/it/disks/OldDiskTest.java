@@ -22,7 +22,7 @@ class OldDiskTest {
 
       BooleanSupplier first = run.logs("queue1", "waiting for the other queue nodes");
       BooleanSupplier third = run.logs("queue3", "waiting for the other queue nodes");
-      BooleanSupplier misled = run.logs("capture1", "has released log");
+      BooleanSupplier misled = run.logs("capture1", "has released WAL");
       run.start("queue1", "queue3", "capture1");
       run.until(() -> misled.getAsBoolean() || (first.getAsBoolean() && third.getAsBoolean()));
       BooleanSupplier refused = run.logs("capture1", "capture: ");
@@ -45,7 +45,7 @@ class OldDiskTest {
       run.rollBack("queue1");
 
       BooleanSupplier waits = run.logs("queue1", "coordination: waiting for more members");
-      BooleanSupplier misled = run.logs("capture1", "has released log|capture: .*(read|recover)");
+      BooleanSupplier misled = run.logs("capture1", "has released WAL|capture: .*(read|recover)");
       run.start("queue1", "queue3", "capture1");
       run.until(() -> misled.getAsBoolean() || waits.getAsBoolean());
       run.start("queue2");

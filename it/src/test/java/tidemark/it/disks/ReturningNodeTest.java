@@ -12,7 +12,7 @@ class ReturningNodeTest {
     try (LoadedCluster run = new LoadedCluster("coordination,3xqueue,capture,gate+apply", "32MB");
         Census census = new Census(run.config())) {
       run.until(() -> isWhole(census));
-      BooleanSupplier missed = run.logs("capture1", "the queue nodes that take frames are now");
+      BooleanSupplier missed = run.logs("capture1", "the queue nodes that accept frames are now");
       run.node("queue1").stop();
       run.until(missed);
       run.awaitReplicated(300);

@@ -186,7 +186,10 @@ class ClosedTablesTest {
           assertThat(status(page).state()).isEqualTo(Status.State.DEGRADED);
           assertThat(get(page, "status.txt").body())
               .contains(
-                  "1 table is closed: public.holds", "last whole at " + whole.lsn(), "_tm_", fix);
+                  "1 table is closed: public.holds",
+                  "last LSN without a closed table is " + whole.lsn(),
+                  "_tm_",
+                  fix);
           assertThat(get(page, "readyz").statusCode()).isEqualTo(503);
           assertThat(get(page, "readyz").body()).contains("public.holds", "_tm_", fix);
           assertThat(get(page, "readyz?closed=allow").statusCode()).isEqualTo(200);
@@ -247,7 +250,7 @@ class ClosedTablesTest {
     String report =
         finish(cluster.command("promote", "--source-lost", "--yes", "--json", which), 0);
     assertThat(json(report).path("final_lsn").asText()).isEqualTo(whole.lsn());
-    assertThat(report).contains("ends where every table was whole");
+    assertThat(report).contains("ends at the last LSN at which no table was closed");
     assertShows(whole, site);
   }
 }

@@ -175,7 +175,7 @@ class MonitoringTest {
     eventually(
         () ->
             assertThat(finish(replication.cluster().command("status"), 1))
-                .contains("Consistent at " + lsn + ", up to", reason, "of log for Tidemark"));
+                .contains("Consistent at " + lsn + ", up to", reason, "of WAL for Tidemark"));
   }
 
   @SideBySide
@@ -230,7 +230,7 @@ class MonitoringTest {
             assertThat(get(page, "readyz?site=remote&lag=1s").statusCode()).isEqualTo(503);
           });
       assertThat(finish(cluster.command("status"), 0))
-          .contains("Nodes that are down or in trouble: apply2.")
+          .contains("Nodes that are down or have a problem: apply2.")
           .containsPattern("Site remote: .* pid " + lock.pid())
           .containsPattern("problem\napply2 .* DOWN|channels\napply2 .* DOWN");
     }

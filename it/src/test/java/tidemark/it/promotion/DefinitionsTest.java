@@ -160,6 +160,6 @@ class DefinitionsTest {
     assertThat(report.leftOut().toString())
         .contains(
             List.of("days", "NOT NULL on public.loosened", "constraint positive", "policy but"))
-        .containsPattern("public.unfit, why=it was closed.* cannot be replicated");
+        .containsPattern("public.unfit, why=the table was closed.* cannot be replicated");
   }
 }

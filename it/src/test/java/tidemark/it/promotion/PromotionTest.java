@@ -150,7 +150,7 @@ class PromotionTest {
 
         PromotionReport report = promote(cluster, "--source-lost", "--site=spare");
 
-        assertThat(report.leftOut().toString()).contains("public.a", "copied again");
+        assertThat(report.leftOut().toString()).contains("public.a", "not been resynced");
         assertThat(refusal(spare, "TABLE a")).isEqualTo("42P01");
         spare.execute("INSERT INTO b VALUES (2)");
         ChildProcess planned = cluster.command("promote", "--yes", "--site=replica");

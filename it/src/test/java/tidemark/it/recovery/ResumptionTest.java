@@ -93,7 +93,8 @@ class ResumptionTest {
     assertThat(last.find()).isTrue();
     assertThat(Integer.parseInt(last.group(1))).as("copied again").isBetween(1, ROWS / 2);
     assertThat(Integer.parseInt(last.group(2))).as("kept").isGreaterThan(ROWS);
-    assertThat(replication.run().log()).doesNotContain("copied anew", "restored", "\tat ");
+    assertThat(replication.run().log())
+        .doesNotContain("copying it starts over", "restored", "\tat ");
   }
 
   /** Tidemark, the first copy, the source, and Tidemark again while the indexes are built. */
@@ -177,7 +178,7 @@ class ResumptionTest {
 
       replication.assertSame();
       assertThat(firstRow(replica, "a_keyless")).isEqualTo(before);
-      assertThat(replication.run().log()).containsOnlyOnce("copied anew");
+      assertThat(replication.run().log()).containsOnlyOnce("copying it starts over");
     }
   }
 

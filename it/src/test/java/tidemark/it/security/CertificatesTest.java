@@ -90,13 +90,13 @@ class CertificatesTest {
     CertificateAuthority.complete(other, List.of());
     CertificateAuthority.complete(certs, List.of());
     Files.copy(other.operator(), certs.node("a"), StandardCopyOption.COPY_ATTRIBUTES);
-    assertThat(finish(2, "node", "--name=a")).contains("not from the authority");
+    assertThat(finish(2, "node", "--name=a")).contains("not issued by the authority");
 
     Files.setPosixFilePermissions(certs.node("a"), PosixFilePermissions.fromString("rw-r--r--"));
     assertThat(finish(2, "node", "--name=a")).contains("chmod 600");
 
     Files.delete(certs.path().resolve("ca.key"));
-    assertThat(finish(2, "certs")).contains("the authority's key is missing");
+    assertThat(finish(2, "certs")).contains("the certificate authority's key is missing");
   }
 
   @Test

@@ -151,7 +151,7 @@ class PhysicalDecodingTest {
         "SELECT pg_reload_conf()");
     eventually(
         () ->
-            assertThat(get(replication, "status")).contains("holding its log back for a standby"));
+            assertThat(get(replication, "status")).contains("holding its WAL back for a standby"));
     Wait.sleep(Duration.ofMillis(200)); // The decoder asks for the setting every 100 ms.
     source.execute("INSERT INTO t VALUES (3)");
     Lsn confirmed = Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()"));
@@ -183,9 +183,8 @@ class PhysicalDecodingTest {
                   .contains("OIDs [" + odd + "]"));
       writer.awaitWrites(1);
     }
-    eventually(
-        () -> assertThat(replication.run().log()).contains("copying table public.odd again"));
-    assertThat(replication.run().log()).doesNotContain("copying table public.t again");
+    eventually(() -> assertThat(replication.run().log()).contains("resyncing table public.odd,"));
+    assertThat(replication.run().log()).doesNotContain("resyncing table public.t,");
     replication.awaitOpen();
 
     replication.run().restart();

@@ -43,7 +43,7 @@ class SourceFailoverTest {
         eventually(
             () ->
                 assertThat(replication.cluster().status().path("warnings").toString())
-                    .contains("holding its log back for a standby"));
+                    .contains("holding its WAL back for a standby"));
         pair.primary.kill();
         pair.standby.restart();
         pair.promote();

@@ -58,7 +58,7 @@ class SourceFaultsTest {
 
         server.restart();
         load.awaitProgress();
-        withoutDataDirectory(replication, "following the source's log");
+        withoutDataDirectory(replication, "following the source's WAL");
         load.awaitProgress();
       }
       replication.assertSame();

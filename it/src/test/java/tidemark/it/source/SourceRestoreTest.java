@@ -43,17 +43,17 @@ class SourceRestoreTest {
       server.stop();
       new Disk(server.dataFolder()).restoreImage();
       server.restart();
-      assertStoppedAt(replication, "Its log ends below", "1", "2");
+      assertStoppedAt(replication, "The source's WAL ends below", "1", "2");
 
       // From here on it has the same timeline, the slot, and all of our LSNs.
       replication.run().kill();
       replication.source().execute("SELECT pg_switch_wal()", "CREATE SEQUENCE s");
       overtake(replication.source());
-      restartAndAwait(replication, "is no longer in it");
-      assertStoppedAt(replication, "is no longer in it", "1", "2");
+      restartAndAwait(replication, "is no longer in the source's WAL");
+      assertStoppedAt(replication, "is no longer in the source's WAL", "1", "2");
 
       withoutDataDirectory(replication, "HINT:");
-      assertStoppedAt(replication, "has lost log that had been read", "1", "2");
+      assertStoppedAt(replication, "has lost WAL that Tidemark had already read", "1", "2");
     }
   }
 
@@ -76,7 +76,7 @@ class SourceRestoreTest {
       source.execute("INSERT INTO t VALUES (2)"); // Below our position: it would be skipped.
       overtake(source);
       replication.run().restart();
-      assertStoppedAt(replication, "that was not there when that was read", "1");
+      assertStoppedAt(replication, "that was not there when Tidemark first read it", "1");
     }
   }
 
@@ -101,7 +101,7 @@ class SourceRestoreTest {
       restoreImage(server);
       overtake(replication.source());
       replication.run().resume();
-      assertStoppedAt(replication, "is no longer in it", "1", "2");
+      assertStoppedAt(replication, "is no longer in the source's WAL", "1", "2");
     }
   }
 
@@ -124,9 +124,9 @@ class SourceRestoreTest {
       replica.stop();
       restoreImage(server);
       overtake(replication.source());
-      restartAndAwait(replication, "is no longer in it");
+      restartAndAwait(replication, "is no longer in the source's WAL");
       replica.restart();
-      assertStoppedAt(replication, "is no longer in it", "1", "2");
+      assertStoppedAt(replication, "is no longer in the source's WAL", "1", "2");
     }
   }
 

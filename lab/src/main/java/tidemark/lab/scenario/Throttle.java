@@ -129,7 +129,7 @@ final class Throttle {
   static long connections(ScenarioRun run) {
     return run.servers().cluster().nodesWith("capture").stream()
         .flatMap(node -> node.log().lines())
-        .filter(line -> line.contains("following the source's log"))
+        .filter(line -> line.contains("following the source's WAL"))
         .count();
   }
 

@@ -41,7 +41,7 @@ public final class PortBlock implements AutoCloseable {
     if (!ends.matches() || Integer.parseInt(ends.group(2)) > 65535) {
       throw new ConfigException(
           "TIDEMARK_PORTS is not a range of ports",
-          "It is " + range + ".",
+          "The value is " + range + ".",
           "Write it as 20000-31999.");
     }
     int firstBlock = (Integer.parseInt(ends.group(1)) + SIZE - 1) / SIZE;

@@ -63,8 +63,8 @@ public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
             count == 1 ? "1 table is" : count + " tables are",
             StatusSummary.few(names(), count),
             wholeLsn == null
-                ? "There has been no LSN at which every table was whole."
-                : "Every table was last whole at " + wholeLsn + ".");
+                ? "There has been no LSN without a closed table."
+                : "The last LSN without a closed table is " + wholeLsn + ".");
   }
 
   /** A line for each of at most so many tables, with its reason and its fix. */

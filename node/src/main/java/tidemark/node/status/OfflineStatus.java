@@ -27,7 +27,7 @@ final class OfflineStatus {
   private final Config config;
   private final Queue<StatusTable.LastKnown> lastKnownBySite = new ConcurrentLinkedQueue<>();
   private volatile Optional<WalPositionProbe.Reading> reading = Optional.empty();
-  private volatile Optional<String> sourceProblem = Optional.of("it does not answer");
+  private volatile Optional<String> sourceProblem = Optional.of("the source does not answer");
 
   private OfflineStatus(Config config) {
     this.config = config;

@@ -77,7 +77,7 @@ public final class StatusText {
     if (source.lsn() != null) {
       say(PLAIN, "Source  at " + source.lsn() + ", retains " + retained(source));
     } else if (source.problem() != null) {
-      say(PLAIN, "Source  cannot be asked what it retains: " + firstLine(source.problem()));
+      say(PLAIN, "Source  cannot be queried: " + firstLine(source.problem()));
     }
     if (status.decoding() != null) {
       decoder(status.decoding());
@@ -104,10 +104,10 @@ public final class StatusText {
 
   private static String retained(Status.Source source) {
     if (source.retainedBytes() == null) {
-      return "no log for Tidemark";
+      return "no WAL for Tidemark";
     }
     return showBytes(source.retainedBytes())
-        + " of log for Tidemark ("
+        + " of WAL for Tidemark ("
         + (source.limitBytes() == null ? "no limit" : "at most " + showBytes(source.limitBytes()))
         + ")";
   }

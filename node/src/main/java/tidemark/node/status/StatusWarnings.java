@@ -25,7 +25,7 @@ final class StatusWarnings {
         .forEach(
             site -> statusWarnings.sentences.add("Site " + site.name() + ": " + site.summary()));
     statusWarnings.add(
-        "Nodes that are down or in trouble",
+        "Nodes that are down or have a problem",
         status.nodes().stream()
             .filter(node -> Boolean.FALSE.equals(node.up()) || node.problem() != null)
             .map(Status.Node::name)
@@ -37,7 +37,7 @@ final class StatusWarnings {
             .map(Status.Copy::name)
             .toList());
     statusWarnings.add(
-        "Channels in trouble, which hold nothing back yet",
+        "Channels with a problem that holds nothing back yet",
         status.channels().stream()
             .filter(channel -> status.waitingFor() == null && channel.problem() != null)
             .map(channel -> Integer.toString(channel.channel()))

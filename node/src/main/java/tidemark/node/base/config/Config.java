@@ -85,7 +85,7 @@ public record Config(
             () ->
                 new ConfigException(
                     "there is no site " + name,
-                    "They are: " + sites.stream().map(Site::name).toList() + ".",
+                    "The sites are: " + sites.stream().map(Site::name).toList() + ".",
                     "Give --site one of those."));
   }
 
@@ -147,7 +147,9 @@ public record Config(
             () ->
                 new ConfigException(
                     "the cluster has no node named \"%s\"".formatted(name),
-                    "Its nodes are: " + members.stream().map(NodeConfig::name).toList() + ".",
+                    "The cluster's nodes are: "
+                        + members.stream().map(NodeConfig::name).toList()
+                        + ".",
                     "Give --name one of those, and every node the same file."));
   }
 

@@ -133,8 +133,8 @@ public final class ConfigFile {
     if (captures > 1 && source.filter(DatabaseUri.class::isInstance).isPresent()) {
       root.complain(
           "captures",
-          "PostgreSQL is read by one capture",
-          "Remove this line: each would make it decode its whole log, and one keeps up with that.");
+          "a PostgreSQL source takes only one capture partition",
+          "Remove this line: the source would decode its whole WAL for each partition, and one partition keeps up with that.");
     }
     return captures;
   }
@@ -231,7 +231,7 @@ public final class ConfigFile {
     for (String name : nodes.keys()) {
       TomlSection node = nodes.section(name);
       if (!node.has("port") || !node.has("roles")) {
-        nodes.complain(name, "node " + name + " is incomplete", "It needs a port and roles.");
+        nodes.complain(name, "node " + name + " is incomplete", "A node needs a port and roles.");
       }
       members.add(
           new NodeConfig(
@@ -260,7 +260,10 @@ public final class ConfigFile {
           root.has("existing")
               && (role == NodeConfig.Role.COORDINATION || role == NodeConfig.Role.QUEUE);
       if (taken && replaced) {
-        root.complain("nodes", "a node has the role " + role, "[existing] stands in for it.");
+        root.complain(
+            "nodes",
+            "a node has the role " + role,
+            "The servers under [existing] replace that role.");
       } else if (!taken && !replaced) {
         root.complain("nodes", "no node has the role " + role, "A cluster needs all five roles.");
       }

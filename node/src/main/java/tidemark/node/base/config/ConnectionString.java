@@ -39,7 +39,7 @@ final class ConnectionString {
       keywords = new HashMap<>(Map.of("dbname", text));
     } else {
       throw new IllegalArgumentException(
-          "It is neither like postgresql://user@host:5432/database, nor like host=db dbname=ledger.");
+          "The connection string is neither like postgresql://user@host:5432/database, nor like host=db dbname=ledger.");
     }
     keywords.values().removeIf(String::isEmpty);
     return keywords;
@@ -51,7 +51,7 @@ final class ConnectionString {
     for (int at = 0; at < text.length(); at = pair.end()) {
       if (!pair.region(at, text.length()).lookingAt()) {
         throw new IllegalArgumentException(
-            "From its character %d on it is not key=value. Put a value with spaces in single quotes."
+            "From character %d on, the connection string is not key=value. Put a value with spaces in single quotes."
                 .formatted(at + 1));
       }
       String value = Objects.requireNonNullElse(pair.group(2), pair.group(3));

@@ -31,7 +31,7 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
   public static DatabaseUri parse(String text, Map<String, String> environment) {
     DatabaseUri uri = parseWithHosts(text, environment);
     if (uri.hasSeveralHosts()) {
-      throw new IllegalArgumentException("Only the source's may list several hosts.");
+      throw new IllegalArgumentException("Only the source's URI may list several hosts.");
     }
     return uri;
   }
@@ -48,10 +48,10 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
   private void checkServers() {
     if (!ports().stream()
         .allMatch(port -> port.matches("[1-9]\\d{0,4}") && Integer.parseInt(port) <= 65535)) {
-      throw new IllegalArgumentException("Its port is not a number from 1 to 65535.");
+      throw new IllegalArgumentException("The port is not a number from 1 to 65535.");
     }
     if (ports().size() != 1 && ports().size() != hosts().size()) {
-      throw new IllegalArgumentException("It needs one port, or one for each host.");
+      throw new IllegalArgumentException("The URI needs one port, or one for each host.");
     }
     if (hasSeveralHosts() && hosts().stream().anyMatch(host -> host.startsWith("/"))) {
       throw new IllegalArgumentException("A Unix socket cannot be one of several hosts.");
@@ -61,16 +61,16 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
   private void checkChoices() {
     String sslMode = keywords.getOrDefault("sslmode", "prefer");
     if (!SSL_MODES.contains(sslMode)) {
-      throw new IllegalArgumentException("Its sslmode is not one of " + SSL_MODES + ".");
+      throw new IllegalArgumentException("The sslmode is not one of " + SSL_MODES + ".");
     }
     if ("system".equals(keywords.get("sslrootcert")) && !sslMode.equals("verify-full")) {
       throw new IllegalArgumentException("sslrootcert=system needs sslmode=verify-full.");
     }
     if (!keywords.getOrDefault("target_session_attrs", "any").matches("any|primary|read-write")) {
-      throw new IllegalArgumentException("Its target_session_attrs must admit a primary.");
+      throw new IllegalArgumentException("The target_session_attrs must allow a primary.");
     }
     if (!keywords.getOrDefault("connect_timeout", "0").matches("\\d{1,6}")) {
-      throw new IllegalArgumentException("Its connect_timeout is not a number of seconds.");
+      throw new IllegalArgumentException("The connect_timeout is not a number of seconds.");
     }
   }
 

@@ -45,13 +45,16 @@ public record ExternalServices(
       return Optional.empty();
     }
     if (!section.has("zookeeper") || !section.has("bookkeeper")) {
-      root.complain("existing", "[existing] is incomplete", "It needs zookeeper and bookkeeper.");
+      root.complain(
+          "existing",
+          "[existing] is incomplete",
+          "The section needs the keys zookeeper and bookkeeper.");
     }
     if (authority.isEmpty() && (certificate.isPresent() || (root.has("tls") && !plaintext))) {
       root.complain(
           "existing",
           "[existing] names no \"ca\", so rows would travel to it unencrypted",
-          "Name the authority of those servers, or say plaintext = true and give no certificate.");
+          "Name the certificate authority of those servers, or say plaintext = true and give no certificate.");
     }
     return zooKeeper.flatMap(
         address -> {

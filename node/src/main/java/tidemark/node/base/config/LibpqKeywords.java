@@ -75,7 +75,7 @@ final class LibpqKeywords {
   private static void checkKnown(String keyword) {
     if (REFUSED.contains(keyword)) {
       throw new IllegalArgumentException(
-          "Tidemark cannot honour %s, or %s.".formatted(keyword, variableOf(keyword)));
+          "Tidemark does not support %s, or %s.".formatted(keyword, variableOf(keyword)));
     } else if (!SUPPORTED.contains(keyword)) {
       // Do not name the keyword: it may be the second word of a password.
       throw new IllegalArgumentException(

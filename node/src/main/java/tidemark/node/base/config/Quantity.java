@@ -22,13 +22,15 @@ public final class Quantity {
   public static long bytes(String text) {
     return parse(text, BYTES)
         .filter(bytes -> bytes > 0)
-        .orElseThrow(() -> new IllegalArgumentException("It must be a size such as \"64MB\"."));
+        .orElseThrow(
+            () -> new IllegalArgumentException("The value must be a size such as \"64MB\"."));
   }
 
   public static Duration duration(String text) {
     return parse(text, MICROS)
         .map(micros -> Duration.of(micros, ChronoUnit.MICROS))
-        .orElseThrow(() -> new IllegalArgumentException("It must be a time such as \"5ms\"."));
+        .orElseThrow(
+            () -> new IllegalArgumentException("The value must be a time such as \"5ms\"."));
   }
 
   static MaxSkew skew(String text) {
@@ -38,7 +40,7 @@ public final class Quantity {
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
-                    "It must be a time such as \"1s\", or a distance in the log from \"1B\" up."));
+                    "The value must be a time such as \"1s\", or a distance in the WAL from \"1B\" up."));
   }
 
   /** As {@code pg_size_pretty} does. */

@@ -20,7 +20,7 @@ final class ServiceFile {
         return entry(file, lines, heading);
       }
     }
-    throw new IllegalArgumentException("Its service is defined in none of " + files + ".");
+    throw new IllegalArgumentException("The service is defined in none of " + files + ".");
   }
 
   private static Map<String, String> entry(Path file, List<String> lines, int heading) {

@@ -50,7 +50,7 @@ final class SitesReader {
       all.complain(
           name,
           "site " + name + " is not valid",
-          "It needs either a replica, or heads and shards.");
+          "A site needs either a replica, or heads and shards.");
     }
     return replica
         .map(uri -> Site.ofOneServer(name, uri))
@@ -64,7 +64,8 @@ final class SitesReader {
             switch (TomlSection.text(value)) {
               case "wait" -> true;
               case "continue" -> false;
-              default -> throw new IllegalArgumentException("It must be \"continue\" or \"wait\".");
+              default ->
+                  throw new IllegalArgumentException("The value must be \"continue\" or \"wait\".");
             });
   }
 

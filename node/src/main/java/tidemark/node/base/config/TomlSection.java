@@ -150,13 +150,13 @@ public final class TomlSection {
         return number.intValue();
       }
       throw new IllegalArgumentException(
-          "It must be a number from %d to %d.".formatted(least, most));
+          "The value must be a number from %d to %d.".formatted(least, most));
     };
   }
 
   private static <T> T cast(Object value, Class<T> type, String expected) {
     if (!type.isInstance(value)) {
-      throw new IllegalArgumentException("It must be " + expected + ".");
+      throw new IllegalArgumentException("The value must be " + expected + ".");
     }
     return type.cast(value);
   }

@@ -77,7 +77,7 @@ public final class Database {
                 DriverManager.getConnection(settings.url(), settings.properties())));
     int version = session.connection().getMetaData().getDatabaseMajorVersion();
     if (version < OLDEST_VERSION) {
-      throw new SQLException("it runs PostgreSQL " + version, "0A000");
+      throw new SQLException("the server runs PostgreSQL " + version, "0A000");
     }
     session.execute(SESSION);
     return session.withNetworkTimeout(Duration.ZERO);

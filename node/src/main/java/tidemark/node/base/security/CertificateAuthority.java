@@ -87,7 +87,7 @@ public final class CertificateAuthority {
       throws IOException, GeneralSecurityException {
     if (Files.exists(folder.trusted())) {
       throw new ConfigException(
-          "the authority's key is missing: " + folder.authority(),
+          "the certificate authority's key is missing: " + folder.authority(),
           "Certificates from a new authority would not be accepted by the other nodes.",
           "Run this where the key is kept. To replace every certificate, remove the folder.");
     }

@@ -75,12 +75,16 @@ public final class TlsIdentity {
     X509Certificate certificate = CertificateFolder.certificate(own);
     X509Certificate authority = CertificateFolder.certificate(folder.trusted());
     if (!certificate.getIssuerX500Principal().equals(authority.getSubjectX500Principal())) {
-      throw new GeneralSecurityException("it is not from the authority in " + folder.trusted());
+      throw new GeneralSecurityException(
+          "the certificate was not issued by the authority in " + folder.trusted());
     }
     certificate.checkValidity();
     if (CertificateFolder.endsSoon(certificate)) {
       LoggerFactory.getLogger(TlsIdentity.class)
-          .warn("{} ends at {}; \"tidemark certs\" renews it", own, certificate.getNotAfter());
+          .warn(
+              "certificate {} expires at {}; \"tidemark certs\" renews it",
+              own,
+              certificate.getNotAfter());
     }
   }
 

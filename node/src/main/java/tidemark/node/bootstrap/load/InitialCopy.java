@@ -65,7 +65,7 @@ public final class InitialCopy {
     long started = System.nanoTime();
     Catalog catalog = router.catalog();
     LOG.info("copying {} tables as of {}", catalog.tables().size(), snapshot.lsn());
-    try (CopyProgressMeter meter = new CopyProgressMeter("the copy from the source", progress)) {
+    try (CopyProgressMeter meter = new CopyProgressMeter("the initial sync", progress)) {
       List<TableCopy> tables =
           catalog.tables().stream()
               .filter(table -> !catalog.closed().containsKey(table.id()))
@@ -142,7 +142,7 @@ public final class InitialCopy {
     Catalog catalog =
         closed.committedAt(new TimedLsn(snapshot.lsn(), System.currentTimeMillis() * 1000));
     LOG.info(
-        "could not be read, and closed until copied again: {}",
+        "these tables could not be read, and are closed until they are resynced: {}",
         leftOut.stream().map(catalog::nameOf).toList());
     List<Table> rest = catalog.tables().stream().filter(t -> !leftOut.contains(t.id())).toList();
     for (CopyLoader loader : loaders.values()) {

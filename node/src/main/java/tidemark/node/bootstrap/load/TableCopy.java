@@ -79,7 +79,7 @@ final class TableCopy {
                         && snapshot.lsn().covers(piece.lsn())
                         && snapshot.follows(piece.horizon()));
     if (!usable) {
-      LOG.info("table {} has been altered, and is copied anew", table().qualifiedName());
+      LOG.info("table {} has been altered, so copying it starts over", table().qualifiedName());
     }
     targets.add(new Target(shard, loader, stamp, usable ? done : Map.of()));
     return usable && !done.isEmpty();
@@ -150,7 +150,8 @@ final class TableCopy {
         if (snapshot.pieces(table()) > SMALL_PIECES) {
           throw e;
         }
-        leaveOut(ClosureReason.Cause.NOT_COPIED, "It was altered during the copy.");
+        leaveOut(
+            ClosureReason.Cause.NOT_COPIED, "The table was altered while it was being copied.");
       } catch (StoredValueCheck.MismatchException e) {
         leaveOut(ClosureReason.Cause.STALE_GENERATED_VALUE, e.getMessage());
       } catch (CopyDataReader.RowTooLargeException e) {
@@ -235,7 +236,7 @@ final class TableCopy {
     if (copied - stale.cardinality() != unchanged.cardinality()) {
       pieces.forget(table());
       throw new IOException(
-          "table %s has old rows that it had not before, as if the source had been restored"
+          "table %s has old rows that it did not have before, as if the source had been restored"
               .formatted(table().qualifiedName()));
     }
     if (!stale.isEmpty()) {

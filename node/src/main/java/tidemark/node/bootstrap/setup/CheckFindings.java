@@ -168,7 +168,7 @@ public record CheckFindings(
         warnings.add(
             new Problem(
                 "fsync is off at " + copy.uri(),
-                "A power loss could take back what has been published.",
+                "A power loss could lose transactions that have been published.",
                 "Run: ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf();"));
       }
     }

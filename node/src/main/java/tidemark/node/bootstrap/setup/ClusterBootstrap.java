@@ -213,7 +213,7 @@ public final class ClusterBootstrap {
       Optional<FinishedPieces.Done> newest = loader.pieces().newest();
       if (newest.isPresent() && !source.remembers(scope, newest.get().slot(), newest.get().lsn())) {
         LOG.warn(
-            "the source has no trace of the copy that was begun at {}; starting over",
+            "the source has no trace of the initial sync that was begun at {}; starting over",
             newest.get().lsn());
         loader.pieces().forgetAllBut(Set.of());
       }
@@ -240,7 +240,7 @@ public final class ClusterBootstrap {
                       new ProblemException(
                           "the queues are gone, and so is copy " + copy.name(),
                           "",
-                          "List a copy that is whole as the first of its shard."));
+                          "List a fully synced copy as the first of its shard."));
       targets.add(new Target(copy.shard(), each, whole));
       consistent = consistent.min(each.applied());
     }
@@ -260,11 +260,10 @@ public final class ClusterBootstrap {
   private static void checkNothingLost(Lsn consistent, Lsn released) {
     if (!consistent.covers(released)) {
       throw new ProblemException(
-          "the queues are gone, and held changes that the replica has not",
-          "The replica is at %s, but the source has released its log up to %s."
+          "the queues are gone, and held changes that the replica lacks",
+          "The replica is at %s, but the source has released its WAL up to %s."
               .formatted(consistent, released),
-          "Bring the queue and coordination nodes' folders back, or run \"tidemark resync --all\" to"
-              + " copy the tables again.");
+          "Bring the queue and coordination nodes' data directories back, or run \"tidemark resync --all\".");
     }
   }
 

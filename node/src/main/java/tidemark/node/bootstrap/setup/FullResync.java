@@ -61,8 +61,7 @@ public final class FullResync {
     if (present.isPresent() && FullResyncRequest.on(first).isPresent()) {
       checked(first, present).save(first);
       LOG.info(
-          "giving up slot {} and the queues, to copy all tables again",
-          present.get().slot().name());
+          "discarding slot {} and the queues, to resync all tables", present.get().slot().name());
       Setup.discard(leadership);
       new SchemaHistory(zooKeeper, present.get()).erase();
     }
@@ -155,7 +154,7 @@ public final class FullResync {
     if (!source.covers(floor)) {
       throw new ProblemException(
           "the source's WAL ends below the replica's position",
-          "The source is at %s and the replica has reached %s, so a new copy would move the consistent LSN backward."
+          "The source is at %s and the replica has reached %s, so a resync would move the consistent LSN backward."
               .formatted(source, floor),
           "Repeat this on the source until its result is above the replica's position, and try again:"
               + " SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal();");

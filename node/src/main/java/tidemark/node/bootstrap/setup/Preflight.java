@@ -77,7 +77,7 @@ public final class Preflight {
       if (new Installation(replica.open(scope, "check")).stored().isEmpty()) {
         throw new ConfigException(
             "the data directory belongs to another replica",
-            "It was feeding " + earlier + ".",
+            "The directory was last used for " + earlier + ".",
             "Check the replica's URI. To start over, run \"tidemark destroy\" first.");
       }
     } catch (SQLException e) {

@@ -38,8 +38,8 @@ public final class ReplicaAdvisoryLock {
 
   static ConfigException refusal(DatabaseUri replica) {
     return new ConfigException(
-        "another Tidemark is feeding the replica",
-        "It is connected to " + replica + ", with queues of its own.",
+        "another Tidemark is replicating to this replica",
+        "That Tidemark is connected to " + replica + ", with queues of its own.",
         "Stop that one first, or use its data directory.");
   }
 }

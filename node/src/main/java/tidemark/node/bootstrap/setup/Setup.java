@@ -164,7 +164,8 @@ public record Setup(
       if (!config.plan().getOrDefault(table.qualifiedName(), stored).equals(stored)) {
         problems.add(
             conflict(
-                "the plan for " + table.qualifiedName(), "It was set up on channels " + stored));
+                "the plan for " + table.qualifiedName(),
+                "The table was set up on channels " + stored));
       }
     }
     return problems;

@@ -18,7 +18,7 @@ import tidemark.node.role.DataDir;
 
 @Command(
     name = "certs",
-    description = "Make the certificates that a cluster lacks, and renew those that end soon.",
+    description = "Make the certificates that a cluster lacks, and renew those that expire soon.",
     footer = {"%nExample:", "  tidemark certs --config cluster.toml"})
 final class CertsCommand implements Callable<Integer> {
   @Option(
@@ -45,7 +45,7 @@ final class CertsCommand implements Callable<Integer> {
                 () ->
                     new ConfigException(
                         file + " has no [tls] section",
-                        "Its nodes would not use the certificates.",
+                        "The nodes would not use the certificates.",
                         "Add a line that says [tls]."));
     List<NodeConfig> members =
         config.members().isEmpty() ? List.of(DataDir.member(folder, 0)) : config.members();

@@ -11,7 +11,7 @@ import tidemark.node.bootstrap.setup.CheckFindings;
     name = "check",
     description = {
       "Check the settings and every database, and list each problem with its fix.",
-      "It changes nothing, and may be run at any time."
+      "This command changes nothing, and may be run at any time."
     },
     footer = {
       "%nExamples:",
@@ -51,7 +51,7 @@ final class CheckCommand implements Callable<Integer> {
   private static String verdict(CheckFindings findings) {
     if (!findings.ok()) {
       int count = findings.errors().size();
-      return count == 1 ? "1 problem has to be mended." : count + " problems have to be mended.";
+      return count == 1 ? "1 problem has to be fixed." : count + " problems have to be fixed.";
     }
     return findings.setUp()
         ? "All is in order. The replica is set up, and Tidemark can go on from where it is."

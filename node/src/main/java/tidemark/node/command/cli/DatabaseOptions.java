@@ -13,10 +13,13 @@ final class DatabaseOptions {
   @Option(
       names = "--source",
       paramLabel = "URI",
-      description = "The database to copy, named as for psql.")
+      description = "The database to replicate, named as for psql.")
   private Optional<String> source = Optional.empty();
 
-  @Option(names = "--replica", paramLabel = "URI", description = "An empty database to copy into.")
+  @Option(
+      names = "--replica",
+      paramLabel = "URI",
+      description = "An empty database to replicate into.")
   private Optional<String> replica = Optional.empty();
 
   @Option(names = "--channels", paramLabel = "N", description = "From 1 to 1000 (default: 40).")

@@ -37,7 +37,7 @@ import tidemark.node.status.StatusClient;
     name = "destroy",
     description = {
       "Remove Tidemark from the source, and its queues.",
-      "It lists them and asks first. The replica is left as it is."
+      "This command lists what it would remove, and asks first. The replica is left as it is."
     },
     footer = {
       "%nExamples:",
@@ -119,8 +119,8 @@ final class DestroyCommand implements Callable<Integer> {
 
   private static List<String> describe(ExternalServices existing) {
     return List.of(
-        "its ledgers in " + existing.bookKeeper(),
-        "its state in " + existing.servers() + Path.of("/", existing.folder(), "tidemark"));
+        "Tidemark's ledgers in " + existing.bookKeeper(),
+        "Tidemark's state in " + existing.servers() + Path.of("/", existing.folder(), "tidemark"));
   }
 
   private static void eraseExisting(Scope scope, Config config) throws InterruptedException {
@@ -134,7 +134,7 @@ final class DestroyCommand implements Callable<Integer> {
       throw new ProblemException(
           "cannot remove the queues from the existing servers",
           Retry.reason(e),
-          "The source is done. Repeat this command when they answer.");
+          "The source has been cleaned up. Repeat this command when those servers answer.");
     }
   }
 
@@ -181,7 +181,8 @@ final class DestroyCommand implements Callable<Integer> {
         .forEach(path -> System.err.println("On this machine: the queues and state in " + path));
     plan.fromExisting().forEach(what -> System.err.println("On the existing servers: " + what));
     plan.others()
-        .forEach(other -> System.err.println("Stays, unless it is named with --slot: " + other));
+        .forEach(
+            other -> System.err.println("Not removed, unless it is named with --slot: " + other));
     return !plan.fromSource().isEmpty()
         || !plan.folders().isEmpty()
         || !plan.fromExisting().isEmpty();

@@ -43,7 +43,7 @@ final class FullResyncRun {
 
   void request(ConfirmationPrompt confirmation) throws IOException, InterruptedException {
     if (!(config.source() instanceof DatabaseUri)) {
-      throw new ConfigException("only a PostgreSQL source can be copied again", "", "");
+      throw new ConfigException("only a PostgreSQL source can be resynced", "", "");
     }
     if (status().filter(now -> now.state() == Status.State.PAUSED).isPresent()) {
       throw new ProblemException("the replica is paused", "", "Run \"tidemark resume\" first.");
@@ -55,7 +55,7 @@ final class FullResyncRun {
         throw new ProblemException(
             "nothing has been copied to " + config.replica() + " yet",
             "",
-            "Start Tidemark. If that database is new, list a whole copy as the first of its shard.");
+            "Start Tidemark. If that database is new, list a fully synced copy as the first of its shard.");
       }
       new FullResync(config).check(first);
       confirmation.ask(
@@ -86,7 +86,9 @@ final class FullResyncRun {
       }
       scope.runInterruptibly("resync", this::awaitCopies);
       Lsn start =
-          fulfilled().orElseThrow(() -> new IOException("the replica has just gone away")).start();
+          fulfilled()
+              .orElseThrow(() -> new IOException("the replica has just become unreachable"))
+              .start();
       scope.runInterruptibly(
           "resync",
           () -> LsnWaiter.at(config.sites().get(0), replicator).await(start, Optional.empty()));
@@ -102,7 +104,8 @@ final class FullResyncRun {
         Optional<Status> now = status();
         bar.update(
             now.map(Status::copying).map(copying -> copying.percent() / 100.0).orElse(0.0),
-            now.map(Status::summary).orElse("Tidemark is not running. It goes on when it starts."));
+            now.map(Status::summary)
+                .orElse("Tidemark is not running. The resync continues when Tidemark starts."));
         Thread.sleep(POLL_MILLIS);
       }
     }

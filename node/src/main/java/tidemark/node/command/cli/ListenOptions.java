@@ -46,7 +46,7 @@ final class ListenOptions {
     if (address.isUnresolved() || !address.getAddress().isLoopbackAddress()) {
       throw new ConfigException(
           "will not listen on %s without TLS".formatted(address.getHostString()),
-          "It is not a loopback address, and whoever can reach it would be let in.",
+          "The address is not a loopback address, and anyone who can reach it would be let in.",
           "Give --insecure or, for a node, add a [tls] section and run \"tidemark certs\".");
     }
   }

@@ -15,7 +15,7 @@ import tidemark.node.status.PauseClient;
     name = "pause",
     description = {
       "Hold the replica at one LSN, until \"tidemark resume\".",
-      "It stays readable. The pause outlasts restarts and failovers."
+      "The replica stays readable. The pause survives restarts and failovers."
     },
     footer = {
       "%nExample:",
@@ -47,8 +47,8 @@ final class PauseCommand implements Callable<Integer> {
               : "Pausing at " + at + ", which the replica has yet to reach.");
       System.err.println(
           config.queue().replicationFactor() > 1
-              ? "Changes pile up in the queues, and once those are full, in the source's log."
-              : "The source keeps all its log from here on, so do not leave it paused for long.");
+              ? "Changes pile up in the queues, and once those are full, in the source's WAL."
+              : "The source retains all its WAL from here on, so do not stay paused for long.");
     }
     return 0;
   }

@@ -18,7 +18,7 @@ import tidemark.node.bootstrap.setup.PlanPreview;
     name = "plan",
     description = {
       "Show how tables would be split over channels, and the SQL that would run.",
-      "It changes nothing. After the first start, it shows the split that is in force."
+      "This command changes nothing. After the first start, it shows the split that is in force."
     },
     footer = {
       "%nExamples:",
@@ -96,7 +96,9 @@ final class PlanCommand implements Callable<Integer> {
           "%-" + width + "s  # %3d%% of writes%s%n",
           lines.get(i),
           Math.round(100 * (double) tables.get(i).writes() / writes),
-          PartitionHash.supports(tables.get(i)) ? "" : "; it has no key that can be sliced");
+          PartitionHash.supports(tables.get(i))
+              ? ""
+              : "; the table has no key by which to spread it");
     }
     if (!preview.inForce()) {
       System.out.println("\n# To see the SQL that would run, add --sql:");

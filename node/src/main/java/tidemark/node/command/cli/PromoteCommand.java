@@ -29,7 +29,7 @@ import tidemark.node.role.LocalNodes;
     name = "promote",
     description = {
       "Turn the replica into an ordinary writable database.",
-      "Run again, it resumes."
+      "If it is interrupted, run it again to resume."
     },
     footer = {
       "%nExamples:",
@@ -50,7 +50,10 @@ final class PromoteCommand implements Callable<Integer> {
       description = "The replica or its head, if nothing else is left. No queues are read.")
   private Optional<String> replica = Optional.empty();
 
-  @Option(names = "--site", paramLabel = "NAME", description = "Which, if there are several.")
+  @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      description = "The site to promote, if there are several.")
   private Optional<String> site = Optional.empty();
 
   @Mixin private ConfirmationPrompt confirmation;
@@ -68,9 +71,9 @@ final class PromoteCommand implements Callable<Integer> {
       return 0;
     } catch (SQLException e) {
       throw new ProblemException(
-          "the promotion has been cut short",
+          "the promotion was interrupted",
           e.getMessage(),
-          "Run \"tidemark promote\" again: it goes on from there.");
+          "Run \"tidemark promote\" again: it resumes where it stopped.");
     }
   }
 
@@ -125,14 +128,16 @@ final class PromoteCommand implements Callable<Integer> {
 
   private void confirm(String consequence) throws IOException {
     System.err.println(consequence);
-    confirmation.ask("Promote it? It cannot be made a replica again.", "nothing was changed");
+    confirmation.ask(
+        "Promote the replica? A promoted database cannot be made a replica again.",
+        "nothing was changed");
   }
 
   private List<DatabaseUri> servers(Config config) {
     if (site.isEmpty() && config.sites().size() > 1) {
       throw new ConfigException(
           "there are several sites",
-          "They are: " + config.sites().stream().map(Site::name).toList() + ".",
+          "The sites are: " + config.sites().stream().map(Site::name).toList() + ".",
           "Give --site one of those.");
     }
     Site chosen = site.map(config::site).orElse(config.sites().get(0));

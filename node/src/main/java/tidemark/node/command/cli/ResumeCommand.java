@@ -24,7 +24,7 @@ final class ResumeCommand implements Callable<Integer> {
     System.out.println(
         replicator.json
             ? Json.write(new Result(false, from.orElse(null)))
-            : from.map(lsn -> "Resumed from " + lsn + ".").orElse("It was not paused."));
+            : from.map(lsn -> "Resumed from " + lsn + ".").orElse("Replication was not paused."));
     return 0;
   }
 }

@@ -63,12 +63,12 @@ final class ResyncCommand implements Callable<Integer> {
   @Option(
       names = "--all",
       description =
-          "Copy all tables, with a new slot: after the slot was lost, or Tidemark's objects on the source were damaged. It asks first.")
+          "Copy all tables, with a new slot: after the slot was lost, or Tidemark's objects on the source were damaged. Asks for confirmation.")
   private boolean all;
 
   @Mixin private ConfirmationPrompt confirmation;
 
-  @Option(names = "--no-wait", description = "Return as soon as it has been asked for.")
+  @Option(names = "--no-wait", description = "Return as soon as the resync has been requested.")
   private boolean noWait;
 
   record Result(List<String> tables, String requestedAt, boolean done) {}
@@ -89,7 +89,7 @@ final class ResyncCommand implements Callable<Integer> {
     Config config = replicator.databases();
     FullResyncRun run = new FullResyncRun(config, () -> replicator.findAgain(config));
     run.request(confirmation);
-    System.err.println("Asked for a new copy of all tables.");
+    System.err.println("Requested a resync of all tables.");
     Optional<Lsn> copied = noWait ? Optional.empty() : run.await();
     if (replicator.json) {
       System.out.println(
@@ -100,7 +100,7 @@ final class ResyncCommand implements Callable<Integer> {
           copied
               .map(lsn -> "Done, as of " + lsn + ".")
               .orElse(
-                  "Tidemark makes it as soon as it runs. \"tidemark status\" shows how far it is."));
+                  "The resync starts as soon as Tidemark runs. \"tidemark status\" shows the progress."));
     }
     return 0;
   }
@@ -112,7 +112,7 @@ final class ResyncCommand implements Callable<Integer> {
       Lsn asked =
           ask(scope, config, onAnyCopy(config, copy -> Setup.on(new Installation(copy))), tables);
       if (!replicator.json) {
-        System.out.println("Asked for a new copy of " + String.join(", ", names) + ".");
+        System.out.println("Requested a resync of " + String.join(", ", names) + ".");
       }
       if (!noWait) {
         await(config, asked, tables);
@@ -120,7 +120,7 @@ final class ResyncCommand implements Callable<Integer> {
       if (replicator.json) {
         System.out.println(Json.write(new Result(names, asked.toString(), !noWait)));
       } else {
-        System.out.println(noWait ? "\"tidemark status\" shows how far it is." : "Done.");
+        System.out.println(noWait ? "\"tidemark status\" shows the progress." : "Done.");
       }
       return 0;
     }
@@ -134,9 +134,9 @@ final class ResyncCommand implements Callable<Integer> {
   private static <T> T onAnyCopy(Config config, Question<T> question) {
     Problem problem =
         new Problem(
-            "the replica has no whole copy yet",
+            "the replica has not finished its initial sync",
             "",
-            "Wait for the first copy; see \"tidemark status\".");
+            "Wait for the initial sync; see \"tidemark status\".");
     for (Copy copy : config.copies()) {
       Database database = Database.replica(copy.uri());
       try (Scope scope = new Scope()) {
@@ -158,8 +158,7 @@ final class ResyncCommand implements Callable<Integer> {
           source
               .tableResyncSource(scope, setup.slot())
               .orElseThrow(
-                  () ->
-                      new ConfigException("only a PostgreSQL source can be copied again", "", ""));
+                  () -> new ConfigException("only a PostgreSQL source can be resynced", "", ""));
       for (String name : names) {
         List<Integer> found = resyncSource.tablesUnder(name);
         if (found.isEmpty()) {
@@ -221,7 +220,7 @@ final class ResyncCommand implements Callable<Integer> {
       if (catalog.isStale(table) && LASTING.contains(closure.cause())) {
         failures.add(
             new Problem(
-                "cannot copy %s again".formatted(catalog.nameOf(table)),
+                "cannot resync %s".formatted(catalog.nameOf(table)),
                 closure.reason(),
                 closure.cause().fix()));
       }

@@ -19,7 +19,7 @@ import tidemark.node.role.Node;
 
 @Command(
     name = "run",
-    description = "Copy a database and follow it, on this machine. Run again, it resumes.",
+    description = "Replicate a database, on this machine. After a stop, run it again to resume.",
     footer = {
       "%nExamples:",
       "  tidemark run --source postgresql://postgres@db1/ledger \\",
@@ -27,7 +27,7 @@ import tidemark.node.role.Node;
       "  tidemark run --source 'host=db1 dbname=ledger' --replica service=replica \\",
       "               --exclude 'public.tmp_*' --listen 127.0.0.1:8080",
       "  tidemark run --config tidemark.toml",
-      "%nWhile it is stopped the source keeps its log, so end with \"tidemark destroy\"."
+      "%nWhile Tidemark is stopped the source retains its WAL, so end with \"tidemark destroy\"."
     })
 final class RunCommand implements Callable<Integer> {
   @Mixin private DatabaseOptions databases;
@@ -42,8 +42,8 @@ final class RunCommand implements Callable<Integer> {
     if (!given.members().isEmpty()) {
       throw new ConfigException(
           "the configuration describes a cluster",
-          "It has [nodes].",
-          "Start each with \"tidemark node\".");
+          "The file has a [nodes] section.",
+          "Start each node with \"tidemark node\".");
     }
     Optional<InetSocketAddress> address = listen.address();
     listen.secure(given, DataDir.member(dataDir, 0));

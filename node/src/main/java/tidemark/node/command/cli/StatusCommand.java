@@ -28,7 +28,7 @@ import tidemark.node.status.StatusText;
       "  tidemark status --watch",
       "  tidemark status --config cluster.toml --json | jq .waiting_for",
       "  tidemark status --config cluster.toml --listen 127.0.0.1:8080",
-      "%nThe exit code is 1 if no gate answers, and 0 whatever else is the matter."
+      "%nThe exit code is 1 if no gate answers, and otherwise 0, even if there are problems."
     })
 final class StatusCommand implements Callable<Integer> {
   private static final String HOME = "\033[H";
@@ -49,7 +49,7 @@ final class StatusCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       arity = "0..1",
       fallbackValue = "1",
-      description = "Again every second, or so many. Off a terminal, one line each time.")
+      description = "Repeat every SECONDS (default: 1). Into a file or pipe, one line each time.")
   private Optional<Double> watch = Optional.empty();
 
   @Option(names = "--all", description = "Every channel, node and copy, not just the worst ten.")

@@ -19,7 +19,7 @@ import tidemark.node.base.config.ConfigException;
 @Command(
     name = "tidemark",
     versionProvider = VersionProvider.class,
-    description = "Copies a PostgreSQL database over many channels, whole transactions only.",
+    description = "Replicates a PostgreSQL database over many channels, whole transactions only.",
     subcommands = {
       CheckCommand.class,
       PlanCommand.class,

@@ -28,7 +28,11 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Mixin private ReplicatorOptions replicator;
 
-  @Option(names = "--table", arity = "1..*", paramLabel = "NAME", description = "Only these.")
+  @Option(
+      names = "--table",
+      arity = "1..*",
+      paramLabel = "NAME",
+      description = "Only these tables.")
   private List<String> tables = new ArrayList<>();
 
   @Option(
@@ -55,7 +59,7 @@ final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--stall-timeout",
       paramLabel = "SECONDS",
-      description = "How long a copy may stand still (default: ${DEFAULT-VALUE}).",
+      description = "How long a copy may make no progress (default: ${DEFAULT-VALUE}).",
       defaultValue = "30")
   private int timeout;
 

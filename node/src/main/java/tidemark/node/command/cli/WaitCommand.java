@@ -51,7 +51,10 @@ final class WaitCommand implements Callable<Integer> {
       description = "Fail after so long, such as 10s or 5min (default: never).")
   private Optional<Duration> timeout = Optional.empty();
 
-  @Option(names = "--site", paramLabel = "NAME", description = "Which (default: the first).")
+  @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      description = "The site to wait for (default: the first).")
   private Optional<String> site = Optional.empty();
 
   @Option(
@@ -112,7 +115,7 @@ final class WaitCommand implements Callable<Integer> {
 
   private static Lsn endOfWal(Config config) {
     if (!(config.source() instanceof DatabaseUri uri)) {
-      throw new ConfigException("a generator's log has no present end", "", "Give --lsn.");
+      throw new ConfigException("a generator has no current LSN", "", "Give --lsn.");
     }
     Database source = Database.source(uri);
     try (Scope scope = new Scope()) {

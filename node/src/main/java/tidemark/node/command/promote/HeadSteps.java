@@ -41,7 +41,9 @@ final class HeadSteps {
                     .formatted(Sql.literal(login.role()), Sql.literal(login.password()))));
       }
       steps.require(
-          ConversionPhase.CONVERT, "the way to shard " + number, String.join(";\n", servers));
+          ConversionPhase.CONVERT,
+          "the foreign server for shard " + number,
+          String.join(";\n", servers));
       logins.tryFromHead(shard.shard(), steps);
     }
     steps.require(

@@ -43,7 +43,7 @@ final class OldSource {
       throw new ProblemException(
           source.cannotUse(e).message(),
           e.getMessage(),
-          "A planned promotion needs it. If it is gone for good, add --source-lost.");
+          "A planned promotion needs the source. If it is gone for good, add --source-lost.");
     }
   }
 
@@ -51,7 +51,7 @@ final class OldSource {
     if (!mayStopWriters() && !(isReadOnly() && session.texts(EARLIER, stoppedAt).isEmpty())) {
       throw new ProblemException(
           "Tidemark's role may not stop the source's writers",
-          "It has to own the database, and to be a member of pg_signal_backend and pg_read_all_stats.",
+          "The role has to own the database, and to be a member of pg_signal_backend and pg_read_all_stats.",
           "Have an administrator run this, disconnect all clients, and try again: "
               + setting("SET", " = on"));
     }
@@ -90,7 +90,7 @@ final class OldSource {
         "SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())")) {
       throw new ProblemException(
           "the source has prepared transactions",
-          "They could still commit there, and would be lost.",
+          "Those transactions could still commit there, and would be lost.",
           "Finish those in pg_prepared_xacts, and try again.");
     }
   }

@@ -38,8 +38,8 @@ final class PromotionLock {
       session.execute("SET application_name = 'tidemark promote'");
       if (System.nanoTime() - since > TIMEOUT.toNanos()) {
         throw new ProblemException(
-            "another promotion is at work on " + uri,
-            "Its session there is process " + rivals.get(0) + ".",
+            "another promotion is running on " + uri,
+            "That promotion's session is process " + rivals.get(0) + ".",
             "Wait for it. If it hangs, end it and that session.");
       }
       Thread.sleep(ThreadLocalRandom.current().nextLong(10, 100));

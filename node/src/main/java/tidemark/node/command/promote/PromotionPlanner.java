@@ -88,7 +88,7 @@ final class PromotionPlanner {
 
   private void rewind(SiteServer copy) throws SQLException {
     Session session = copy.session();
-    copy.begin("taking back what lies above " + lsn, true);
+    copy.begin("rolling back the changes above " + lsn, true);
     session.execute("BEGIN");
     List<RewindToLsn.Undone> undone = new RewindToLsn(session, lsn).run(copy.isBehindHead());
     session.call("UPDATE tidemark.promotion SET undone = ?", Json.write(undone));

@@ -43,17 +43,17 @@ public record PromotionReport(
     lines.add(
         sourceLost
             ? "Whatever the source committed above that LSN is left out."
-            : "It has all that the source committed.");
+            : "The promoted database has all that the source committed.");
     if (!definitionsProven) {
       lines.add(
-          "WARNING: its constraints, grants and policies may not be those of that LSN; see below.");
+          "WARNING: the constraints, grants and policies may not be those of that LSN; see below.");
     }
     lines.add("Write to " + writeTo + ".");
     shards.forEach(shard -> lines.add("Shard: " + shard));
     retired.forEach(server -> lines.add("No longer in use: " + server));
     for (RewindToLsn.Undone table : undone) {
       lines.add(
-          "Taken back in %s: %,d rows removed, %,d put back."
+          "Rolled back in %s: %,d rows removed, %,d restored."
               .formatted(table.table(), table.removed(), table.restored()));
     }
     leftOut.stream()

@@ -158,11 +158,12 @@ final class ReachableServers {
     if (whole.covers(best.resolved())) {
       return best.resolved();
     } else if (!whole.lsn().covers(lowestState(best))) {
-      notes.add("The site waits for closed tables, but holds no state in which all were whole.");
+      notes.add(
+          "The site waits for closed tables, but no longer holds a state in which none was closed.");
       return best.resolved();
     }
     notes.add(
-        "The site waits for closed tables, so it ends where every table was whole. What it had applied up to %s is left out."
+        "The site waits for closed tables, so it ends at the last LSN at which no table was closed. What it had applied up to %s is left out."
             .formatted(best.resolved().lsn()));
     return whole;
   }
@@ -240,9 +241,9 @@ final class ReachableServers {
                 count == 1
                     ? lacking(
                         "the replica has no consistent state",
-                        "It can be promoted once its first copy is whole.")
+                        "The replica can be promoted once its initial sync is complete.")
                     : lacking(
-                        "no whole copy of shard %d of %d answers".formatted(shard, count),
+                        "no fully synced copy of shard %d of %d answers".formatted(shard, count),
                         "Every shard is needed. Name the site's head with --replica, or give the"
                             + " cluster file with --config."));
   }

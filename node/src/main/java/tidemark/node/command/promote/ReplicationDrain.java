@@ -27,7 +27,7 @@ public final class ReplicationDrain {
   private static final long TELL_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(40);
   private static final String WITHOUT_QUEUES =
-      "Mend that and try again. To give up what the queues hold, and promote what the replica has,"
+      "Fix that and try again. To give up what the queues hold, and promote what the replica has,"
           + " run: tidemark promote --source-lost --replica URI";
 
   private final Config config;
@@ -58,8 +58,7 @@ public final class ReplicationDrain {
       } while (source.endEarlierSessions());
       List<String> notes =
           List.of(
-              "The source is read-only by default now. \"tidemark destroy\" removes its slot, which"
-                  + " keeps log until then.");
+              "The source is read-only by default now. \"tidemark destroy\" removes its slot, which retains WAL until then.");
       return new PromotionInputs(end, source.definitions(), source.sequences(), notes, seconds());
     } catch (ProblemException | SQLException e) {
       source.allowWrites();
@@ -84,7 +83,7 @@ public final class ReplicationDrain {
         status.channels().stream().map(c -> Lsn.parse(c.watermarkLsn())).reduce(gate, Lsn::max);
     if (!siteGate(status).covers(gate(status))) {
       notes.add(
-          "The site waits for closed tables, so it ends where every table was whole. What the queues hold up to %s is left out."
+          "The site waits for closed tables, so it ends at the last LSN at which no table was closed. What the queues hold up to %s is left out."
               .formatted(gate(status)));
     } else if (!gate.covers(gate(status))) {
       notes.add(
@@ -156,8 +155,7 @@ public final class ReplicationDrain {
           refuseIfStuck(closed);
         }
         listener.say(
-            "  waiting for %s to be copied again; see \"tidemark status\""
-                .formatted(closed.keySet()));
+            "  waiting for %s to be resynced; see \"tidemark status\"".formatted(closed.keySet()));
       }
     }
   }
@@ -193,7 +191,7 @@ public final class ReplicationDrain {
         movedNanos = now;
       } else if (now - movedNanos > STALL_TIMEOUT.toNanos()) {
         throw new ProblemException(
-            "the replica stands still at %s, short of %s".formatted(resolved, target),
+            "the replica is stalled at %s, and has not reached %s".formatted(resolved, target),
             reason(),
             WITHOUT_QUEUES);
       }

@@ -263,7 +263,7 @@ final class SiteServer {
       if (System.nanoTime() - started > READERS_TIMEOUT_NANOS) {
         throw new ProblemException(
             "readers with old snapshots hold up the promotion of " + uri,
-            "They are the processes " + pids + ", and this user may not end them.",
+            "The readers are the processes " + pids + ", and this user may not end them.",
             "End them, and run \"tidemark promote\" again.");
       } else if (System.nanoTime() - started > READERS_GRACE_NANOS) {
         end(session, pids);

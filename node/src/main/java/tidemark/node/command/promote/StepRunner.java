@@ -113,7 +113,7 @@ final class StepRunner {
       throw new ProblemException(
           "the promotion has stopped at %s, on %s".formatted(step.subject(), server.uri()),
           failure.getMessage(),
-          "Remove the cause, and run \"tidemark promote\" again: it goes on from there.");
+          "Remove the cause, and run \"tidemark promote\" again: it resumes where it stopped.");
     }
     if (state.equals(ALREADY_THERE)) {
       session.execute("BEGIN");

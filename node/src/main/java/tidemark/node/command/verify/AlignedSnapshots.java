@@ -149,7 +149,7 @@ final class AlignedSnapshots {
     Session holder = database(copy).open(scope, "verify").withNetworkTimeout(timeout);
     Setup setup =
         Setup.on(new Installation(holder))
-            .orElseThrow(() -> new SQLException("it has not been built yet", "55000"));
+            .orElseThrow(() -> new SQLException("the copy has not been built yet", "55000"));
     return new Waiting(new PastSnapshot(holder), setup);
   }
 

@@ -74,7 +74,8 @@ record HeadSnapshot(DatabaseUri uri, Session session, Lsn lsn) {
       movedNanos = now.equals(last) ? movedNanos : System.nanoTime();
       last = now;
       if (System.nanoTime() - movedNanos > timeout.toNanos()) {
-        throw new SQLException("it stands at %s, short of %s".formatted(now, least), "55000");
+        throw new SQLException(
+            "the head is stalled at %s, and has not reached %s".formatted(now, least), "55000");
       }
     }
   }

@@ -51,7 +51,7 @@ record SourceRelation(
     Optional<Table> table = catalog.table(id);
     Optional<ParentTable> parent = parentIn(catalog);
     if (members.contains(id) ? table.isEmpty() : parent.isEmpty()) {
-      return List.of("it is missing from the replica");
+      return List.of("the table is missing from the replica");
     }
     List<String> mismatches = new ArrayList<>();
     if (!catalog.nameOf(id).equals(qualifiedName())) {
@@ -62,7 +62,7 @@ record SourceRelation(
     Set<Integer> replicated = Set.copyOf(parent.map(ParentTable::members).orElse(List.of(id)));
     if (!replicated.equals(members)) {
       mismatches.add(
-          "it has the rows of %s on the source, but of %s on the replica"
+          "the table has the rows of %s on the source, but of %s on the replica"
               .formatted(names(members, catalog), names(replicated, catalog)));
     }
     return mismatches.stream().distinct().toList();
@@ -95,7 +95,7 @@ record SourceRelation(
     List<String> names = replicated.stream().map(Table.Column::name).toList();
     if (!names.equals(columnNames())) {
       return Optional.of(
-          "its columns are %s on the source, but %s on the replica"
+          "the table's columns are %s on the source, but %s on the replica"
               .formatted(columnNames(), names));
     }
     return replicated.stream()

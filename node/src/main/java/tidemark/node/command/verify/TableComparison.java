@@ -81,7 +81,7 @@ final class TableComparison {
     HashBuckets chosen = buckets;
     List<Difference> named = name(sideBySide(all, scan -> scan.rows(chosen)));
     if (named.isEmpty()) {
-      throw new SQLException("its rows read differently each time", "40001");
+      throw new SQLException("the table's rows read differently each time", "40001");
     }
     return new Found(named.stream().limit(limit).toList(), more || named.size() > limit);
   }

@@ -31,7 +31,8 @@ import tidemark.node.command.verify.VerifyReport.Verdict;
 
 /** Compares tables and parents at one LSN. */
 final class VerifyPass {
-  private static final String ALTERED = "it was altered, truncated or copied again meanwhile";
+  private static final String ALTERED =
+      "the table was altered, truncated or resynced during the comparison";
 
   /** {@code isFinal}: a pass at a later LSN would do no better. */
   record Result(Outcome outcome, boolean isFinal) {}
@@ -120,7 +121,7 @@ final class VerifyPass {
               .filter(Objects::nonNull)
               .findFirst();
       if (closure.isPresent()) {
-        String reason = "it is closed to readers. " + closure.get().reason();
+        String reason = "the table is closed to readers. " + closure.get().reason();
         return new Result(Outcome.notCompared(name, Verdict.CLOSED, reason), false);
       } else if (!Collections.disjoint(each.snapshot().overtaken(), involved)) {
         return again(name, ALTERED);

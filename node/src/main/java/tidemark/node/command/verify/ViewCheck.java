@@ -49,7 +49,7 @@ final class ViewCheck {
             .toList();
     Optional<List<String>> shown = asReader(session -> columnsOf(relation, session));
     if (shown.isEmpty()) {
-      return Optional.of("it is missing from " + place());
+      return Optional.of("the table is missing from " + place());
     } else if (!shown.get().equals(expected)) {
       return Optional.of(
           "readers of %s get the columns %s, and not %s".formatted(place(), shown.get(), expected));

@@ -58,8 +58,9 @@ public final class BookieCookies {
     if (made.find() && !made.group(1).equals(folder.toString())) {
       throw new ConfigException(
           "the data directory has been moved",
-          "Its queue was made in %s, and is now in %s.".formatted(made.group(1), folder),
-          "Move it back. That of \"tidemark run\" may instead be removed, and is then rebuilt.");
+          "The bookie's storage was created in %s, and is now in %s."
+              .formatted(made.group(1), folder),
+          "Move it back. The data directory of \"tidemark run\" may instead be removed, and is then rebuilt.");
     }
   }
 }

@@ -81,7 +81,7 @@ public final class EmbeddedBookie {
     storage.check();
     if (!bookie.isRunning()) {
       throw new IOException(
-          "the storage server has stopped, as on a full disk (TIDEMARK_LOG_LIBRARIES=ERROR shows why)");
+          "the bookie has stopped, as on a full disk (TIDEMARK_LOG_LIBRARIES=ERROR shows why)");
     }
   }
 

@@ -45,7 +45,7 @@ public final class EmbeddedZooKeeper {
             "maxClientCnxns", "0",
             "admin.enableServer", "false",
             "preAllocSize", "4096"));
-    scope.spawnWithRetry(new Retry("purging coordination's files"), unused -> keepPurging(files));
+    scope.spawnWithRetry(new Retry("purging ZooKeeper's files"), unused -> keepPurging(files));
     List<NodeConfig> quorum = config.membersWith(NodeConfig.Role.COORDINATION);
     if (quorum.size() > 1) {
       for (NodeConfig peer : quorum) {

@@ -73,7 +73,7 @@ public final class CaptureWarnings {
   /** Ends what {@link #copying} began, and leaves any other obstacle. */
   public void copied() {
     if (page.get().copying() != null) {
-      obstacle("it is opening the queues");
+      obstacle("capture is opening the queues");
     }
   }
 

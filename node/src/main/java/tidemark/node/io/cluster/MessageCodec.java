@@ -89,7 +89,7 @@ final class MessageCodec {
           case 'f' -> new Message.PushHello(in.int64());
           case 'n' -> new Message.WantedChannels(in.list(ByteReader::int16));
           case 'F' -> new Message.PushedFrames(in.list(from -> Frame.decode(from.block())));
-          default -> throw in.corrupt("its tag is unknown: " + tag);
+          default -> throw in.corrupt("the message tag is unknown: " + tag);
         };
     in.expectChecksum();
     return message;
@@ -169,7 +169,7 @@ final class MessageCodec {
     try {
       return Enum.valueOf(type, name);
     } catch (IllegalArgumentException e) {
-      throw in.corrupt("it names an unknown " + type.getSimpleName());
+      throw in.corrupt("the message names an unknown " + type.getSimpleName());
     }
   }
 }

@@ -58,7 +58,7 @@ public final class BookieHealthCheck {
   private synchronized void call(BookieClient bookies, Set<BookieId> writable) {
     if (!nodes.isEmpty() && !nodes.keySet().equals(writable)) {
       changes++;
-      LOG.info("the queue nodes that take frames are now {}", writable);
+      LOG.info("the queue nodes that accept frames are now {}", writable);
     }
     nodes.keySet().retainAll(writable);
     for (BookieId id : writable) {

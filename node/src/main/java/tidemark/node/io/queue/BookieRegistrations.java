@@ -20,7 +20,8 @@ public final class BookieRegistrations {
       String id = QueueClient.bookieId(config, node);
       if (!writable.contains(id)) {
         boolean full = zooKeeper.hasPath("/ledgers/available/readonly/" + id);
-        problems.put(node.name(), full ? "its disk is full" : "its queue is not open");
+        problems.put(
+            node.name(), full ? "the node's disk is full" : "the node's bookie is not registered");
       }
     }
     return problems;

@@ -53,7 +53,8 @@ final class ClaimedLedgerChain {
       }
       Frame frame = Frame.decode(ledger.readEntries(entry, entry).nextElement().getEntry());
       if (frame.queue() != queue || frame.start().frames() != last.start().frames() + entry) {
-        throw new CorruptException("queue " + queue, "Its last frame is out of place.");
+        throw new CorruptException(
+            "queue " + queue, "The queue's last frame is not at the expected position.");
       }
       return Optional.of(frame.end());
     }

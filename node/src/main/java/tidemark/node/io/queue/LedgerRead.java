@@ -99,7 +99,7 @@ final class LedgerRead {
       if (failures.size() == nodes.size()) {
         answer.completeExceptionally(
             new IOException(
-                "no queue node gives entry %d of ledger %d %s"
+                "no queue node returns entry %d of ledger %d %s"
                     .formatted(
                         range.first(), range.ledger(), failures.stream().sorted().toList())));
       }

@@ -114,8 +114,8 @@ public final class QueueReader {
   private ProblemException trimmed(long frame) {
     return new ProblemException(
         "the replica needs frames of channel %d that have been trimmed".formatted(queue),
-        "It stands at frame %d, yet it had confirmed later ones: it has been restored from an old copy."
+        "The replica is at frame %d, but had confirmed later frames, so it has been restored from an old backup."
             .formatted(frame),
-        "Nothing need be done: it is about to be built anew.");
+        "Nothing to do: Tidemark rebuilds the replica automatically.");
   }
 }

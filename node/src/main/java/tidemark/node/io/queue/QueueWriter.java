@@ -186,7 +186,7 @@ public final class QueueWriter implements AutoCloseable {
     String what =
         unacknowledged.stream().allMatch(f -> f.body().length == 0) ? "heartbeat" : "frame";
     return Optional.of(
-        "its queue has acknowledged no %s for %.1f s%s"
+        "the channel's queue has acknowledged no %s for %.1f s%s"
             .formatted(what, waited / 1e9, failure.isEmpty() ? "" : " (" + failure + ")"));
   }
 

@@ -22,7 +22,7 @@ public final class PromotedCheck {
         : Optional.of(
             new Problem(
                 uri + " has been promoted",
-                "It is a database in its own right, and Tidemark will not write to it again.",
+                "The database is no longer a replica, and Tidemark will not write to it again.",
                 "If \"tidemark promote\" did not finish, run it again. Then run \"tidemark"
                     + " destroy\", or take the site out of the configuration."));
   }

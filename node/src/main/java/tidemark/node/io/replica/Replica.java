@@ -70,7 +70,7 @@ public final class Replica {
             "SELECT ? NOT IN (queues, previous_queues) FROM tidemark_data.setup, tidemark_data.full_resync",
             queues)) {
       throw new ConfigException(
-          "the replica is not the one that these queues were feeding",
+          "the replica is not the one that these queues were set up for",
           database.uri() + " has been set up or taken over by another Tidemark.",
           "Check the replica's URI. An empty database in its place is filled from the source.");
     }

@@ -56,7 +56,7 @@ public record ReplicaSuitability(Session session) {
         : List.of(
             new Problem(
                 "the replica is not empty",
-                "It holds %s%s."
+                "The database holds %s%s."
                     .formatted(
                         String.join(
                             ", ", contents.subList(0, Math.min(contents.size(), NAMES_SHOWN))),

@@ -92,7 +92,7 @@ final class BoundedMessageReader {
     } else if (length <= CopyDataReader.LARGEST_ROW_BYTES) {
       return Optional.of(readRest(head, length));
     }
-    OVERSIZED.warn(CopyDataReader.describeTooLarge(length) + " Its table is being closed.");
+    OVERSIZED.warn(CopyDataReader.describeTooLarge(length) + " The row's table is being closed.");
     passOver(length, Optional.empty());
     // Only a change can be this large, and its table's OID comes first.
     return Optional.of(PgOutput.oversizedChange(Arrays.copyOf(head, afterXid + Integer.BYTES)));
@@ -116,7 +116,8 @@ final class BoundedMessageReader {
     if (signature.matches(prefix, content)) {
       throw new ProblemException(
           "the description of a schema change does not fit in capture's heap",
-          "It takes %d MB, and an eighth of the heap is the limit.".formatted(length >> 20),
+          "The description takes %d MB, and an eighth of the heap is the limit."
+              .formatted(length >> 20),
           "Restart the capture node with a larger heap, as in TIDEMARK_OPTS=-Xmx2g.");
     }
     return Optional.empty();

@@ -101,7 +101,8 @@ final class PostgresWal implements Source.Wal {
     // Up to its confirmed flush LSN we have read this slot, and therefore this WAL.
     Lsn released = PostgresSource.released(session, slot);
     if (!released.covers(fingerprint.copies().initialSyncLsn())) {
-      throw SlotProblems.restored("Its slot begins before the snapshot that was copied.");
+      throw SlotProblems.restored(
+          "The source's slot begins before the snapshot of the initial sync.");
     }
     if (!released.max(fingerprint.noted().after()).covers(fingerprint.lastKnownLsn())) {
       reread(fingerprint, released.max(fingerprint.noted().after().min(resume)), resume, dataDir);
@@ -133,7 +134,8 @@ final class PostgresWal implements Source.Wal {
 
   private void checkReaches(Lsn read) {
     if (!flushed.covers(read)) {
-      throw SlotProblems.restored("Its log ends below %s, which had been read.".formatted(read));
+      throw SlotProblems.restored(
+          "The source's WAL ends below %s, which Tidemark had already read.".formatted(read));
     }
   }
 

@@ -7,7 +7,7 @@ import tidemark.node.base.config.ConfigException;
 /** The ways in which a source can stop being the one that we were reading. */
 public final class SlotProblems {
   private static final String RESYNC =
-      "Run \"tidemark resync --all\", which copies the tables again and keeps the replica's grants"
+      "Run \"tidemark resync --all\", which resyncs all tables and keeps the replica's grants"
           + " and your own objects.";
 
   private static final String DIVERGED =
@@ -20,7 +20,7 @@ public final class SlotProblems {
     if (!slot.system().equals(system)) {
       throw new ConfigException(
           "the source is not the one that the replica was copied from",
-          "It identifies itself as %s, not %s.".formatted(system, slot.system()),
+          "The server identifies itself as %s, not %s.".formatted(system, slot.system()),
           "Check the source's URI. If the source has been replaced for good, run \"tidemark destroy\" and start again with an empty replica.");
     }
   }
@@ -37,9 +37,9 @@ public final class SlotProblems {
   public static void checkNotAhead(Lsn released, Lsn needed) {
     if (!needed.covers(released)) {
       throw new ProblemException(
-          "the source has released log that is in neither the queues nor the replica's reach",
-          "It starts at %s, but %s is needed.".formatted(released, needed),
-          "If the data directory is an old copy, remove it: the queues are then rebuilt from the"
+          "the source has released WAL that neither the queues nor the replica have",
+          "The slot starts at %s, but %s is needed.".formatted(released, needed),
+          "If the data directory was restored from a backup, remove it: the queues are then rebuilt from the"
               + " replica's position. If that fails too, something else has read, advanced or recreated the slot. "
               + RESYNC);
     }
@@ -48,14 +48,14 @@ public final class SlotProblems {
   static ProblemException standby() {
     return new ProblemException(
         "the source is a standby",
-        "Its copy of the slot cannot be read until it is promoted.",
+        "A standby's synchronized slot cannot be read until the standby is promoted.",
         "Promote it, or name the primary. A URI may list both: postgresql://a:5432,b:5432/db.");
   }
 
   static ProblemException otherBranch(Source.Incarnation read, Source.Incarnation now) {
     return new ProblemException(
         "the source's timeline does not descend from the one that was being read",
-        "It is on timeline %d, but the replica follows timeline %d, which began at %s."
+        "The source is on timeline %d, but the replica follows timeline %d, which began at %s."
             .formatted(now.timeline(), read.timeline(), read.branched()),
         "This may be a former primary, or an old backup. " + DIVERGED);
   }
@@ -63,7 +63,7 @@ public final class SlotProblems {
   static ProblemException forked(TimelineHistory.Branch left, Lsn furthest) {
     return new ProblemException(
         "the source's timeline forked below the replica's position",
-        "It left timeline %d at %s, but that had been read up to %s."
+        "The source left timeline %d at %s, but Tidemark had read that timeline up to %s."
             .formatted(left.timeline(), left.end(), furthest),
         "A standby that was behind has been promoted (synchronized_standby_slots prevents that),"
             + " or a backup restored. "
@@ -72,16 +72,16 @@ public final class SlotProblems {
 
   static ProblemException restored(String detail) {
     return new ProblemException(
-        "the source has lost log that had been read",
+        "the source has lost WAL that Tidemark had already read",
         detail,
-        "It has been restored from a backup, or its disk has lost writes. " + DIVERGED);
+        "The source has been restored from a backup, or its disk has lost writes. " + DIVERGED);
   }
 
   static ProblemException slotLost(Source.Slot slot) {
     return new ProblemException(
-        "the log of replication slot %s is gone from the source".formatted(slot.name()),
+        "the WAL of replication slot %s is gone from the source".formatted(slot.name()),
         "The slot was dropped or invalidated (see max_slot_wal_keep_size), or this server is a"
-            + " backup or a standby that had no copy of it. Changes may have been missed since.",
+            + " backup or a standby that did not have the slot. Changes may have been missed since.",
         RESYNC);
   }
 

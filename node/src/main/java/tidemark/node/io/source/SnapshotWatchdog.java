@@ -67,7 +67,8 @@ public final class SnapshotWatchdog {
     try {
       holder.execute(loop);
       throw new SQLException(
-          "the source ended Tidemark's snapshot, because this process had fallen silent", "57P05");
+          "the source ended Tidemark's snapshot, because this process had stopped responding",
+          "57P05");
     } catch (SQLException e) {
       if (!stopped) {
         throw e;

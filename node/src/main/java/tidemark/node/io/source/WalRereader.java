@@ -64,7 +64,8 @@ final class WalRereader implements Source.Stream {
     }
     if (!hasNoted || !hasCopied) {
       throw SlotProblems.restored(
-          "The commit at %s is no longer in it.".formatted(hasNoted ? copied : noted));
+          "The commit at %s is no longer in the source's WAL."
+              .formatted(hasNoted ? copied : noted));
     } else if (!from.max(noted.lsn()).covers(fingerprint.queued().lsn())) {
       checkSame(fingerprint.queued(), counted);
     }
@@ -73,10 +74,11 @@ final class WalRereader implements Source.Stream {
   private static void checkSame(TimedLsn queued, TimedLsn counted) {
     if (counted.micros() > queued.micros()) {
       throw SlotProblems.restored(
-          "It has a commit at %s that was not there when that was read.".formatted(counted));
+          "The source's WAL has a commit at %s that was not there when Tidemark first read it."
+              .formatted(counted));
     } else if (counted.micros() < queued.micros()) {
       throw SlotProblems.restored(
-          "The commit of %s is no longer in it."
+          "The commit of %s is no longer in the source's WAL."
               .formatted(Instant.EPOCH.plus(queued.micros(), ChronoUnit.MICROS)));
     }
   }

@@ -248,7 +248,10 @@ final class ApplyConnection {
       return;
     }
     boolean reading = slow.get().reading();
-    String usual = reading ? "its queue is slow to read" : "the replica is slow to apply its batch";
+    String usual =
+        reading
+            ? "reading the channel's queue is slow"
+            : "the replica is slow to apply the channel's batch";
     Optional<ReplicaBackends.Delay> known =
         reading ? Optional.empty() : backends.explain(session.backendPid());
     ReplicaBackends.Delay delay =

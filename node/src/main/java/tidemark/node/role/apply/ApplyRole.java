@@ -58,7 +58,7 @@ public final class ApplyRole {
               if (welcome.queues() == queues) {
                 followApplyLimits(role, scope, link, resources);
               }
-              role.fail(new IOException("the queues have been made anew"));
+              role.fail(new IOException("the queues have been recreated"));
             })
         .keep(role, config, "apply");
     try {

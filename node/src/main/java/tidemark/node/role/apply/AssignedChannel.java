@@ -124,7 +124,9 @@ final class AssignedChannel {
     }
     restUntilNanos = System.nanoTime() + HANDOVER_REST_NANOS;
     if (backoffs >= LONG_WAIT_RESTS) {
-      setProblem(ChannelProblem.Kind.AWAITS_HANDOVER, "it waits for a row from another channel");
+      setProblem(
+          ChannelProblem.Kind.AWAITS_HANDOVER,
+          "the channel is waiting for a row that moves from another channel");
     }
   }
 

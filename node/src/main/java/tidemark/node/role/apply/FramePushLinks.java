@@ -35,7 +35,7 @@ final class FramePushLinks {
     for (NodeConfig capture : config.membersWith(NodeConfig.Role.CAPTURE)) {
       if (channels.keySet().stream()
           .anyMatch(id -> id % config.captures() == config.partitionOf(capture))) {
-        scope.spawn("feed from " + capture.name(), () -> keepCalling(config, capture));
+        scope.spawn("pushed frames from " + capture.name(), () -> keepCalling(config, capture));
       }
     }
   }
@@ -52,7 +52,7 @@ final class FramePushLinks {
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {
-        LOG.debug("no feed from {}", capture.name(), e);
+        LOG.debug("no pushed frames from {}", capture.name(), e);
       }
       // The queues may come back from an old disk, and then have other frames at these indexes.
       fed.forEach(channel -> channel.frameCache.clear());

@@ -244,8 +244,8 @@ final class CaptureAttempt {
       if (!taken.isEmpty()
           && channels().anyMatch(i -> taken.get(partition.queue(i)) > ends.get(i).frames())) {
         throw new ProblemException(
-            "the queues are an old copy",
-            "They end before frames that the replica has applied.",
+            "the queues' data is older than the replica",
+            "The queues end before frames that the replica has applied. Was a data directory restored from a backup?",
             "Stop all nodes and remove their data directories. The queues are then rebuilt from"
                 + " the source, and the replica is kept.");
       }

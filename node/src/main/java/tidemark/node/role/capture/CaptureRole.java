@@ -143,8 +143,7 @@ public final class CaptureRole {
         });
     TableResyncScheduler resyncs =
         new TableResyncScheduler(config, source, setup.slot(), attempt.captureLoop(), warnings);
-    scope.spawnWithRetry(
-        new Retry("copying tables again", warnings::resync), unused -> resyncs.run());
+    scope.spawnWithRetry(new Retry("resyncing tables", warnings::resync), unused -> resyncs.run());
     SchemaComparison comparison =
         new SchemaComparison(source, setup.slot(), attempt.captureLoop(), selection);
     scope.spawnWithRetry(new Retry("comparing the schemas"), comparison::run);

@@ -33,7 +33,7 @@ final class FullResyncWatch {
       return;
     }
     term.spawnQuietlyWithRetry(
-        "copying all tables again",
+        "resyncing all tables",
         scope -> {
           Session first =
               Database.replica(config.replica()).open(scope, "resync").withNetworkTimeout(TIMEOUT);

@@ -164,7 +164,7 @@ final class SchemaComparison {
     Catalog catalog = captureLoop.catalog();
     Optional<SchemaChange.Ddl> news = present.changesTo(catalog);
     if (news.isPresent()) {
-      LOG.debug("the comparison of the catalogs found news of {}", news.get().examined());
+      LOG.debug("the comparison of the catalogs found changes to {}", news.get().examined());
       awaitRead(probe, probe.announce(news.get()));
     }
     return news.isEmpty() && present.isCurrentFor(catalog);

@@ -79,14 +79,14 @@ final class SourceReader {
    */
   void start(Scope attempt, boolean queuesAreRedundant) {
     attempt.spawnWithRetry(
-        new Retry("noting the source's last commit"), unused -> divergenceCheck.keepNoting());
+        new Retry("recording the source's last commit"), unused -> divergenceCheck.keepNoting());
     Source.Watch watch = source.watch(attempt, setup.slot());
     attempt.spawnWithRetry(
         new Retry("source", notes::obstacle),
         connection -> {
           Source.Stream stream = connect(connection, watch);
           LOG.info(
-              "following the source's log from {} on {} channels",
+              "following the source's WAL from {} on {} channels",
               captureLoop.read(),
               setup.channels());
           notes.obstacle("");

@@ -207,7 +207,7 @@ final class TableResync {
           context.source().announce(new SchemaChange.Open(relation, token, sent.join().snapshot()));
       step = Step.OPENING;
       LOG.info(
-          "copied {} rows of {} again in {} ms",
+          "resynced {} rows of {} in {} ms",
           transfer.orElseThrow().rows(),
           name,
           Duration.ofNanos(System.nanoTime() - begunNanos).toMillis());
@@ -226,7 +226,7 @@ final class TableResync {
               TableSnapshot snapshot =
                   context.source().snapshot(scope, table, stamp, reader.lockTimeout());
               LOG.info(
-                  "copying table {} again, as of transaction {}",
+                  "resyncing table {}, as of transaction {}",
                   table.qualifiedName(),
                   Integer.toUnsignedString(snapshot.transactions().xmax()));
               return new Sent(snapshot.transactions(), rows.run(snapshot));
@@ -247,14 +247,14 @@ final class TableResync {
         stopDeferring(context);
         backoff = LONGEST_BACKOFF;
         backOff(
-            "its copy was given up and will start over, because " + stalled.getMessage(),
+            "the resync was abandoned and will start over, because " + stalled.getMessage(),
             LONGEST_BACKOFF);
       } else if (e.getCause() instanceof CopyRowParser.TooManyValuesException tooLarge) {
         failed(context, new SQLException(tooLarge.getMessage(), "54000", tooLarge));
       } else if (e.getCause() instanceof SQLException refused) {
         failed(context, refused);
       } else {
-        throw new IOException("while copying " + name + " again: " + e.getCause(), e.getCause());
+        throw new IOException("while resyncing " + name + ": " + e.getCause(), e.getCause());
       }
     }
   }
@@ -330,13 +330,13 @@ final class TableResync {
   /** What an operator should know about it now. Empty if that is nothing. */
   String note() {
     if (awaitsWriters() && !writers.describe().isEmpty()) {
-      return "%s is copied again once the open transactions that write to it have ended: %s"
+      return "%s will be resynced once the open transactions that write to it have ended: %s"
           .formatted(name, writers.describe());
     } else if (step == Step.READING) {
-      return "copying %s again: %,d rows, %d%%"
+      return "resyncing %s: %,d rows, %d%%"
           .formatted(name, transfer.orElseThrow().rows(), transfer.orElseThrow().percent());
     } else if (step == Step.SENT) {
-      return "copying %s again: all %,d rows are sent, and it opens once they cannot be lost. With one copy of the queues, every site must have them first"
+      return "resyncing %s: all %,d rows are sent, and the table reopens once they are durable. With queues that are not replicated, every site must apply them first"
           .formatted(name, transfer.orElseThrow().rows());
     }
     return failure.isEmpty() ? "" : name + " stays closed to readers: " + failure;

@@ -212,7 +212,8 @@ public final class GateRole {
       link.send(
           ready.isPresent()
               ? ready.get().pause().answer(scope, request)
-              : Message.PauseAnswer.refused("It is still starting, or making the first copy."));
+              : Message.PauseAnswer.refused(
+                  "The gate is still starting, or the initial sync is under way."));
     }
   }
 

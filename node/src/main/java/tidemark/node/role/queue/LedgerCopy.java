@@ -184,7 +184,7 @@ final class LedgerCopy {
     }
     for (CompletableFuture<Integer> write : writes) {
       if (write.get() != BKException.Code.OK) {
-        throw new IOException("could not store a copy of ledger " + ledger);
+        throw new IOException("could not store a replica of ledger " + ledger);
       }
     }
     return writes.size();

@@ -52,7 +52,7 @@ public final class QueueServer {
     Path folder = Files.createDirectories(self.dataDir().resolve("queue")).toRealPath();
     if (folder.toString().contains(",")) {
       throw new ConfigException(
-          "the queue cannot live in " + folder,
+          "the bookie cannot store its data in " + folder,
           "BookKeeper would take the comma for the start of a second folder.",
           "Choose a data directory without one.");
     }
@@ -109,8 +109,8 @@ public final class QueueServer {
         LOG.warn("queue: this node's disk is empty; it will be filled from the others");
       } else if (zooKeeper.hasPath("/ledgers/idgen")) {
         throw new ProblemException(
-            "the only copy of the queues is gone",
-            folder + " is empty, but coordination remembers frames in it.",
+            "the queues are not replicated, and their data is gone",
+            folder + " is empty, but ZooKeeper lists ledgers in it.",
             "Stop all nodes and remove their data directories. The queues are then rebuilt from"
                 + " the source, and the replica is kept.");
       }

@@ -53,7 +53,7 @@ BEGIN
     EXECUTE statement;
     RETURN;
   ELSIF unassumable IS NOT NULL THEN
-    RAISE 'it would run with Tidemark''s rights. Have a superuser run "GRANT % TO %", and promote again', unassumable, quote_ident(current_user)
+    RAISE 'the owner''s code would run with Tidemark''s rights. Have a superuser run "GRANT % TO %", and promote again', unassumable, quote_ident(current_user)
       USING ERRCODE = '42501';
   END IF;
   -- A change of owner takes the new owner's own grants along, so they are made again afterwards.

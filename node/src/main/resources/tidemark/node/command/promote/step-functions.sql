@@ -3,7 +3,7 @@
 CREATE FUNCTION tidemark.refuse_write() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   RAISE 'table % is not writable yet', tg_relid::regclass USING ERRCODE = '40001',
-    DETAIL = 'It is being promoted, and does not have all its constraints yet.',
+    DETAIL = 'The table is being promoted, and does not have all its constraints yet.',
     HINT = 'Try again shortly. If "tidemark promote" has ended, run it again.';
 END $$;
 

@@ -10,7 +10,7 @@ LATERAL (VALUES
   (EXISTS (SELECT FROM pg_namespace WHERE nspname = 'public' AND NOT has_schema_privilege(oid, 'CREATE')),
    format('user %I may not create views in the replica''s schema public', current_user), '',
    format('Run: GRANT CREATE ON SCHEMA public TO %I;', current_user)),
-  (free < needed, 'the replica has too few free connections', format('It has %s, and Tidemark needs %s.', free, needed),
+  (free < needed, 'the replica has too few free connections', format('The server has %s free, and Tidemark needs %s.', free, needed),
    'Raise max_connections, or lower "connections" under [apply].')
 ) checks(failed, message, detail, hint)
 WHERE failed

@@ -104,12 +104,12 @@ BEGIN
     RETURN CASE WHEN tidemark.lsn() OPERATOR(pg_catalog.>=) floor THEN true ELSE tidemark.refuse_newer_plan() END;
   ELSIF EXISTS (SELECT FROM tidemark.consistent) THEN
     RAISE 'the replica is catching up' USING ERRCODE = '40001',
-      DETAIL = 'It has started anew, and has not yet proved that it holds all that was published.',
+      DETAIL = 'The server has restarted, and has not yet proved that it holds all that was published.',
       HINT = 'Try again shortly. If this lasts, see "tidemark status".';
   END IF;
   RAISE 'the replica has no consistent state yet' USING ERRCODE = '40001',
     DETAIL = 'Tidemark is still copying the existing rows.',
-    HINT = 'Try again later. "tidemark status" shows how far it is.';
+    HINT = 'Try again later. "tidemark status" shows the progress.';
 END $$;
 
 CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE

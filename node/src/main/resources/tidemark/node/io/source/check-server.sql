@@ -2,7 +2,7 @@ SELECT message, detail, hint FROM (VALUES
   -- From 19 on, wal_level = replica will do: the server raises its effective_wal_level while there is a logical slot.
   (current_setting('wal_level') = 'minimal'
      OR current_setting('wal_level') = 'replica' AND current_setting('effective_wal_level', true) IS NULL,
-   'the source''s wal_level is not "logical"', format('It is "%s".', current_setting('wal_level')),
+   'the source''s wal_level is not "logical"', format('The current setting is "%s".', current_setting('wal_level')),
    'Run: ALTER SYSTEM SET wal_level = logical; and restart the server. A hosted service has a setting in its console instead:'
      || ' rds.logical_replication on RDS and Aurora, cloudsql.logical_decoding on Cloud SQL, wal_level on Azure.'),
   (pg_is_in_recovery(),

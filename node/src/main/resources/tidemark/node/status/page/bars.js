@@ -13,7 +13,7 @@ const tip = document.getElementById('tip');
 let channels = [];
 let pointer = null;
 
-/** `rate` is the log's, in bytes a second. What is a blink behind at that rate is drawn as level. */
+/** `rate` is the WAL written, in bytes a second. A channel that is only a moment behind at that rate is drawn as level. */
 export function drawBars(status, rate) {
   channels = status.channels;
   const width = svg.clientWidth - MARGIN.right;

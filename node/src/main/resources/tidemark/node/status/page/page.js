@@ -77,7 +77,7 @@ function showStages(status) {
     replica: [
       'Replica',
       status.consistent_lsn ?? (status.copying && `${status.copying.percent}% copied`),
-      status.lag_bytes !== null && `${bytes(status.lag_bytes)} of log behind`,
+      status.lag_bytes !== null && `${bytes(status.lag_bytes)} of WAL behind`,
     ],
   };
   byId('stages').replaceChildren(

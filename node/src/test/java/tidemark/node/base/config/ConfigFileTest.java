@@ -82,7 +82,7 @@ class ConfigFileTest {
       nodes.a.roles = ["queue"]                  | needs a port and roles
       nodes.a = { port = 1, roles = ["leader"] } | The roles are
       nodes.a = { port = 1, roles = ["queue"] }  | no node has the role gate
-      existing.zookeeper = "zk:2181"             | needs zookeeper and bookkeeper
+      existing.zookeeper = "zk:2181"             | needs the keys zookeeper and bookkeeper
       existing.bookkeeper = "zk:2181/ledgers"    | Write it like
       existing.certificate = "own.pem"           | unencrypted
       source = "postgresql://u:secret@a/s"       | not valid TOML

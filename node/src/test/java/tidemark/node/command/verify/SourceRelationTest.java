@@ -39,9 +39,9 @@ class SourceRelationTest {
         .containsExactly(
             "the replica calls it public.a",
             "column k is integer on the replica, but not on the source",
-            "it has the rows of [public.a, public.b] on the source, but of [public.a] on the replica");
+            "the table has the rows of [public.a, public.b] on the source, but of [public.a] on the replica");
     assertThat(mismatches(1, "a", List.of(KEY, new Attribute("v", TypeOid.TEXT, -1)), Set.of(1)))
-        .containsExactly("its columns are [k, v] on the source, but [k] on the replica");
+        .containsExactly("the table's columns are [k, v] on the source, but [k] on the replica");
   }
 
   private static List<String> mismatches(

@@ -62,7 +62,7 @@ public final class ConversionPlanner {
   public void plan() throws SQLException {
     steps.require(
         ConversionPhase.OPEN,
-        "the end of vouching",
+        "the end of skipping validation",
         "UPDATE tidemark.promotion SET trusted = false");
     steps.require(ConversionPhase.CONVERT, "the list of owners", rights.register());
     add(Stage.FOUNDATION);
@@ -237,7 +237,8 @@ public final class ConversionPlanner {
             || (!rights.hasOtherOwner(key.owner()) && rights.hasOtherOwner(key.referenced()));
     boolean partitioned =
         promotedTables.relation(key.owner()).filter(Relation::isPartitioned).isPresent();
-    String why = "it would run another role's code in the referenced table with Tidemark's rights";
+    String why =
+        "validating it would run another role's code in the referenced table with Tidemark's rights";
     if (unsafe
         && (partitioned
             || promotedTables.withDescendants(key.referenced()).stream()
@@ -268,7 +269,7 @@ public final class ConversionPlanner {
   private void reportWhatCannotBe() {
     promotedTables
         .notReplicated()
-        .forEach(table -> steps.leaveOut("table " + table.name(), "it was not replicated"));
+        .forEach(table -> steps.leaveOut("table " + table.name(), "the table was not replicated"));
     promotedTables.all(Statement.class).stream()
         .filter(statement -> statement.stage() == Stage.UNSUPPORTED)
         .forEach(

@@ -46,7 +46,7 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
       } else if (!generated.get()) {
         imitated.add(column);
         steps.note(
-            "Column %s.%s is kept up by a trigger: it cannot be made a generated one without a rewrite."
+            "Column %s.%s is maintained by a trigger: it cannot be made a generated one without a rewrite."
                 .formatted(relation.name(), column.name()));
       }
     }

@@ -67,7 +67,7 @@ record TableSteps(
   void setAsideIncomplete() {
     for (String parent : outline.incompleteParents()) {
       steps.require(ConversionPhase.CONVERT, "view " + parent, call("withdraw_view", parent));
-      steps.leaveOut("table " + parent, "its partitions are not all there, or not all known");
+      steps.leaveOut("table " + parent, "some of the table's partitions are missing or unknown");
     }
     for (Table table : outline.incomplete()) {
       String aside = new TableLayout(table).name("incomplete");
@@ -79,7 +79,7 @@ record TableSteps(
               + (home instanceof LocalTables ? "; " + ifPresent(keep) : ""));
       steps.leaveOut(
           "table " + table.qualifiedName(),
-          "it was closed, and had not been copied again. %s The rows that are there are in tidemark.%s"
+          "the table was closed, and had not been resynced. %s The rows that it had are in tidemark.%s"
               .formatted(outline.whyClosed(table), aside));
     }
   }

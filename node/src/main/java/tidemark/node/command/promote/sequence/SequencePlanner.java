@@ -43,7 +43,7 @@ public final class SequencePlanner {
   public void addTo(ConversionSteps steps) throws SQLException {
     if (exact.values().isEmpty() && !finalLsn.covers(recorded.lsn())) {
       steps.note(
-          "The source's log was last seen at %s, %,d bytes beyond the final LSN."
+          "The end of the source's WAL was last seen at %s, %,d bytes beyond the final LSN."
               .formatted(recorded.lsn(), recorded.lsn().bits() - finalLsn.bits()));
     }
     for (Sequence sequence : promotedTables.all(Sequence.class)) {
@@ -88,8 +88,8 @@ public final class SequencePlanner {
                   sequence.name(),
                   move.last(),
                   reading.isEmpty()
-                      ? "it was never read on the source"
-                      : "it is too near its end for a margin that is sure to be enough"));
+                      ? "the sequence was never read on the source"
+                      : "the sequence is too near its limit to add a safe margin"));
     }
     return move.last();
   }

@@ -70,7 +70,9 @@ public final class PastSnapshot {
       last = now;
       if (System.nanoTime() - movedNanos > timeout.toNanos()) {
         throw new SQLException(
-            "it stands at %s, short of %s; see \"tidemark status\"".formatted(now, lsn), "55000");
+            "the copy is stalled at %s, and has not reached %s; see \"tidemark status\""
+                .formatted(now, lsn),
+            "55000");
       }
     }
   }
@@ -82,7 +84,7 @@ public final class PastSnapshot {
     Window window = window();
     holder.call("SELECT pg_advisory_unlock_shared(?)", LOCK);
     if (!lsn.covers(window.collected()) || !window.consistent().covers(lsn)) {
-      throw new SQLException("it no longer has its rows as they were at " + lsn, "40001");
+      throw new SQLException("the copy no longer has its rows as they were at " + lsn, "40001");
     }
     String name = holder.text("SELECT pg_export_snapshot()");
     CatalogVersions catalogVersions = new CatalogVersions(holder);
@@ -118,6 +120,6 @@ public final class PastSnapshot {
         .first(
             "SELECT collected, lsn FROM tidemark_data.shard, tidemark.consistent",
             row -> new Window(new Lsn(row.getLong(1)), new Lsn(row.getLong(2))))
-        .orElseThrow(() -> new SQLException("it is still being copied", "55000"));
+        .orElseThrow(() -> new SQLException("the copy has not finished its initial sync", "55000"));
   }
 }

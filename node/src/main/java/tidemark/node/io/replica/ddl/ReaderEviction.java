@@ -68,13 +68,14 @@ public final class ReaderEviction {
         List<String> ended = session.texts(Sql.load(ReaderEviction.class, "evict.sql"), pid);
         if (!ended.isEmpty()) {
           LOG.warn(
-              "ended the readers with pid {}, which held up a schema change",
+              "terminated the readers with pid {}, which held up a schema change",
               String.join(", ", ended));
         }
       }
     } catch (SQLException e) {
       if (!scope.hasEnded()) {
-        LOG.warn("cannot end the readers that hold up a schema change: {}", Database.firstLine(e));
+        LOG.warn(
+            "cannot terminate the readers that hold up a schema change: {}", Database.firstLine(e));
       }
     }
   }

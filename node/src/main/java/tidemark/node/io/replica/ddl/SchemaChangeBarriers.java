@@ -311,7 +311,7 @@ public final class SchemaChangeBarriers {
         new Problem(
             "a schema change (" + command + ") fails on the replica",
             Database.firstLine(failure),
-            "Fix this error on the replica. Tidemark then goes on by itself.");
+            "Fix this error on the replica. Tidemark then continues automatically.");
     return new SchemaChangeException(problem, failure);
   }
 }

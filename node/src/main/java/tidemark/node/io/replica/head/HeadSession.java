@@ -87,7 +87,7 @@ public final class HeadSession {
             "SELECT replicator = ? FROM tidemark_data.head", layout.replicator())) {
       throw new ProblemException(
           "the head at " + uri + " is not empty",
-          "It is not a head of this replicator.",
+          "The database is not a head of this replicator.",
           "Give it a new database.");
     }
     Installation.requireReadable(session, "head");

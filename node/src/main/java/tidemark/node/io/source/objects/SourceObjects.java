@@ -116,7 +116,7 @@ public final class SourceObjects {
           if (Database.isUnavailable(e)) {
             throw e;
           } else if (Database.isLockWait(e)) {
-            BUSY.warn("waiting for a table on the source to be free, to publish it");
+            BUSY.warn("waiting for a table on the source to be unlocked, to publish it");
             locked.add(table);
           }
           // Any other failure recurs when the closed table is resynced, and is reported then.
@@ -186,7 +186,8 @@ public final class SourceObjects {
         if (!Database.isLockWait(e)) {
           throw e;
         }
-        BUSY.warn("waiting for a table on the source to be free, to change its replica identity");
+        BUSY.warn(
+            "waiting for a table on the source to be unlocked, to change its replica identity");
         session.execute("SELECT pg_sleep(1)");
       }
     }

@@ -121,7 +121,9 @@ final class PhysicalReader {
     } catch (SQLException | RuntimeException | StackOverflowError | OutOfMemoryError e) {
       failure = Optional.of(PhysicalFailure.of("Streaming the physical WAL", e));
     } finally {
-      failure = failure.or(() -> Optional.of(PhysicalFailure.because("It was interrupted.")));
+      failure =
+          failure.or(
+              () -> Optional.of(PhysicalFailure.because("The physical decoder was interrupted.")));
       queue.end();
     }
   }

@@ -93,7 +93,7 @@ final class SlotAdvancer {
   }
 
   void run(Scope scope) throws InterruptedException {
-    PhysicalFailure reason = PhysicalFailure.because("It was interrupted.");
+    PhysicalFailure reason = PhysicalFailure.because("Advancing the slot was interrupted.");
     try {
       reason = keepAdvancing(access.open(scope, "slot"));
     } catch (SQLException | RuntimeException e) {

@@ -43,7 +43,7 @@ record BottleneckFinder(
   private static final long BEHIND_MILLIS = 2000;
 
   private static final long PROBLEM_REPORTED_MILLIS = 2500;
-  private static final String BACKLOG = "it is working off a backlog";
+  private static final String BACKLOG = "the worker is applying a backlog";
 
   Optional<Wait> find(LagEstimator lag, long lagMillis, Optional<ClosedTables> closedTables) {
     boolean stuck = lag.isStuck(upstream.nowNanos());
@@ -61,11 +61,11 @@ record BottleneckFinder(
 
   private Optional<Wait> unknown(LagEstimator lag) {
     if (lag.consistent().lsn().equals(Lsn.ZERO)) {
-      return waitFor(REPLICA, "it has yet to answer this gate");
+      return waitFor(REPLICA, "the replica has not answered this gate yet");
     }
     return lag.isKnown(System.currentTimeMillis())
         ? Optional.empty()
-        : waitFor(SOURCE, "this gate has yet to see the replica reach the end of its log");
+        : waitFor(SOURCE, "this gate has yet to see the replica reach the end of the source's WAL");
   }
 
   /** Also reports whatever else is broken, since it would still be so after a resume. */
@@ -79,7 +79,7 @@ record BottleneckFinder(
     String besides =
         brokenReplica()
             .or(this::brokenCapture)
-            .map(wait -> "; besides, " + wait.cause() + ": " + wait.reason())
+            .map(wait -> "; also waiting for " + wait.cause() + ": " + wait.reason())
             .orElse("");
     return waitFor(
         Status.Cause.PAUSE,
@@ -95,9 +95,9 @@ record BottleneckFinder(
     boolean hasProblem = slowestCopy().trouble(slowestCopy().laggard()).isPresent();
     String besides =
         (hasProblem ? apply(BACKLOG) : brokenCapture())
-            .map(wait -> "; besides, " + wait.cause() + ": " + wait.reason())
+            .map(wait -> "; also waiting for " + wait.cause() + ": " + wait.reason())
             .orElse("");
-    String reason = "the site is set to publish nothing until every table is whole" + besides;
+    String reason = "the site is set to publish nothing while a table is closed" + besides;
     return Optional.of(new Wait(null, closed.names(), reason, Status.Cause.CLOSED_TABLE, false));
   }
 
@@ -119,13 +119,13 @@ record BottleneckFinder(
   private Optional<Wait> notApplied(LagEstimator lag) {
     CopyState copy = slowestCopy();
     if (copy.isPublishDue() || !lag.consistent().covers(copy.consistent())) {
-      return waitFor(REPLICA, on(copy, "it is slow to commit the consistent LSN"));
+      return waitFor(REPLICA, on(copy, "committing the consistent LSN is slow"));
     }
     // A worker reports any slow batch, so by now the lack of a report means many quick ones.
     return apply(
         lag.stalledMillis(upstream.nowNanos()) < PROBLEM_REPORTED_MILLIS
-            ? "it is still applying"
-            : "it is still applying, perhaps a large transaction");
+            ? "the worker is still applying"
+            : "the worker is still applying, perhaps a large transaction");
   }
 
   private Optional<Wait> apply(String usual) {
@@ -157,14 +157,15 @@ record BottleneckFinder(
     }
     int all = controller.watermarks().captures();
     int silent = all - upstream.reports().size();
-    String who = all == 1 ? "it is" : "%d of its %d shares are".formatted(silent, all);
+    String who =
+        all == 1 ? "the capture node is" : "%d of %d capture partitions are".formatted(silent, all);
     return silent > 0 ? waitFor(CAPTURE, who + " not reporting to the gate") : Optional.empty();
   }
 
   /** The site has all that the gate has let through. */
   private Optional<Wait> beforeTheGate(long lagMillis) {
     if (delays.isQueueHolding()) {
-      return queue("its queue is slow to answer");
+      return queue("the channel's queue is slow to answer");
     } else if (upstream.throttle().isPresent()) {
       return throttled(upstream.throttle().get());
     } else if (upstream.sourceSilence().isPresent()) {
@@ -172,7 +173,7 @@ record BottleneckFinder(
     }
     // The source is asked once a second, so less than that may be no more than bad timing.
     return upstream.hasUnread() && lagMillis >= BEHIND_MILLIS
-        ? waitFor(SOURCE, unread() + "; it may be decoding a large transaction")
+        ? waitFor(SOURCE, unread() + "; the source may be decoding a large transaction")
         : Optional.empty();
   }
 
@@ -204,7 +205,7 @@ record BottleneckFinder(
     if (stage.equals(Optional.of(APPLY))) {
       found = apply(BACKLOG);
     } else if (stage.equals(Optional.of(QUEUE))) {
-      found = queue("its queue is slow to take frames");
+      found = queue("the channel's queue is slow to accept frames");
     } else if (throttle.isPresent()) {
       found = throttled(throttle.get());
     } else if (upstream.hasUnread() || upstream.sourceReading().isEmpty()) {
@@ -222,16 +223,16 @@ record BottleneckFinder(
 
   private String unread() {
     if (upstream.sourceReading().isEmpty()) {
-      return "it does not tell the gate where its log ends";
+      return "the gate cannot query the source's WAL position";
     }
     long bytes = upstream.sourceLsn().bits() - upstream.read().lsn().bits();
-    return Quantity.showBytes(bytes) + " of its log have yet to be read";
+    return Quantity.showBytes(bytes) + " of WAL have yet to be read";
   }
 
   private Optional<Wait> closed() {
     return site.isOpen()
         ? Optional.empty()
-        : waitFor(REPLICA, "it has yet to prove that it holds all that was published");
+        : waitFor(REPLICA, "the server has not yet proved that it holds all that was published");
   }
 
   private CopyState slowestCopy() {

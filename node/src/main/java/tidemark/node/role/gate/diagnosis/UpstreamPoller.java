@@ -142,7 +142,7 @@ public final class UpstreamPoller {
     return sourceReading
         .filter(
             last -> isStale(last.askedNanos()) && refusal.map(UpstreamPoller::isAway).orElse(true))
-        .map(last -> "it has not answered for " + since(last.askedNanos()));
+        .map(last -> "the source has not answered for " + since(last.askedNanos()));
   }
 
   Status.Source source(Optional<Lsn> read) {
@@ -155,7 +155,7 @@ public final class UpstreamPoller {
     List<String> warnings = new ArrayList<>(notes.warnings());
     long called = nodeHealth.map(NodeHealth::atNanos).orElse(begunNanos);
     if (!config.isAlone() && isStale(called)) {
-      warnings.add("coordination has not answered the gate for " + since(called));
+      warnings.add("ZooKeeper has not answered the gate for " + since(called));
     }
     return warnings;
   }
@@ -187,7 +187,7 @@ public final class UpstreamPoller {
       if (member.roles().contains(NodeConfig.Role.APPLY)
           && applying.isPresent()
           && channels.isEmpty()) {
-        problem = problem.or(() -> Optional.of("it has no link to the gate"));
+        problem = problem.or(() -> Optional.of("the node is not connected to the gate"));
       }
       nodes.add(
           new Status.Node(
@@ -208,7 +208,7 @@ public final class UpstreamPoller {
     Status.Wait wait =
         Status.Wait.of(
             now.copying() == null ? Status.Cause.CAPTURE : Status.Cause.SYNC,
-            now.obstacle().isEmpty() ? "it has not reported yet" : now.obstacle());
+            now.obstacle().isEmpty() ? "capture has not reported yet" : now.obstacle());
     return Status.preparing(
         wait,
         Optional.ofNullable(now.copying()),

@@ -17,7 +17,7 @@ BEGIN
   IF EXISTS (SELECT FROM tidemark.quarantined
              WHERE relation OPERATOR(pg_catalog.=) ANY (relations) AND lsn OPERATOR(pg_catalog.<=) tidemark.lsn()) THEN
     RAISE 'table % is closed, because the replica could not apply a change to it', name USING ERRCODE = '40001',
-      DETAIL = 'Tidemark copies the table again by itself. All other tables go on.',
+      DETAIL = 'Tidemark resyncs the table automatically. All other tables are still replicated.',
       HINT = 'Try again later. "tidemark status" shows the error and what to do about it.';
   END IF;
   RETURN true;

@@ -5,8 +5,8 @@ BEGIN
   IF tidemark.lsn() OPERATOR(pg_catalog.>=) since THEN
     RETURN true;
   ELSIF since OPERATOR(pg_catalog.=) 9223372036854775807 THEN
-    RAISE 'table % is closed until it has been copied again', name USING ERRCODE = '40001',
-      DETAIL = 'Tidemark could not follow a change to it or to one of its partitions, or "tidemark resync" asked for a new copy.',
+    RAISE 'table % is closed until it has been resynced', name USING ERRCODE = '40001',
+      DETAIL = 'Tidemark could not follow a change to it or to one of its partitions, or "tidemark resync" was run for it.',
       HINT = 'Try again later. "tidemark status" and the view tidemark.closed_tables give the reason and the fix.';
   END IF;
   RAISE 'table % has been changed or truncated since this snapshot', name USING ERRCODE = '40001',

@@ -16,7 +16,7 @@ BEGIN
     EXIT WHEN seen >= lsn;
     IF pg_catalog.clock_timestamp() >= deadline THEN
       RAISE 'the replica has not reached % in time', lsn USING ERRCODE = '57014',
-        DETAIL = pg_catalog.format('It is at %s.', seen), HINT = 'See "tidemark status".';
+        DETAIL = pg_catalog.format('The consistent LSN is %s.', seen), HINT = 'See "tidemark status".';
     END IF;
     PERFORM pg_catalog.pg_sleep(pause);
     pause := least(pause * 1.25, 0.05);

@@ -11,11 +11,11 @@ SELECT format('user %I is not a superuser on the source, and has not been grante
        'Have a superuser, or the administrator of a hosted service, run the SQL that "tidemark grants" prints,'
          || ' given the same source, "include" and "exclude".'
 FROM (
-  SELECT 'It may not replicate.' FROM rights WHERE NOT replicates
+  SELECT 'The role lacks the REPLICATION attribute.' FROM rights WHERE NOT replicates
   UNION ALL
-  SELECT 'It cannot install the event trigger that notices schema changes.' FROM rights WHERE installer IS NULL
+  SELECT 'The role cannot install the event trigger that detects schema changes.' FROM rights WHERE installer IS NULL
   UNION ALL
-  (SELECT format('It may not read %I.%I.', t.nspname, t.relname) FROM replicated t
+  (SELECT format('The role may not read %I.%I.', t.nspname, t.relname) FROM replicated t
    WHERE NOT (has_table_privilege(t.oid, 'SELECT') AND has_schema_privilege(t.nspname, 'USAGE')) LIMIT 3)
 ) lacks(lack)
 HAVING count(*) > 0

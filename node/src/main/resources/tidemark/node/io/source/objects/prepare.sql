@@ -51,10 +51,10 @@ BEGIN
   IF $3 THEN
     PERFORM {name}.lock_briefly($1, 'SHARE UPDATE EXCLUSIVE');
     IF EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND (classid, objid, objsubid) = ({request_lock}, $1, 2)) THEN
-      RAISE 'its replica identity index is being dropped' USING ERRCODE = '55P03';
+      RAISE 'the table''s replica identity index is being dropped' USING ERRCODE = '55P03';
     ELSIF (SELECT identity.identified AND identity.publishable FROM pg_class c, LATERAL ({identity}) identity WHERE c.oid = $1) IS NOT TRUE THEN
       -- What was read above was read without the lock.
-      RAISE 'it was altered while it was being published' USING ERRCODE = '55P03';
+      RAISE 'the table was altered while it was being published' USING ERRCODE = '55P03';
     END IF;
     PERFORM {name}.unpublish($1, true); -- Someone may have given its entry a row filter or a column list.
   END IF;

@@ -17,11 +17,11 @@ WITH RECURSIVE used(oid, whole, depth) AS (
 ), types AS MATERIALIZED (
   SELECT y.oid, y.oid::regtype::text AS name, typtype, typnamespace, has_modifier, typdelim, extname, extnamespace, is_array, is_row_type, fields.*,
     CASE WHEN is_array THEN NULL
-         WHEN is_row_type THEN 'it is the row type of a table or view'
+         WHEN is_row_type THEN 'the type is the row type of a table or view'
          WHEN extname IS NOT NULL THEN NULL
-         WHEN typtype = 'b' THEN 'it is a base type that belongs to no extension'
+         WHEN typtype = 'b' THEN 'the type is a base type that belongs to no extension'
          WHEN typtype = 'r' THEN (
-           SELECT 'it is a range with a canonical function or an operator class of its own' FROM pg_range
+           SELECT 'the type is a range with a canonical function or an operator class of its own' FROM pg_range
            WHERE rngtypid = y.oid AND (rngcanonical::oid <> 0 OR rngsubopc >= 16384 AND (
              SELECT true FROM pg_depend WHERE classid = 'pg_opclass'::regclass AND objid = rngsubopc AND deptype = 'e' LIMIT 1) IS NULL))
     END AS obstacle
@@ -50,12 +50,12 @@ WITH RECURSIVE used(oid, whole, depth) AS (
   SELECT whole FROM with_text JOIN used USING (oid)
 ), described(oid, name, is_collation, schema, own, kept_as_text, definition, labels, statement) AS (
   SELECT y.oid, name, false, coalesce(extnamespace, typnamespace), extname IS NULL AND statement IS NOT NULL,
-         coalesce(reason, CASE WHEN extname IS NULL THEN 'it holds values of type ' || field_as_text END),
+         coalesce(reason, CASE WHEN extname IS NULL THEN 'the type holds values of type ' || field_as_text END),
          CASE WHEN typtype = 'c' THEN field_types END,
          ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = y.oid AND extname IS NULL ORDER BY enumsortorder), statement
   FROM types y, LATERAL (
     SELECT coalesce(obstacle, CASE WHEN typtype IN ('r', 'm') AND extname IS NULL AND y.oid = ANY (ARRAY(TABLE with_text))
-                                   THEN 'its bounds cannot be ordered as on the source' END) AS reason OFFSET 0) judged,
+                                   THEN 'the range''s bounds cannot be ordered as on the source' END) AS reason OFFSET 0) judged,
   LATERAL (
     SELECT format('CREATE DOMAIN %s AS text;', name) AS as_domain,
       -- Columns of an extension's type keep their modifier, as in vector(3), which a domain would refuse. So a superuser
