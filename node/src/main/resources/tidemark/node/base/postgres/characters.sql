@@ -1,5 +1,6 @@
--- Asks the source for the UTF-8 form of every character of its encoding that is not ASCII, and leaves them in a setting
--- as "hex:hex hex:hex". Server encodings have single bytes or are EUC, whose longer characters begin with 8e or 8f.
+-- Asks the source for the UTF-8 form of every non-ASCII character of its encoding. The result is left in the setting
+-- tidemark.characters, as space-separated pairs "source hex:UTF-8 hex". A server encoding is either single-byte or EUC,
+-- whose longer characters begin with the byte 8e or 8f.
 DO $$
 DECLARE
   encoding name := getdatabaseencoding();

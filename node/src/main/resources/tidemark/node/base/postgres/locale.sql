@@ -1,4 +1,5 @@
--- This database's encoding and default locale, as options of CREATE DATABASE. Names of one locale are spelled alike.
+-- This database's encoding and default locale, as options of CREATE DATABASE. Different spellings of one locale's name
+-- are normalized.
 SELECT format('ENCODING %L LC_COLLATE %L LC_CTYPE %L', pg_encoding_to_char(encoding),
          regexp_replace(replace(datcollate, 'POSIX', 'C'), 'utf-?8', 'UTF-8', 'i'),
          regexp_replace(replace(datctype, 'POSIX', 'C'), 'utf-?8', 'UTF-8', 'i'))

@@ -1,8 +1,9 @@
--- Of the parse tree "tree" of a generated column: the definitions of the users' functions that it calls, the same on any
--- server that computes the same. It begins with "?" if the definitions do not prove that: IMMUTABLE is only a claim, so
--- a function must be one expression that reads no table and calls only immutable functions of PostgreSQL or of extensions.
--- PostgreSQL keeps no parse tree of a body in a string. The source judges only its form; the replica parses it into a
--- temporary function of the same name, and judges that (see check-generated.sql).
+-- Takes the parse tree of a generated column, as "tree", and returns the definitions of the user-defined functions that
+-- it calls. Two servers that return the same text compute the same values. The text begins with "?" if the definitions
+-- cannot prove that. IMMUTABLE is only a claim, so a function must be one expression that reads no table and calls only
+-- immutable functions of PostgreSQL or of extensions.
+-- PostgreSQL keeps no parse tree for a function body that is a string. The source checks only the form of such a body;
+-- the replica parses it into a temporary function of the same name, and checks that (see check-generated.sql).
 WITH called AS (
   SELECT p.oid, proargdefaults, proisstrict, prorettype, proconfig, prosrc, lanname, prosqlbody IS NULL AS is_string, body
   FROM (SELECT DISTINCT matched[1]::oid FROM regexp_matches(tree, 'funcid (\d+)', 'g') matched) ids(id),
@@ -10,7 +11,7 @@ WITH called AS (
        concat(coalesce((SELECT prosqlbody FROM pg_proc WHERE (proname, proargtypes, pronamespace) = (p.proname, p.proargtypes, pg_my_temp_schema())),
                        prosqlbody), proargdefaults) body
   WHERE NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')),
--- A constant is listed by its bytes, the lowest first.
+-- The OIDs of the text search objects that constants name. A parse tree lists a constant's bytes, lowest first.
 searches AS (
   SELECT in_body, (bytes[1]::int8 & 255) + (bytes[2]::int8 & 255) * 256 + (bytes[3]::int8 & 255) * 65536 + (bytes[4]::int8 & 255) * 16777216 AS id
   FROM (SELECT tree, false UNION ALL SELECT body, true FROM called) trees(nodes, in_body),
@@ -43,14 +44,14 @@ FROM (
                              CASE WHEN is_string THEN '(' || pg_get_function_identity_arguments(called.oid) || ')' END,
                              'RETURNS', prorettype::regtype, CASE WHEN proisstrict THEN 'STRICT' END, 'SET ' || proconfig[1],
                              coalesce(pg_get_function_sqlbody(called.oid), 'LANGUAGE ' || lanname || ' AS ' || quote_literal(prosrc)),
-                             -- Its rules change from one major release to the next.
+                             -- The rules of unaccent change from one major release to the next.
                              CASE WHEN coalesce(pg_get_function_sqlbody(called.oid), prosrc) ~* '\munaccent\M' THEN (
                                SELECT concat('with unaccent of PostgreSQL ', current_setting('server_version_num')::int / 10000, ' and ',
                                              string_agg(DISTINCT dictinitoption, ', '))
                                FROM pg_ts_dict WHERE dictname = 'unaccent') END)
               ELSE '?' || called.oid::regprocedure END
   -- No setting of a session changes how these types are read or printed: booleans, integers, numeric, text, uuid, JSON,
-  -- tsvector, and arrays of the likes. Numbers below 16 are not types.
+  -- tsvector, and arrays of these. Numbers below 16 are not types.
   FROM called, LATERAL (
     SELECT NOT EXISTS (
       SELECT FROM regexp_matches(body, ':(\w*)(?:type|typeid|typeId) (\d+)', 'g') field

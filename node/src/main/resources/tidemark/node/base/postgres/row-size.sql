@@ -1,5 +1,5 @@
--- An expression for roughly how long a row of this table is as text, which fetches no large value.
--- Null if the table has too few of those to matter, however well they are compressed.
+-- Builds an expression that estimates the length of a row of this table as text, without fetching any TOASTed value.
+-- Returns NULL if the table's TOAST relation is too small to matter, however well its values are compressed.
 SELECT string_agg(format('coalesce(' || CASE
     WHEN atttypid IN ('text'::regtype, 'varchar'::regtype, 'bpchar'::regtype) THEN 'octet_length(%1$I)::int8'
     WHEN atttypid = 'bytea'::regtype THEN '2 * octet_length(%1$I)::int8'

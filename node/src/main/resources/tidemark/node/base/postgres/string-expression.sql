@@ -1,6 +1,7 @@
--- The expression of a function whose body "prosrc", in the language "lanname", is SELECT expression or BEGIN RETURN expression; END.
--- NULL for any other body. The replica puts the result into a statement, so outside quotes it has no semicolon, no comment
--- and no dollar quote. Nor has it a backslash, which each session reads according to its standard_conforming_strings.
+-- Extracts the expression from a function body ("prosrc", in the language "lanname") of the form SELECT expression, or
+-- BEGIN RETURN expression; END. Returns NULL for any other body. The replica puts the result into a statement, so
+-- outside quotes the expression may have no semicolon, no comment and no dollar quote. It may have no backslash either,
+-- since each session reads one according to its standard_conforming_strings.
 SELECT expression
 FROM regexp_replace(prosrc, '(''[^'']*''|"[^"]*")|--[^\n\r]*', '\1', 'g') uncommented,
      LATERAL (SELECT (regexp_match(uncommented, CASE lanname WHEN 'sql' THEN '^\s*select\M(.*[^;\s])[;\s]*$'

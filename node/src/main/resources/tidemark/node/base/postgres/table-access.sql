@@ -1,6 +1,7 @@
--- The fields of a TableAccess. Beside the table's owner, others can get code into a query of it: the owner of a partitioned
--- table above it, by the partition key; the owner of its schema, who can put another table in its place; and the owner of a
--- function that a partition key, an index, a check or a statistics object calls, or a generated column that a copy has to check.
+-- The fields of a TableAccess. Besides the table's owner, others can get code into a query of it: the owner of a
+-- partitioned table above it, by the partition key; the owner of its schema, who can put another table in its place;
+-- and the owner of a function that a partition key, an index, a check or a statistics object calls, or a generated
+-- column that a sync has to check.
 SELECT author::regrole::text, pg_has_role(author, current_user, 'USAGE'), reader::regrole::text,
        reader = relowner AND NOT relforcerowsecurity
          AND has_schema_privilege(relowner, relnamespace, 'USAGE') AND has_table_privilege(relowner, c.oid, 'SELECT'),

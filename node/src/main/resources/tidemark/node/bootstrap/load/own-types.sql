@@ -1,4 +1,5 @@
--- The types and collations that a copy has made in a database that was empty, each before those it is built from.
+-- The types and collations that an initial sync has created in a database that was empty, in the order in which they
+-- can be dropped: each comes before those that it is built from.
 SELECT keyword, format('%I.%I', nspname, name)
 FROM (SELECT 'TYPE', y.tableoid, y.oid, typname, typnamespace FROM pg_type y LEFT JOIN pg_class c ON c.oid = typrelid
       WHERE typtype IN ('e', 'd', 'r') OR relkind = 'c'

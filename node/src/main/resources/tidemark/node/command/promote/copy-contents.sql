@@ -1,4 +1,5 @@
--- What a copy holds. The sum changes for as long as its slowest channels get anywhere.
+-- The range of LSNs whose state a copy holds (see SiteServer.CopyContents). The sum measures progress: it changes for
+-- as long as the slowest channels are still applying.
 SELECT id, collected, greatest(lsn, durable_lsn, least_resolved), fence,
        EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time()),
        (SELECT sum(ordinal + frames) FROM tidemark_data.channel WHERE resolved_lsn <= greatest(lsn, durable_lsn, least_resolved)),

@@ -1,5 +1,5 @@
--- One row, which stays for good: it is how an old Tidemark learns that it must leave this database
--- alone. The columns from "decision" on are filled in as the promotion gets that far.
+-- One row, which is never removed: it tells a Tidemark that is still running to leave this database alone. The columns
+-- from "decision" on are filled in as the promotion proceeds.
 CREATE TABLE tidemark.promotion (
   token text NOT NULL DEFAULT gen_random_uuid(), place text NOT NULL, basis text NOT NULL,
   final_lsn pg_lsn, decision text, undone text, notes text, trusted bool, definitions_proven bool, authors text[]);
@@ -14,6 +14,7 @@ BEGIN
   RAISE 'this replica has been promoted' USING ERRCODE = '55000', DETAIL = 'Tidemark no longer writes to it.';
 END $$;
 
--- Each session of Tidemark's checks this row before it writes, and a rebuild begins by changing it.
+-- Every Tidemark session checks this row before it writes, and a rebuild begins by changing it. So clearing the row and
+-- forbidding further changes fences them all.
 UPDATE {identity} SET queues = NULL{attempt};
 CREATE TRIGGER promoted BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON {identity} EXECUTE FUNCTION tidemark.refuse_feeding();

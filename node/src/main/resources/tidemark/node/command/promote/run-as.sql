@@ -22,8 +22,9 @@ END $$;
 
 CREATE FUNCTION tidemark.unassumable_owners() RETURNS text LANGUAGE sql STABLE AS $$ {unassumable} $$;
 
--- While a step runs, the role has rights that are only lent. They are for the step's statement, and not for her code that
--- the statement sets off. So this event trigger counts the DDL commands in progress: the refresh, and then the statement's own.
+-- While a step runs, the role has temporary rights. They are meant for the step's statement, and not for code of that
+-- role which the statement triggers. So this event trigger counts the DDL commands in progress and allows only two: the
+-- refresh, and the statement itself.
 CREATE TABLE tidemark.ddl_depth AS SELECT 0 AS depth;
 CREATE FUNCTION tidemark.limit_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -33,13 +34,11 @@ BEGIN
   END IF;
 END $$;
 
--- Runs a statement as the role, in such a way that the role's code cannot get our rights back.
---
--- SET ROLE could be undone by that code. A SECURITY DEFINER function cannot, but could leave a deferred trigger, a held
--- cursor or a setting behind, for us to set off. The refresh of a materialized view runs as its owner and forbids all these.
---
--- The role owns "tables" meanwhile, since partitions can have other owners than their parent, and may refer to "referenced".
--- If there is an owner that we cannot act as, no other role's "code" is made at all, and so the rest is safe to run ourselves.
+-- Runs a statement as the role, in such a way that the role's code cannot get our rights back. SET ROLE could be undone
+-- by that code. A SECURITY DEFINER function cannot, but could leave a deferred trigger, a held cursor or a setting
+-- behind, for us to trigger. The refresh of a materialized view runs as its owner and forbids all these. The role owns
+-- "tables" meanwhile, since partitions can have other owners than their parent, and may refer to "referenced". If there
+-- is an owner that we cannot act as, no other role's "code" is made at all, and so the rest is safe to run ourselves.
 CREATE FUNCTION tidemark.run_as(role name, object text, statement text, tables text[] DEFAULT '{}', code bool DEFAULT false,
                                 referenced text DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -56,13 +55,13 @@ BEGIN
     RAISE 'the owner''s code would run with Tidemark''s rights. Have a superuser run "GRANT % TO %", and promote again', unassumable, quote_ident(current_user)
       USING ERRCODE = '42501';
   END IF;
-  -- A change of owner takes the new owner's own grants along, so they are made again afterwards.
+  -- A change of owner absorbs the new owner's existing grants, so they are granted again afterwards.
   SELECT string_agg(format('SELECT tidemark.with_schemas(%L, %L, '''', %L);', role, name, format('ALTER TABLE %s OWNER TO %I', name, role)), ''),
          string_agg(format('ALTER TABLE %s OWNER TO %s;', name, relowner::regrole) || coalesce((
            SELECT string_agg(format('GRANT %s ON %s TO %I%s;', privilege_type, name, role, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), '')
            FROM aclexplode(relacl) WHERE grantee = id), ''), '')
   INTO lend, take_back FROM unnest(tables) name JOIN pg_class ON oid = to_regclass(name) WHERE relowner <> id;
-  -- A head's foreign tables are never lent: their owner could point them at any table of a shard.
+  -- A head's foreign tables never change owner: their owner could point them at any table of a shard.
   SELECT concat(lend, string_agg(format('GRANT %s ON %s TO %I;', privilege, target, role), '')),
          concat(take_back, string_agg(format('REVOKE %s ON %s FROM %I;', privilege, target, role), ''))
   INTO lend, take_back

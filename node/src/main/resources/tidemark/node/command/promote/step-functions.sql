@@ -1,4 +1,4 @@
--- What the steps of a promotion call.
+-- The functions that the steps of a promotion call.
 
 CREATE FUNCTION tidemark.refuse_write() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
@@ -25,7 +25,7 @@ BEGIN
     END IF;
     UPDATE pg_constraint SET convalidated = true
     WHERE conrelid = ANY (tables) AND conname = called AND contype = 'c' AND (conrelid = tables[1] OR coninhcount > 0);
-    UPDATE pg_class SET relchecks = relchecks WHERE oid = ANY (tables); -- Sessions read the checks anew.
+    UPDATE pg_class SET relchecks = relchecks WHERE oid = ANY (tables); -- Makes sessions reload the checks.
   END IF;
   RETURN true;
 END $$;
@@ -71,7 +71,8 @@ EXCEPTION WHEN dependent_objects_still_exist THEN
   PERFORM tidemark_data.set_view_aside(called, 'former_' || old::oid, called);
 END $$;
 
--- Gives the view's readers the table. If they have built on the view, it stays and shows the table.
+-- Grants the new table to the readers of the view that it replaces, and drops the view. If users' objects depend on the
+-- view, it stays and selects from the table.
 CREATE FUNCTION tidemark.replace_view(heir regclass, former text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   old regclass := to_regclass('tidemark.' || former);
@@ -97,7 +98,7 @@ BEGIN
   END;
 END $$;
 
--- Makes the table of current rows the table itself. Nothing here touches a row.
+-- Turns the storage table of current rows into the user's table, under its real name. No row is read or written.
 CREATE FUNCTION tidemark.expose_storage(storage regclass, schema text, called text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   change text;
@@ -116,8 +117,8 @@ BEGIN
   END LOOP;
 END $$;
 
--- On a shard: a role as which the head reads and writes these tables (see ShardLogins). If all their code is one
--- author's, it also gets her rights, which that code may need.
+-- On a shard: a role as which the head reads and writes these tables (see ShardLogins). If all their code has one
+-- owner, the login also gets that owner's rights, which that code may need.
 CREATE FUNCTION tidemark.create_head_login(login name, password text, heads name, author name, tables regclass[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   target regclass;

@@ -1,6 +1,6 @@
--- A digest of the catalog rows that decide how a relation's rows read. It is made of who wrote them, so it
--- also differs after a change that was taken back. The name is looked up as of now, the rest in the snapshot.
--- A copy's storage is judged by its file, because Tidemark adjusts the fillfactor of busy tables, which changes no row.
+-- A digest of the catalog rows that decide how a relation's rows read. It hashes the rows' xmin, so it also differs
+-- after a change that was later reverted. The name is looked up as of now, the rest in the snapshot. A copy's storage
+-- is judged by its file, because Tidemark adjusts the fillfactor of busy tables, which changes no row.
 SELECT md5(concat_ws('|', c.oid, c.relfilenode, CASE WHEN relnamespace::regnamespace::text <> 'tidemark_data' THEN c.xmin END,
   (SELECT nspname FROM pg_namespace WHERE oid = relnamespace),
   (SELECT string_agg(xmin::text, ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid),

@@ -1,8 +1,6 @@
--- All that a promoted replica needs beside the rows, as the JSON of a Definitions record.
--- Run it with search_path = pg_catalog, so that every name comes out qualified.
---
--- Printing a definition takes a share lock on the tables that it mentions. So whatever is locked
--- exclusively is passed over, and listed as "busy".
+-- All that a promoted replica needs beside the rows, as the JSON of a Definitions record. Run it with search_path =
+-- pg_catalog, so that every name comes out qualified. Printing a definition takes a share lock on the tables that it
+-- mentions. So whatever is locked exclusively is skipped, and listed as "busy".
 WITH locked AS MATERIALIZED (
   SELECT relation AS oid FROM pg_locks
   WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND relation IN (SELECT oid FROM pg_class WHERE relpersistence <> 't')
@@ -87,7 +85,7 @@ WITH locked AS MATERIALIZED (
   UNION ALL
   SELECT id, u.role, name, false, word || ' ' || signature, o.role FROM used_code u JOIN object o USING (catalog, id) WHERE u.role <> o.role AND takes_code
 ), printed_routine AS (
-  -- Until its owner and its grants are right, a function does not get to lend anyone's rights.
+  -- Until its owner and its grants are right, a function is SECURITY INVOKER.
   SELECT *, CASE WHEN needs_tables THEN 'CODE' ELSE 'FUNCTION' END AS stage,
          CASE WHEN prosecdef THEN format('; ALTER ROUTINE %s SECURITY INVOKER', name) ELSE '' END AS suffix
   FROM routine WHERE prokind <> 'a'
@@ -161,7 +159,7 @@ WITH locked AS MATERIALIZED (
          format('ALTER %s %s OWNER TO %s', word, name, role::regrole)
   FROM owned WHERE owner NOT IN (SELECT oid FROM seq WHERE deptype = 'i')
   UNION ALL
-  -- What an object has when it is new, and the source has taken away. A new database's schema "public" is open to all.
+  -- The default privileges of an object that the source has revoked. A new database's schema "public" is open to all.
   SELECT 'ACCESS', owner, 2, 'a revocation on ' || name,
          format('REVOKE %s ON %s %s FROM %s', privilege_type, grant_word, name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
   FROM owned, LATERAL (SELECT grantee, privilege_type FROM aclexplode(initial)
@@ -178,7 +176,7 @@ WITH locked AS MATERIALIZED (
   UNION ALL
   SELECT 'ACCESS', oid, 4, 'SECURITY DEFINER of ' || name, format('ALTER ROUTINE %s SECURITY DEFINER', name) FROM routine WHERE prosecdef
   UNION ALL
-  -- MAINTAIN goes by itself, since older servers do not know it.
+  -- MAINTAIN gets a statement of its own, since older servers do not know it.
   SELECT 'ACCESS', owner, 3, 'a grant on ' || name, format('GRANT %s ON %s %s TO %s%s', string_agg(DISTINCT concat(privilege_type, columns), ', '),
          grant_word, name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
   FROM (SELECT owner, grant_word, name, role, acl, NULL FROM owned WHERE acl IS NOT NULL
@@ -287,7 +285,7 @@ SELECT json_build_object(
              CASE contype WHEN 'f' THEN conindid::regclass::text ELSE '' END, confrelid, conbin::text
       FROM rel r JOIN pg_constraint c ON conrelid = r.oid
       WHERE contype = 'c' AND conislocal OR contype = 'n' AND NOT convalidated
-         -- A partition's share of its parent's key is listed too: only there can it be added without a scan.
+         -- A partition's part of its parent's foreign key is listed too: only there can it be added without a scan.
          OR contype = 'f' AND (conparentid = 0 OR r.relkind = 'r' AND (SELECT p.conrelid FROM pg_constraint p WHERE p.oid = c.conparentid) <> r.oid)
       UNION ALL
       SELECT y.oid, 'DOMAIN', y.name, conname, pg_get_constraintdef(c.oid), convalidated, '', 0, conbin::text

@@ -1,4 +1,4 @@
--- What keeps this database from being a head.
+-- The reasons why this database cannot be a head, each as message, detail and hint.
 SELECT message, detail, hint FROM (VALUES
   (pg_is_in_recovery(), 'the head is a standby', 'Tidemark has to write to it.', 'Name a writable database.'),
   (NOT current_setting('is_superuser')::bool, format('user %I is not a superuser', current_user),

@@ -1,4 +1,5 @@
--- What keeps this database from becoming a replica. The parameter is the number of connections needed.
+-- The reasons why this database cannot become a replica, each as message, detail and hint. The parameter is the number
+-- of connections needed.
 SELECT message, detail, hint
 FROM (SELECT ?::int AS needed, current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
        - (SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend' AND application_name !~ '^tidemark ') AS free) c,

@@ -2,27 +2,29 @@ CREATE SCHEMA tidemark;
 CREATE SCHEMA tidemark_data;
 COMMENT ON SCHEMA tidemark_data IS 'Tidemark''s storage. Its tables hold unpublished rows: read the views instead.';
 
--- One row. "setup" stays null until the first copy is whole; "attempt" fences those who prepare it.
+-- One row. "setup" stays null until the initial sync is complete; "attempt" fences earlier attempts at it.
 CREATE TABLE tidemark_data.setup (id text NOT NULL, attempt int NOT NULL, place text, queues int8, setup text, format int NOT NULL DEFAULT {format});
 
 -- One row, for "resync --all" (see FullResyncRequest).
 CREATE TABLE tidemark_data.full_resync AS SELECT false AS requested, 0::int8 AS floor, NULL::text AS previous, 0::int8 AS previous_queues;
 
--- While a copy is being filled: the types that have been created and are not yet in its catalog (see TypeBuilder).
+-- During a sync: the types that have been created and are not yet in its catalog (see TypeBuilder).
 CREATE TABLE tidemark_data.uncatalogued_type (name text NOT NULL);
 
--- One row, for heads: the LSN below which versions may be gone, and the turn of the one head that may read.
+-- One row, for heads. "collected" is the LSN below which row versions may have been removed. "fence" is the epoch of
+-- the one head that may read.
 CREATE TABLE tidemark_data.shard AS SELECT 0::int8 AS collected, 0::int8 AS fence;
 
--- One row, from the first whole state on. Updating it reveals whole transactions on all channels at once.
--- If the site "waits" for closed tables, all channels may be durably applied beyond it: up to "durable_lsn".
+-- One row, once the initial sync is complete: the consistent LSN. Updating it makes whole transactions visible on all
+-- channels at once. If the site "waits" for closed tables, all channels may be durably applied beyond it, up to
+-- "durable_lsn".
 CREATE TABLE tidemark.consistent (lsn int8 NOT NULL, micros int8 NOT NULL, writer xid8 NOT NULL DEFAULT pg_current_xact_id(),
   durable_lsn int8 NOT NULL DEFAULT 0, durable_micros int8 NOT NULL DEFAULT 0, waits bool NOT NULL DEFAULT false)
   WITH (vacuum_truncate = off);
 CREATE INDEX ON tidemark.consistent (writer);
 
--- An old snapshot keeps hundreds of versions of that row for each second of its life. The index on their
--- writers leads every snapshot, old or new, straight to the one that it sees.
+-- An old snapshot keeps hundreds of versions of that row for each second of its life. The index on "writer", the id of
+-- the updating transaction, leads every snapshot, old or new, straight to the one that it sees.
 CREATE FUNCTION tidemark.lsn() RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL SAFE SET enable_sort = off AS $$
 DECLARE
   seen int8;
@@ -36,8 +38,9 @@ END $$;
 -- A crash empties an unlogged table, and any other restart changes the start time.
 CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL);
 
--- Each channel's ChannelProgress. "epoch" and "commits" are what a worker compares before it sets.
--- The key grows with every update, so the newest version is found at once, however many an old snapshot keeps.
+-- Each channel's ChannelProgress. "epoch" and "commits" are the expected values of a worker's compare-and-set; see
+-- advance(). The key grows with every update, so the newest version is found at once, however many an old snapshot
+-- keeps.
 CREATE TABLE tidemark_data.channel (
   channel int, epoch int8, commits int8,
   applied_lsn int8, applied_micros int8, ordinal int8, resolved_lsn int8, resolved_micros int8,
@@ -45,7 +48,8 @@ CREATE TABLE tidemark_data.channel (
   PRIMARY KEY (channel, applied_lsn, commits)
 ) WITH (vacuum_truncate = off);
 
--- What is done of a copy from the source, until it is whole (see FinishedPieces). A negative "piece" is an index.
+-- The finished pieces of a sync from the source, so that it can resume (see FinishedPieces). A negative "piece" is an
+-- index.
 CREATE TABLE tidemark_data.piece (
   source_table int, piece int, stamp text, slot text, lsn int8, horizon int8, rows int8, places bytea, stale int8[],
   PRIMARY KEY (source_table, piece)
@@ -59,12 +63,14 @@ CREATE TABLE tidemark_data.stage (
 ) WITH (vacuum_truncate = off);
 ALTER TABLE tidemark_data.stage ALTER changes SET STORAGE EXTERNAL;
 
--- Large values, on their way into a row. The name stands for the content, so a repeat does no harm.
+-- Fragments of large values, until their row is written. "name" is derived from the content, so storing a fragment
+-- twice does no harm.
 CREATE TABLE tidemark_data.fragment (name text COLLATE "C" NOT NULL, start int NOT NULL, bytes bytea NOT NULL, _tm_to int8 NOT NULL);
 ALTER TABLE tidemark_data.fragment ALTER bytes SET STORAGE EXTERNAL;
 CREATE INDEX ON tidemark_data.fragment (name, start);
 
--- Rows whose key changed, on their way to the new key's channel. The columns are as handover_value() gives them.
+-- Rows whose key has changed, until the channel of the new key inserts them. "columns" holds results of
+-- handover_value().
 CREATE TABLE tidemark_data.handover (handover int8 PRIMARY KEY, _tm_to int8 NOT NULL, columns text[] NOT NULL);
 
 -- The keys that a batch inserted, until it is published. With the undo tables, they name every row
@@ -75,15 +81,17 @@ ALTER TABLE tidemark_data.inserted ALTER keys SET STORAGE EXTERNAL;
 -- For promotion: the source's defaults, constraints, views and so on, as read from time to time (see DefinitionReading).
 CREATE TABLE tidemark.definitions (lsn int8 PRIMARY KEY, unchanged_until int8 NOT NULL, seen_micros int8 NOT NULL, body text NOT NULL, missed_ddl int8 NOT NULL);
 
--- For promotion too: where the source's sequences stood when its log had reached "lsn". At most one row.
+-- Also for promotion: the values of the source's sequences when its WAL had reached "lsn". At most one row.
 CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int8 NOT NULL, body text NOT NULL);
 
--- The catalog as of each commit that changed it. Until that is published, "revert" takes the storage
--- back to the one before; "renewed" names the tables that got new storage, and "touched" the views that
--- have to be made again. The views have the names and columns of the last catalog that is "shown".
+-- The catalog as of each commit that changed it (see CatalogVersions and CatalogStore).
+-- "revert" is the SQL that takes the storage back to the previous catalog, until the commit is published.
+-- "renewed" lists the tables that got new storage, and "touched" those whose views have to be recreated.
+-- "shown": the views have the names and columns of the last catalog for which this is true.
 -- "source" is empty, unless this copy could not create all of the source's catalog and holds a reduced one.
--- "catalog" is empty if applying "schema_change" to the row before gives it; see CatalogStore. A large revision takes
--- several transactions and rows: in all but the last, "advanced" counts the tables that it has changed so far.
+-- "catalog" is empty if it can be computed by applying "schema_change" to the previous row.
+-- "advanced": a large schema change takes several transactions, each with a row. In all rows but the last, this counts
+-- the tables that have been changed so far.
 CREATE TABLE tidemark_data.catalog (
   number int8 PRIMARY KEY, lsn int8 NOT NULL, catalog text NOT NULL,
   revert text NOT NULL DEFAULT '', renewed int4[] NOT NULL DEFAULT '{}', touched int4[] NOT NULL DEFAULT '{}', shown bool NOT NULL DEFAULT true,
@@ -93,8 +101,9 @@ CREATE INDEX ON tidemark_data.catalog (number) WHERE NOT shown;
 -- Has a row while a site that waits for closed tables leaves views on the storage of an earlier catalog (see ViewDeferral).
 CREATE TABLE tidemark_data.view_deferral (pending bool PRIMARY KEY);
 
--- The last barrier that each channel has come to, and the length of its run from there (see StagedChanges.Arrive).
--- As channel -1, the barriers whose revisions the last meeting has "made", and that all may pass.
+-- The last barrier at which each channel has arrived, and how many consecutive barriers begin there (see
+-- StagedChanges.Arrive). In the row of channel -1, "made" lists the barriers whose schema changes were made last, and
+-- that all channels may pass.
 CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8, run_length int, made int8[]);
 
 {readable}
@@ -115,8 +124,9 @@ END $$;
 CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE
   RETURN CASE WHEN tidemark.guard() THEN '0/0'::pg_lsn + tidemark.lsn() END;
 
--- A channel with no part above the consistent LSN stands at that LSN, however old its last part is.
--- One that was filled from a snapshot has reached that, although its stored reach has to stay under the gate.
+-- Each channel's position. A channel with no part above the consistent LSN counts as being at that LSN, however old its
+-- last part is. A channel that was loaded from a snapshot has reached the snapshot's LSN, although its stored resolved
+-- LSN has to stay below the gate.
 CREATE VIEW tidemark.progress AS
 SELECT channel,
        '0/0'::pg_lsn + greatest(applied_lsn, lsn, durable_lsn) AS applied_lsn,
@@ -146,9 +156,9 @@ BEGIN
   END IF;
 END $$;
 
--- Vacuum finds undo empty whenever its table has been quiet for a second. The planner then prices a scan of undo's whole
--- index like one probe, and a join does that scan for each of its rows, while undo fills again: it may never end.
--- So the planner is told of one row to a page. Before PostgreSQL 18, only a superuser can tell it.
+-- Vacuum finds undo empty whenever its table has been quiet for a second. The planner then prices a scan of undo's
+-- whole index like one probe, and a join does that scan for each of its rows, while undo fills again: it may never end.
+-- So this sets the statistics to one row per page. Before PostgreSQL 18, only a superuser can do that.
 CREATE FUNCTION tidemark_data.inflate_row_estimate(undo regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   seen record;
@@ -179,8 +189,8 @@ BEGIN
   PERFORM tidemark_data.refuse(name, relation);
 END $$;
 
--- Indexes the rows of a keyless table by their text, which every type has. The settings make it the
--- same for whoever rebuilds such an index.
+-- Indexes the rows of a keyless table by their text, which every type has. The settings make the result the same for
+-- whoever rebuilds such an index.
 CREATE FUNCTION tidemark_data.digest(record) RETURNS int8 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE
   {text_format} SET search_path = pg_catalog SET quote_all_identifiers = off AS $$
 BEGIN
@@ -199,7 +209,10 @@ BEGIN
   RETURN replace(replace(convert_from(whole, 'UTF8') COLLATE "C", '\', '\\'), '"', '""');
 END $$;
 
--- Row literals, from segments that begin one ("("), continue it (a quote), or name a large value in it ("@length name").
+-- Joins segments into row literals. The first character of a segment gives its kind:
+-- ( begins a new literal;
+-- a double quote continues the current literal;
+-- @ is followed by "length name", and stands for the large value of that name in the fragment table.
 CREATE FUNCTION tidemark_data.assemble(segments text[]) RETURNS text[] LANGUAGE plpgsql STRICT AS $$
 DECLARE
   segment text;
@@ -217,7 +230,8 @@ BEGIN
   RETURN literals;
 END $$;
 
--- A value for the handover table: "=" and itself, or if it is large, "@length name" of the fragments that it becomes.
+-- Encodes a value for the handover table. A small value becomes "=" followed by the value. A large one is stored as
+-- fragments, and becomes "@length name".
 CREATE FUNCTION tidemark_data.handover_value(value text, name text, until int8) RETURNS text LANGUAGE plpgsql STRICT AS $$
 DECLARE
   whole bytea;

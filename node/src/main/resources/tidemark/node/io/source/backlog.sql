@@ -1,5 +1,6 @@
--- For the slot: where decoding has to begin, how far it may go, and how many slots the server has free.
--- A walsender sends nothing that the standbys in synchronized_standby_slots lack; SQL has to see to that itself.
+-- For the slot: where decoding has to begin, how far it may go, and how many slots the server has free. A walsender
+-- sends nothing that the standbys in synchronized_standby_slots lack; decoding through SQL has to apply that limit
+-- itself.
 SELECT restart_lsn::text,
        least(pg_current_wal_flush_lsn(), (
          SELECT min(coalesce(standby.restart_lsn, '0/0'))

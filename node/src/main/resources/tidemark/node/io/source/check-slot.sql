@@ -14,7 +14,7 @@ FROM ours, regexp_split_to_table(current_setting('synchronized_standby_slots', t
 LEFT JOIN pg_replication_slots s ON s.slot_name = lower(name)
 WHERE to_jsonb(ours) ->> 'failover' = 'true' AND name <> '' AND s.active IS NOT TRUE
 UNION ALL
--- Half of the log that the source is willing to keep for the slot is used up.
+-- Half of the WAL that the source is willing to keep for the slot is used up.
 SELECT 'the source may soon remove WAL that the replica still needs',
        format('Slot %s holds %s; max_slot_wal_keep_size is %s.', slot_name, pg_size_pretty(held), pg_size_pretty(most)),
        'Remove what "tidemark status" is waiting for, or raise max_slot_wal_keep_size.'

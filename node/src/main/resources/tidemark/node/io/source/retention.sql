@@ -1,4 +1,5 @@
--- The end of the log, what the slots whose names start with the parameter keep of it, and the limit to that.
+-- The WAL flush position, the bytes of WAL retained by the slots whose names start with the parameter, and
+-- max_slot_wal_keep_size in bytes.
 SELECT pg_current_wal_flush_lsn()::text,
        (SELECT max(pg_current_wal_lsn() - restart_lsn)::int8 FROM pg_replication_slots
         WHERE database = current_database() AND starts_with(slot_name, ?)),

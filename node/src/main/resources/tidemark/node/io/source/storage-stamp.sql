@@ -1,4 +1,5 @@
--- All on the source that decides where a table's rows lie and how they are spelled. The parameter is its OID.
+-- A hash of everything on the source that decides where a table's rows are stored and how they are printed. The
+-- parameter is the table's OID.
 SELECT md5(concat_ws('|', system_identifier, current_database(), left(pg_walfile_name(pg_current_wal_lsn()), 8), relfilenode, nspname, relname,
   (SELECT string_agg(concat_ws(':', attnum, attname, atttypid), ',' ORDER BY attnum)
    FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0),

@@ -1,5 +1,6 @@
--- The lock that a session which decodes for Tidemark is waiting for, if any. Decoding a value opens the relation behind its
--- composite type. The parameter is the start of our slot's name; the sessions that work off a backlog have temporary slots.
+-- The lock that a session which decodes for Tidemark is waiting for, if any. Decoding a value opens the relation behind
+-- its composite type. The parameter is the start of our slot's name; the sessions that decode a backlog have temporary
+-- slots.
 SELECT format('the walsender (pid %s) is waiting for a lock on %s, behind %s', pid,
               coalesce((SELECT min(relation::regclass::text) FROM pg_locks l WHERE l.pid = waiter.pid AND NOT granted), 'a relation'),
               string_agg(CASE WHEN blocker = 0 THEN 'a prepared transaction' ELSE 'pid ' || blocker END, ', ')),

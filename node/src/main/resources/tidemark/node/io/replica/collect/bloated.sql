@@ -1,5 +1,6 @@
--- Whether a table's size is within two bounds, and some times what its rows need; and there is little to copy.
--- It goes by the statistics, and is false without them. A row's header and pointer take 28 bytes.
+-- Whether a table is bloated and cheap to rewrite. The parameters: the least and the greatest size to consider; the
+-- factor by which the size must exceed what the rows need; the most bytes to rewrite; and the table. The estimate comes
+-- from the statistics, and the result is false without them. A row's header and line pointer take 28 bytes.
 SELECT (size BETWEEN ? AND ? AND size > ? * needed AND needed + toasted < ?) IS TRUE
 FROM pg_class c, pg_relation_size(oid) size, coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0) toasted,
   LATERAL (SELECT greatest(reltuples, pg_stat_get_live_tuples(c.oid)) * (28 + sum(avg_width))

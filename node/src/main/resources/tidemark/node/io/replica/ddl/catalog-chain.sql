@@ -1,5 +1,5 @@
--- What it takes to work out one catalog: the rows back to the last that is stored whole, or whose stamp is
--- among those given. It is one statement, since a sweep may remove old rows at any time.
+-- The rows needed to reconstruct one catalog: back to the last that is stored in full, or whose stamp is among those
+-- that the caller has cached. This is one statement, since old rows may be removed at any time.
 WITH known AS (SELECT ?::int8[] AS stamps), wanted AS (SELECT number FROM tidemark_data.catalog {choice} LIMIT 1)
 SELECT c.number, c.lsn, c.stamp, c.schema_change,
        CASE WHEN c.stamp <> ALL (stamps) THEN c.catalog END, CASE WHEN c.stamp <> ALL (stamps) THEN c.source END

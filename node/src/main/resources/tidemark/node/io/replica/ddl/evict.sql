@@ -1,4 +1,5 @@
--- Ends the sessions that the given one is waiting for, if we may. A wait for one of our own rows is left alone.
+-- Terminates the sessions that block the given pid, where we have the right to. A session of our own role that holds
+-- only a row lock is left alone.
 SELECT pid::text FROM (
   SELECT DISTINCT blocker.pid
   FROM pg_stat_get_activity(?) waiter, unnest(pg_blocking_pids(waiter.pid)) blocking(pid)

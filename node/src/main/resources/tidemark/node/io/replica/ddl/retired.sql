@@ -1,5 +1,6 @@
--- Statements that destroy what was retired at or below an LSN, each with the table and the column that it drops, if any.
--- Whatever a user's own object depends on stays, until a later sweep finds it unused.
+-- Statements that drop the columns, views and schemas that schema changes retired at or below an LSN, each with the
+-- table and the column that it drops, if any. Whatever a user's own object depends on stays, until a later pass finds
+-- it unused.
 SELECT id, name, format('SELECT tidemark.safe_drop(%L, %L, %L)', kind, target, nullif(name, '')) FROM (
   SELECT * FROM (
     SELECT 1, substring(relname FROM '_(\d+)$')::int8, attname::text, substring(attname FROM '^_tm_dropped_(\d+)_')::int8, 'TABLE', c.oid::regclass::text

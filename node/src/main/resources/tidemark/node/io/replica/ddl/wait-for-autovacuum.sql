@@ -1,5 +1,6 @@
--- Autovacuum gives way only to one who has waited for deadlock_timeout, which is longer than a spell.
--- So wait that long for the lock that it holds: no reader or worker queues behind that one.
+-- Autovacuum cancels itself only for a session that has waited for deadlock_timeout, which is longer than a schema
+-- change waits in one attempt. So wait that long for SHARE UPDATE EXCLUSIVE, the lock that autovacuum holds. No reader
+-- or worker queues behind that lock.
 DECLARE
   held regclass;
 BEGIN

@@ -1,4 +1,5 @@
--- It finds the shard of a text key by hashing its bytes, and rows were routed by their bytes in UTF-8.
+-- Installs a head. A head finds the shard of a text key by hashing its bytes, and rows were routed by their bytes in
+-- UTF-8.
 DO $$ BEGIN
   IF current_setting('server_encoding') NOT IN ('UTF8', 'SQL_ASCII') THEN
     RAISE 'a head''s database must have the encoding UTF8, and this one has %', current_setting('server_encoding');
@@ -8,7 +9,7 @@ END $$;
 CREATE EXTENSION IF NOT EXISTS postgres_fdw SCHEMA pg_catalog;
 CREATE SCHEMA tidemark;
 CREATE SCHEMA tidemark_data;
--- "source" is the catalog that it follows, and "catalog" as much of that as it could create.
+-- One row. "source" is the source's catalog, and "catalog" is as much of it as this head could create.
 CREATE TABLE tidemark_data.head AS SELECT {replicator}::text AS replicator, {queues}::int8 AS queues,
   {format} AS format, 0::int8 AS since, {catalog}::text AS catalog, {catalog}::text AS source;
 
@@ -18,13 +19,14 @@ DO $$ BEGIN
   EXECUTE format('ALTER DATABASE %I SET default_transaction_isolation = %L', current_database(), 'repeatable read');
 END $$;
 
--- One row. "epoch" is that of this head's last turn as the active one; the shards must agree with it.
--- A turn can outlast a gate, so "gate_token" is another epoch, which shuts out the earlier gates.
--- "mismatched" lists the relations that the head holds otherwise than they were at "lsn"; see matches_lsn().
+-- One row. "epoch" identifies the last period in which this head was the active one; the shards' fence must equal it.
+-- That period can outlast a gate leader, so "gate_token" is a second fencing token, which shuts out earlier leaders.
+-- "mismatched" lists the relations whose views on this head do not match the schema at "lsn"; see matches_lsn().
 CREATE TABLE tidemark.consistent WITH (vacuum_truncate = off) AS
 SELECT 0::int8 AS lsn, 0::int8 AS micros, 0::int8 AS epoch, 0::int8 AS gate_token, ARRAY[]::int4[] AS mismatched;
 
--- As on a copy, with a lease: a head that is cut off together with some copies cannot be fenced there.
+-- Has a row while the head may answer readers, as on a copy. Here the row is a lease, because a head that is cut off
+-- together with some copies cannot be fenced on those.
 CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, until float8 NOT NULL);
 
 -- The lease's clock, in seconds. Setting the time of day back must not revive a lease, so it is the
@@ -67,18 +69,19 @@ BEGIN
   RETURN tidemark.guard();
 END $$;
 
--- Likewise. An older snapshot may still be on a copy that the head has left, and that lacks the table's new shape.
+-- Called by the planner, like guard_planning(). An older snapshot may still use a copy that the head has stopped
+-- reading, and that lacks the table's new definition.
 CREATE FUNCTION tidemark.readable_planning(name text, since int8) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
   IF tidemark.lsn() OPERATOR(pg_catalog.<) since THEN
-    PERFORM tidemark.guard(); -- A spare's LSN stands still, which says nothing about the table.
+    PERFORM tidemark.guard(); -- A spare head's LSN does not advance, which says nothing about the table.
   END IF;
   RETURN tidemark.readable(name, since);
 END $$;
 
--- A head skips catalogs, and its schema can be ahead of its LSN. A view that is the same before and after such a step
--- is not made again, and yet is wrong for an LSN within it: two tables may have swapped their names and swapped them
--- back. So every LSN is published together with the relations whose views do not fit it.
+-- A head skips intermediate catalogs, and its schema can be ahead of its LSN. A view that is the same before and after
+-- such a step is not made again, and yet is wrong for an LSN within it: two tables may have swapped their names and
+-- swapped them back. So every LSN is published together with the relations whose views do not fit it.
 CREATE FUNCTION tidemark.matches_lsn(name text, relation int4) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
 BEGIN
   IF (SELECT relation <> ALL (mismatched) FROM tidemark.consistent) THEN
@@ -88,7 +91,7 @@ BEGIN
     DETAIL = 'The head already has a later schema than that of its consistent LSN.', HINT = 'Try again, in a new transaction.';
 END $$;
 
--- As guard_planning().
+-- Called by the planner, like guard_planning().
 CREATE FUNCTION tidemark.matches_lsn_planning(name text, relation int4) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
   RETURN tidemark.matches_lsn(name, relation);
@@ -103,7 +106,7 @@ BEGIN
   RETURN '0/0'::pg_lsn + (SELECT lsn FROM tidemark.consistent);
 END $$;
 
--- Read-only sessions are how clients with target_session_attrs=read-write pass over a head that is not active.
+-- Makes this head a spare. Its sessions become read-only, so that clients with target_session_attrs=read-write skip it.
 CREATE FUNCTION tidemark_data.stand_by(active_epoch int8) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM FROM tidemark.consistent WHERE epoch < active_epoch FOR UPDATE;
@@ -123,7 +126,8 @@ BEGIN
   INSERT INTO tidemark.serving VALUES (pg_postmaster_start_time(), until);
 END $$;
 
--- Portions are open to all, and let through those who may read their table: so a grant on that is enough.
+-- The views in this schema each show one shard's part of a table, for fan_out(). They are granted to everyone, and
+-- check the privilege on the whole table's view, so a grant on that view is enough.
 CREATE SCHEMA tidemark_portions;
 CREATE FUNCTION tidemark.permitted(whole text) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -133,7 +137,8 @@ BEGIN
   RAISE 'permission denied for view %', whole USING ERRCODE = '42501';
 END $$;
 
--- As guard_planning(): not even an estimate is fetched for a stranger.
+-- Called by the planner, like guard_planning(), so that not even an estimate is fetched for a user without the
+-- privilege.
 CREATE FUNCTION tidemark.permitted_planning(whole text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
   RETURN tidemark.permitted(whole);

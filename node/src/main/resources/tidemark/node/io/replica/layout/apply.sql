@@ -1,7 +1,7 @@
--- The body of a table's apply function. The arguments are the four lists of a TableWrites record, as text:
--- passing, deleted, updated and inserted. A list is null if it is empty, as the third always is without a key.
--- Each list of columns ends in _tm_from, so that it is not empty for a table without columns.
--- LATERAL with LIMIT leaves the planner one plan, a probe of the key's index for each row,
+-- The body of a table's apply function. The arguments are the four lists of a TableWrites record, as text: passing
+-- (versions that were both written and replaced within the batch), deleted, updated and inserted. A list is null if it
+-- is empty, as the third always is without a key. Each list of columns ends in _tm_from, so that it is not empty for a
+-- table without columns. LATERAL with LIMIT leaves the planner one plan, a probe of the key's index for each row,
 -- whatever it believes about a table that was empty a second ago.
 DECLARE
   _tm_done int8;

@@ -20,7 +20,7 @@ BEGIN
     NULL; -- Only a constant of regclass can name a table.
   END;
 
-  -- The constants are those of regclass and its kin, but for regconfig and regdictionary.
+  -- The constants are those of regclass and similar types, except regconfig and regdictionary.
   IF tree IS NULL OR tree ~ ':varattno -6 |:consttype (24|220[2-6]|4089|4096|4191) ' THEN
     RAISE 'generated column % is computed from tableoid or another OID, which differs on the replica', {name} USING ERRCODE = '0A000',
       HINT = 'Make it an ordinary column, or exclude the table.';

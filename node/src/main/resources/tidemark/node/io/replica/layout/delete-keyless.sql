@@ -1,5 +1,5 @@
--- As delete.sql, for a table without a key. Each delete takes exactly one of the stored rows that are
--- spelled like it. Deletes that are alike share a probe, or they would all take the same.
+-- Like delete.sql, for a table without a key. Each delete removes exactly one of the stored rows that have the same
+-- text. Identical deletes share one index probe, because otherwise they would all pick the same row.
 WITH alike AS (
   SELECT {n_digest} AS digest, {n_text} AS spelled, array_agg(n._tm_to) AS ends
   FROM unnest($2::{write}[]) n GROUP BY 1, 2

@@ -1,4 +1,4 @@
--- Begins a statement of apply.sql: deletes the rows with the keys in $2, whose versions are then "gone".
+-- Begins a statement of apply.sql: deletes the rows with the keys in $2, and returns their versions as "gone".
 WITH gone AS (
   DELETE FROM {current} t
   USING unnest($2::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid FROM {current} s WHERE {newest_of_key} LIMIT 1) b

@@ -1,5 +1,5 @@
--- As save-undo.sql, but hands the versions of at most $5 bytes to the caller (see BulkUndo).
--- The stored size comes first, since asking for it fetches no TOAST.
+-- As save-undo.sql, but hands the versions of at most $5 bytes to the caller (see BulkUndo). The stored size comes
+-- first, since reading it fetches no TOASTed value.
 , spelled AS MATERIALIZED (
   SELECT g.*, CASE WHEN {stored_size} <= $5 THEN ROW(g.*)::text END AS _tm_text FROM gone g
 ), kept AS (

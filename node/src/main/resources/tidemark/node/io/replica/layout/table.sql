@@ -1,7 +1,7 @@
--- Every version of every row, current from _tm_from up to but not including _tm_to. The parent stays
--- empty; analyzing it gives the planner statistics that a UNION ALL would not have. Its check
--- contradicts every view, so that no plan visits it.
--- The bounds come first, so that a scan need not pass over the other columns to test them.
+-- The storage of one table. A row version is current from _tm_from up to but not including _tm_to. The parent stays
+-- empty; analyzing it gives the planner statistics that a UNION ALL would not have. Its check contradicts every view,
+-- so that no plan scans it. The two bounds are the first columns, so that a scan can test them without deforming the
+-- other columns.
 CREATE TABLE {versions} (_tm_from int8 NOT NULL DEFAULT 0, _tm_to int8 NOT NULL DEFAULT 9223372036854775807,
   {storage});
 -- Row locks through a view need this privilege. See forbid_row_locks() in install.sql.

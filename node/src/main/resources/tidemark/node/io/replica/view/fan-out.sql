@@ -1,5 +1,6 @@
--- The statement that fan_out() runs, for EXPLAIN. A head has a portion for each table and shard that holds it,
--- which postgres_fdw sees as one foreign table: so it ships whole aggregates, and runs those of a union at once.
+-- The statement that fan_out() runs, for EXPLAIN. A head has a view in tidemark_portions for each table and each shard
+-- that holds it. postgres_fdw sees such a view as one foreign table, so it pushes whole aggregates down, and runs the
+-- branches of a union concurrently.
 CREATE FUNCTION tidemark.fanned_out(whole regclass, query text) RETURNS text LANGUAGE plpgsql STABLE STRICT
   SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -10,7 +11,8 @@ BEGIN
   IF name = whole::oid::text THEN
     RAISE 'the table has just been changed' USING ERRCODE = '40001', HINT = 'Try again, in a new transaction.';
   END IF;
-  -- Locks the view, and has it refuse a reader without the right, or a snapshot from before its present members.
+  -- Locks the view, and makes it refuse a reader without the privilege, or a snapshot that is older than its current
+  -- set of partitions.
   EXECUTE format('SELECT FROM %s WHERE false', name);
   SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) INTO columns
   FROM pg_attribute WHERE attrelid = whole AND attnum > 0 AND NOT attisdropped;
@@ -26,9 +28,10 @@ BEGIN
     format(branch, '*', name, query));
 END $$;
 
--- Runs the query once for each shard of a table, whose rows there it reads as "shard", and returns all their rows.
--- It has the caller's rights and the calling statement's snapshot, so the text can do nothing that the caller cannot.
--- Work on the head is made dear: a planner that expects many groups would otherwise fetch the rows and add them up here.
+-- Runs the query once for each shard of a table, whose rows there it reads as "shard", and returns all their rows. It
+-- has the caller's rights and the calling statement's snapshot, so the text can do nothing that the caller cannot. Work
+-- on the head is given a high cost: a planner that expects many groups would otherwise fetch the rows and add them up
+-- here.
 CREATE FUNCTION tidemark.fan_out(whole regclass, query text) RETURNS SETOF record LANGUAGE plpgsql STABLE STRICT ROWS 100
   SET cpu_operator_cost = {operator_cost} SET jit = off AS $$
 BEGIN

@@ -1,5 +1,5 @@
--- The statement that defines a former view anew. The parameters: the view; its table's name, for messages;
--- its successor, or ''; and for each of its columns, the name that it has in the successor, or ''.
+-- The statement that redefines a former view (see FormerViews). The parameters: the view; its table's name, for
+-- messages; its successor, or ''; and for each of its columns, the name that it has in the successor, or ''.
 SELECT format('CREATE OR REPLACE VIEW %s AS SELECT %s %s', former,
   (SELECT string_agg(
      CASE WHEN (new.atttypid, new.atttypmod, new.attcollation) = (old.atttypid, old.atttypmod, old.attcollation)

@@ -12,7 +12,8 @@ BEGIN
   END IF;
 END $$;
 
--- These stand for what is gone. They are STABLE, so the planner removes those that a query does not use.
+-- These replace a column or a table that has been dropped, and raise an error when used. They are STABLE, so the
+-- planner removes those that a query does not use.
 CREATE FUNCTION tidemark_retired_views.missing_column(anyelement, table_name text, column_name text) RETURNS anyelement
   LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN

@@ -1,4 +1,4 @@
--- The views that readers had before this database is filled anew: the name in SQL, the schema, the name, the columns,
+-- The views that readers had before this database is synced again: the name in SQL, the schema, the name, the columns,
 -- whether it has one of the given names, and whether anything else depends on it or on its row type.
 SELECT v.oid::regclass::text, nspname, relname,
   ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = v.oid AND attnum > 0 ORDER BY attnum),

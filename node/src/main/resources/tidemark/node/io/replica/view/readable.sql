@@ -1,5 +1,5 @@
--- In the view of a table that has changed since the first copy. DDL is not seen through a reader's
--- snapshot, so one from before the change would show the table wrongly. A closed table is readable never.
+-- Called in the view of a table that has changed since the initial sync. DDL ignores a reader's snapshot, so a snapshot
+-- from before the change would show the table wrongly. For a closed table, "since" is the largest int8.
 CREATE FUNCTION tidemark.readable(name text, since int8) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF tidemark.lsn() OPERATOR(pg_catalog.>=) since THEN

@@ -38,7 +38,8 @@ BEGIN
     SELECT refclassid, refobjid FROM pg_depend WHERE classid = catalog AND objid = object AND deptype = 'a' OFFSET 0) whole;
 END $$;
 
--- One of the users' own tables, views or functions among those, if there is any. A type that none of them uses does not count.
+-- Returns one of the users' own tables, views or functions among those, or NULL. A type that none of them uses does not
+-- count.
 CREATE FUNCTION tidemark.users_dependent(kind text, target text, column_name name DEFAULT NULL) RETURNS text
   LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 BEGIN
@@ -73,7 +74,8 @@ BEGIN
     BEGIN
       EXECUTE CASE WHEN column_name IS NULL THEN format('DROP %s IF EXISTS %s', kind, target)
                    ELSE format('ALTER TABLE %s DROP %I', target, column_name) END || ' CASCADE';
-      -- While the drop waited for a lock, a user may have committed a new dependent. Its lock gives it away.
+      -- While the drop waited for a lock, a user may have committed a new dependent. The lock that the drop took on it
+      -- reveals that.
       unforeseen := ARRAY(SELECT tidemark.exclusively_locked() EXCEPT SELECT unnest(foreseen));
       EXIT WHEN unforeseen = '{}';
       RAISE SQLSTATE 'TM0D1';

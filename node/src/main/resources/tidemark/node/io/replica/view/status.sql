@@ -1,15 +1,16 @@
--- One row: the status as the gate last posted it, in JSON. It is of no use after a crash, so it is not logged.
+-- One row: the status as the gate last posted it, in JSON. It is of no use after a crash, so the table is unlogged.
 CREATE UNLOGGED TABLE tidemark_data.posted_status (
   one bool PRIMARY KEY DEFAULT true, posted_at timestamptz NOT NULL, pid int NOT NULL, document text NOT NULL,
   channels_at timestamptz NOT NULL, channels text NOT NULL
 ) WITH (vacuum_truncate = off);
 
--- A notice counts only while it is fresh by this server's clock, and the session that posted it is still there.
+-- The posted status counts only while it is fresh by this server's clock, and the session that posted it is still
+-- there.
 CREATE VIEW tidemark_data.fresh_status AS
 SELECT document::json, channels_at, channels FROM tidemark_data.posted_status
 WHERE posted_at > clock_timestamp() - interval '5 s' AND EXISTS (SELECT FROM pg_stat_get_activity(posted_status.pid));
 
--- Always one row. Without a fresh notice its state is "down", and its lag goes on growing.
+-- Always one row. Without a fresh status its state is "down", and its lag goes on growing.
 CREATE VIEW tidemark.status AS
 SELECT CASE WHEN f.document IS NULL THEN 'down' WHEN closed THEN 'waiting' ELSE f.document ->> 'state' END AS state,
        CASE WHEN f.document IS NULL THEN 'Tidemark is not reporting to this server.'
@@ -44,13 +45,13 @@ LEFT JOIN tidemark_data.posted_status n ON true
 LEFT JOIN (SELECT * FROM tidemark_data.fresh_status OFFSET 0) f ON true,
 LATERAL (SELECT NOT readable AND f.document ->> 'state' IN ('following', 'degraded', 'behind')) verdict(closed);
 
--- A table stays closed while Tidemark is down, so the last notice counts however old it is.
+-- A table stays closed while Tidemark is down, so the last posted status counts however old it is.
 CREATE VIEW tidemark.closed_tables AS
 SELECT name, cause, reason, fix, since_lsn, since, posted_at AS reported_at
 FROM tidemark_data.posted_status, json_to_recordset(document::json #> '{closed,tables}')
   AS each_one(name text, cause text, reason text, fix text, since_lsn pg_lsn, since timestamptz);
 
--- The others have no rows without a fresh notice.
+-- The other views have no rows without a fresh status.
 CREATE VIEW tidemark.channels AS
 SELECT channel, lag_ms * interval '1 ms' AS lag, queued_bytes, watermark_lsn, resolved_lsn, node, tables, problem,
        channels_at AS reported_at
@@ -75,5 +76,5 @@ FROM tidemark_data.fresh_status, json_to_recordset(document -> 'copies')
   AS each_one(name text, state text, consistent_lsn pg_lsn, lag_ms int8, read bool, problem text)
 ORDER BY state = 'following', problem IS NULL, name;
 
--- They name tables, hosts and sessions, so they are for those who may see pg_stat_activity.
+-- These views name tables, hosts and sessions, so they are for those who may see pg_stat_activity.
 GRANT SELECT ON tidemark.status, tidemark.closed_tables, tidemark.channels, tidemark.nodes, tidemark.sites, tidemark.copies TO pg_monitor;

@@ -1,4 +1,5 @@
--- For each of these views, the statement that makes it refuse every reader, and rest on no table. It may have no columns.
+-- For each of these views, the statement that makes it refuse every reader, and depend on no table. It may have no
+-- columns.
 SELECT format('CREATE OR REPLACE VIEW %s AS SELECT %s FROM tidemark_data.refusal() AS (%s_tm_refuse bool)', view,
   string_agg(quote_ident(attname), ', ' ORDER BY attnum),
   string_agg(quote_ident(attname) || ' ' || format_type(atttypid, atttypmod)

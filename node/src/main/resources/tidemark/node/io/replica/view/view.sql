@@ -1,12 +1,15 @@
--- The guard does not depend on a row, so it runs even if none matches. A CASE keeps the planner from
--- guessing that the two bounds remove most rows, and hides them from indexes; so the floor, a constant
--- to the planner, leads past the versions that are long dead. The join makes the view refuse writes.
--- Only an old snapshot's plans keep the next condition, by which undo's index passes over the versions
--- that are too new. As an array, the planner takes it to remove almost nothing.
--- Each CASE must cost no more than one operator: PostgreSQL tests the cheapest conditions first, and ours before
--- a reader's of equal cost. So "100 / n > 1" never fails on a version that the reader cannot see.
--- The EXISTS leaves no trace in a plan, but keeps this WHERE apart from the ON of a reader's LEFT JOIN. Since 16
--- the planner would merge the two, and then test the guards only for rows that match.
+-- The view that readers query. It shows the row versions that are current at the consistent LSN.
+--
+-- The guard does not depend on a row, so it runs even if no row matches.
+-- The join with floor() makes the view refuse writes. The floor is a constant to the planner, which lets an index skip
+-- versions that are long dead.
+-- The EXISTS leaves no trace in a plan, but keeps this WHERE apart from the ON of a reader's LEFT JOIN. Since
+-- PostgreSQL 16 the planner would merge the two, and then test the guards only for rows that match.
+-- The condition with is_long_transaction() stays only in the plans of an old snapshot. It lets the undo table's index
+-- skip versions that are too new. Written as an array, it does not lower the planner's row estimate much.
+-- The two bounds are each in a CASE, which keeps the planner from guessing that they remove most rows, and hides them
+-- from indexes. Each CASE must cost no more than one operator: PostgreSQL tests the cheapest conditions first, and ours
+-- before a reader's of equal cost. So "100 / n > 1" never fails on a version that the reader cannot see.
 CREATE SCHEMA IF NOT EXISTS {schema};
 CREATE OR REPLACE VIEW {view} AS
 SELECT {columns} FROM {versions}, tidemark.floor() _tm_floor

@@ -83,7 +83,8 @@ BEGIN
     _named := NULL;
   END;
   IF _named = '{}' AND num_nonnulls(_types, _schemas, _dropped, _dropped_types, _dropped_schemas) = 0 AND _publication IS NOT TRUE THEN
-    -- No table has changed, but a grant, a policy or a function may have. This message has capture read those (see UnreadDdl).
+    -- No table has changed, but a grant, a policy or a function may have. This message makes capture read those
+    -- definitions (see UnreadDdl).
     IF tg_event = 'sql_drop' THEN
       PERFORM FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary LIMIT 1;
     ELSE

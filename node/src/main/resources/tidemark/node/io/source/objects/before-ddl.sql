@@ -1,7 +1,7 @@
 -- Runs at the start of ALTER TABLE and DROP INDEX, for the three commands that cannot wait for their end. $1 is the caller's
 -- search path, $2 the command's tag, $3 the call stack, and $4 the caller's lock timeout.
 -- A trigger is not told what such a command is about, so this reads its text. That only ever closes a table:
--- a wrong guess costs a new copy, and never a wrong answer.
+-- a wrong guess costs a resync, and never a wrong answer.
 #variable_conflict use_column
 DECLARE
   _text text := coalesce(substring($3 FROM '\n(.*)'), ''); -- The first line is the trigger itself.
@@ -68,7 +68,7 @@ BEGIN
       END LOOP;
     ELSIF _action = 'detach' THEN
       -- The first transaction of DETACH CONCURRENTLY hides the partition, and ends without an event.
-      -- The first notice keeps a description from before that commit from opening the parent again. The second gives the reason.
+      -- The first message keeps a description from before that commit from opening the parent again. The second gives the reason.
       PERFORM {name}.announce('Ddl', json_build_object('origin', 'TRIGGER', 'command', $2, 'snapshot', {snapshot},
         'relations', json_build_array(json_build_object('id', _table::int4, 'kind', 'INVISIBLE', 'parents', '{}'::int[]))));
       PERFORM {name}.announce('Close', json_build_object('tables', ARRAY[_table::int4], 'cause', 'DETACHING', 'detail', ''));
@@ -89,7 +89,7 @@ BEGIN
     END IF;
   END LOOP;
 EXCEPTION WHEN OTHERS THEN
-  -- All of this is undone, and the command fares as it would have without it.
+  -- All of this is undone, and the command proceeds as it would have without it.
   IF _locking IS NOT NULL AND SQLSTATE IN ('55P03', '40P01') THEN
     RAISE; -- As the command's own wait would have ended.
   END IF;

@@ -1,4 +1,4 @@
--- What does not stand in the way, but had better be known beforehand.
+-- Warnings that do not prevent a start, each as message, detail and hint.
 SELECT 'the source would retain WAL for Tidemark without limit',
        'max_slot_wal_keep_size is -1, so a long stop or pause could fill its disk.',
        'Choose what it can spare, as in: ALTER SYSTEM SET max_slot_wal_keep_size = ''100GB''; SELECT pg_reload_conf();'

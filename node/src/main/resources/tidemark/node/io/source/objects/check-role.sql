@@ -1,5 +1,6 @@
 -- What this role lacks. The parameters: whether it may replicate, whether it may create event triggers, and the schema
--- of its delegation, if it has one. The installer is the role that will own the footprint; NULL if there is none.
+-- of its delegation, if it has one. The installer is the role that will own Tidemark's objects on the source; NULL if
+-- there is none.
 WITH given(replicates, creates_triggers, delegation) AS (SELECT ?::bool, ?::bool, ?::name),
 rights AS (
   SELECT replicates, coalesce((SELECT nspowner FROM pg_namespace WHERE nspname = delegation),

@@ -1,4 +1,4 @@
--- For the first copy, and for the readings of sequences that a promotion goes by.
+-- Grants what the initial sync needs, and what reading the sequences for a promotion needs.
 DECLARE
   each_table record;
 BEGIN

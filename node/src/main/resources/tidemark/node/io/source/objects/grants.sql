@@ -7,7 +7,7 @@ DO {replicating};
 DO {reading};
 
 -- Reading a table can run its owner's code. So Tidemark reads as a role that has no rights, through temporary objects
--- that it never commits, and that should not set off event triggers.
+-- that it never commits, and that should not fire event triggers.
 DO {sandbox};
 
 -- Only an administrator can create event triggers, or publish the tables of others. These two functions

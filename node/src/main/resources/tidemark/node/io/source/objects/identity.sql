@@ -1,6 +1,6 @@
--- Of a row c of pg_class: what decides whether PostgreSQL lets a published table be updated.
--- "identified": its replica identity makes the WAL say which row a change is to.
--- "publishable": it can be made so. PostgreSQL refuses updates under an identity that has a virtual column.
+-- For a row c of pg_class: what decides whether PostgreSQL lets a published table be updated. "identified": its replica
+-- identity makes the WAL say which row a change is to. "publishable": it can be made so. PostgreSQL refuses updates
+-- under an identity that has a virtual column.
 SELECT has_primary_key,
        CASE c.relreplident WHEN 'f' THEN true WHEN 'd' THEN has_primary_key WHEN 'i' THEN has_identity_index ELSE false END AS identified,
        c.relreplident <> 'f' AND (has_primary_key OR has_identity_index) OR NOT has_virtual_column AS publishable,

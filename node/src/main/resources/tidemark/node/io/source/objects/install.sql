@@ -6,10 +6,13 @@ GRANT USAGE ON SCHEMA {name} TO PUBLIC;
 
 {secret}
 
--- Notices ---------------------------------------------------------------------------------------------------------------
+-- Logical messages
 
--- Writes a notice of kind $2 into the WAL. It begins with the number $1 of the present savepoint, because PostgreSQL streams
--- a message under the id of the whole transaction. Its prefix signs it for this transaction alone, as MessageSignature expects.
+-- Writes a logical message into the WAL. Its content is "savepoint kind json", from $1, $2 and $3, where the kind is
+-- the name of a SourceMessage record. The savepoint's number is included because PostgreSQL streams a message under the
+-- id of the top-level transaction. The message's prefix is a signature that is valid for this transaction alone (see
+-- MessageSignature). A message that cannot be converted to UTF-8 is written as "savepoint Unconverted hex", where hex
+-- encodes "kind json".
 CREATE FUNCTION {name}.write_message(int8, text, json) RETURNS pg_lsn LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
   secret bytea := convert_to({name}.secret(), 'UTF8');
@@ -28,8 +31,9 @@ BEGIN
     RETURN pg_logical_emit_message(true, '{name}_unsigned', ''); -- Capture must not go on as if nothing had changed.
   END IF;
   PERFORM pg_logical_emit_message(true, '{name}_' || encode(sha256(secret || sha256(secret || xid || payload)), 'hex'), payload);
-  -- Logical decoding orders a message by where it ends, and a row by where it begins. If the next record is a row of another
-  -- savepoint, the two tie and can change places. This empty message takes the notice's place in that tie.
+  -- Logical decoding orders a message by where it ends, and a row by where it begins. If the next record is a row of
+  -- another savepoint, the two tie and can change places. This empty message takes the real message's place in that
+  -- tie.
   RETURN pg_logical_emit_message(true, '{name}', '');
 END $body$;
 
@@ -104,8 +108,8 @@ CREATE FUNCTION {name}.describe_common(oid[], oid[], {described}) LANGUAGE plpgs
 CREATE FUNCTION {name}.describe_thoroughly(oid[], oid[], {described}) LANGUAGE plpgsql AS {describe_thoroughly};
 CREATE FUNCTION {name}.describe_types(oid[]) RETURNS json LANGUAGE plpgsql AS {describe_types};
 
--- Values must be spelled as in Tidemark's own sessions. Anyone can turn on debug_print_plan, and plans can have the secret
--- in them, so no message may reach the client.
+-- Values must be formatted as in Tidemark's own sessions. Anyone can turn on debug_print_plan, and plans can have the
+-- secret in them, so no message may reach the client.
 CREATE FUNCTION {name}.after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
   {settings} {text_format} SET client_min_messages = error AS {after_ddl};
 CREATE FUNCTION {name}.examine_command(name[], text, text, text) RETURNS void LANGUAGE plpgsql

@@ -1,4 +1,4 @@
--- Of a row c of pg_class: its RelationState.Kind.
+-- For a row c of pg_class: its RelationState.Kind.
 CASE WHEN {eligible} IS NOT TRUE THEN 'NOT_REPLICATED'
      WHEN c.relkind = 'p' THEN 'PARTITIONED'
      WHEN c.relkind = 'r' AND c.relpersistence = 'p' THEN 'TABLE'

@@ -1,4 +1,5 @@
--- The footprint of this name: its purpose, whether its slot is being read, and all that belongs to it.
+-- Tidemark's installation of this name on the source: the comment on its schema, whether its slot is being read, and a
+-- list of all its objects.
 SELECT coalesce(obj_description(n.oid, 'pg_namespace'), ''),
        EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = name AND active)
          OR EXISTS (SELECT FROM pg_stat_replication WHERE application_name = 'tidemark physical ' || name),

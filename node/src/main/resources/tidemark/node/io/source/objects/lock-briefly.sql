@@ -1,5 +1,6 @@
--- Locks the table $1 in the mode $2 for Tidemark's own transaction, or raises 55P03. Users' statements queue behind a wait for
--- a lock, so that comes last and is short. It holds nothing else meanwhile, or a user's transaction could deadlock with it.
+-- Locks the table $1 in the mode $2 for Tidemark's own transaction, or raises 55P03. Users' statements queue behind a
+-- wait for a lock, so waiting is the last resort and is short. The caller holds no other lock meanwhile, or a user's
+-- transaction could deadlock with it.
 DECLARE
   lock text := format('LOCK ONLY %s IN %s MODE', $1::regclass, $2);
 BEGIN
@@ -13,7 +14,7 @@ BEGIN
   END LOOP;
   IF EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE relation = $1 AND datid = database AND usesysid IS NULL) THEN
     BEGIN
-      -- Autovacuum gives way only to one who has waited for deadlock_timeout.
+      -- Autovacuum cancels itself only for a session that has waited for deadlock_timeout.
       PERFORM set_config('lock_timeout', '5s', true);
       EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', $1::regclass);
       RAISE SQLSTATE 'TM000';

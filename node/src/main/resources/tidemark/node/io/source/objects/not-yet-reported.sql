@@ -1,6 +1,7 @@
 -- The tables among the relations $1 that have changed since this transaction last asked about them, so that a long
--- migration does not describe every table that it has locked at every command. A setting remembers their versions, and
--- a rollback to a savepoint takes it back together with the notices.
+-- migration does not describe every table that it has locked at every command. The setting "reported" remembers their
+-- versions, as a JSON object from OID to version. A rollback to a savepoint reverts the setting together with the
+-- logical messages.
 DECLARE
   reported jsonb := coalesce(nullif(current_setting('{name}.reported', true), ''), '{}');
   changed oid[];

@@ -1,4 +1,4 @@
--- Publishes the tables of suspend-publishing.sql again. One whose rows have not changed meanwhile needs no new copy.
+-- Publishes the tables of suspend-publishing.sql again. One whose rows have not changed meanwhile needs no resync.
 DECLARE
   id oid;
   entry int8;

@@ -1,4 +1,4 @@
--- Runs the statement $1 without setting off the user's event triggers. If that is impossible, as it is before PostgreSQL 17
+-- Runs the statement $1 without firing the user's event triggers. If that is impossible, as it is before PostgreSQL 17
 -- for a trigger that is enabled ALWAYS, it raises TM004, unless $2 says to run it all the same.
 DECLARE
   modes "char"[] := ARRAY(

@@ -13,7 +13,7 @@ BEGIN
     format('ALTER TABLE ONLY %1$s REPLICA IDENTITY %2$s; COMMENT ON TYPE %1$s[] IS %3$L', $1::regclass, $2, note),
     $4 OR NOT has_table_privilege('pg_class', 'UPDATE'));
 EXCEPTION WHEN SQLSTATE 'TM004' OR object_not_in_prerequisite_state OR object_in_use THEN
-  -- ALTER TABLE would set off the user's trigger, or refuses the table, as it does while a partition is being detached.
+  -- ALTER TABLE would fire the user's trigger, or refuses the table, as it does while a partition is being detached.
   IF NOT has_table_privilege('pg_class', 'UPDATE') OR $2 ^@ 'USING' THEN
     RAISE;
   END IF;

@@ -1,7 +1,7 @@
--- Some types and collations and all that they are built from, each after its parts, as the JSON of a UserType record.
--- A domain comes without its constraints: the source has checked the values, and partial rows hold nulls.
--- A type that the replica cannot have gets a stand-in there: a domain over text, under the type's own name.
--- A transaction with an old snapshot can see two versions of a catalog row, hence LIMIT 1.
+-- Some types and collations and all that they are built from, each after its parts, as the JSON of a UserType record. A
+-- domain comes without its constraints: the source has checked the values, and partial rows hold nulls. A type that the
+-- replica cannot have gets a substitute there: a domain over text, under the type's own name. A transaction with an old
+-- snapshot can see two versions of a catalog row, hence LIMIT 1.
 WITH RECURSIVE used(oid, whole, depth) AS (
   SELECT oid, 0::oid, 0 FROM ({roots}) roots(oid) WHERE oid >= 16384
   UNION

@@ -22,7 +22,7 @@ BEGIN
       END IF;
       PERFORM set_config('lock_timeout', '0', true);
       IF has_table_privilege('pg_publication_rel', 'DELETE') THEN
-        -- The last resort of a superuser, who must neither wait for another transaction nor set off the user's trigger.
+        -- The last resort of a superuser, who must neither wait for another transaction nor fire the user's trigger.
         -- The command would delete the same rows.
         WITH gone AS (DELETE FROM pg_publication_rel WHERE prrelid = $1
                       AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = publication) RETURNING oid)

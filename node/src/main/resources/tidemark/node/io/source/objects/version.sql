@@ -1,4 +1,4 @@
--- Of a row c of pg_class: a number that changes with every catalog row that describe.sql reads for it.
+-- For a row c of pg_class: a number that changes with every catalog row that describe.sql reads for it.
 hashtextextended(concat(c.xmin, ' ', c.cmin, ' ',
   ARRAY(SELECT concat(xmin, ' ', cmin) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
   ARRAY(SELECT concat(xmin, ' ', cmin) FROM pg_index WHERE indrelid = c.oid ORDER BY indexrelid),

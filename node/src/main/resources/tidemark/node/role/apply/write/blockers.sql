@@ -1,4 +1,4 @@
--- Who holds the locks that a process is waiting for, but for other lanes, which soon let go.
+-- The sessions that block the given pid, except Tidemark's other apply connections, which release their locks soon.
 SELECT CASE pid WHEN 0 THEN 'a prepared transaction'
        ELSE 'pid ' || pid || coalesce(' (' || nullif(concat_ws(', ', nullif(application_name, ''), 'user ' || usename), '') || ')', '') END
 FROM (SELECT DISTINCT unnest(pg_blocking_pids(?))) holders(pid) LEFT JOIN pg_stat_activity USING (pid)
