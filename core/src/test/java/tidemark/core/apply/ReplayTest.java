@@ -23,7 +23,7 @@ import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 
-/** A table that is copied again gets each transaction once: from the snapshot, or by the replay. */
+/** A table that is resynced gets each transaction once: from the snapshot, or by the replay. */
 class ReplayTest {
   private static final int TABLE = 7;
   private static final long TOKEN = 99;

@@ -136,7 +136,7 @@ final class RecoveryModel {
             .allMatch(c -> holders.stream().anyMatch(copy -> copy.place.shard().holds(c)));
   }
 
-  /** In step, a healthy copy goes on only while all shards of its site do. */
+  /** In in-step mode, a healthy copy goes on only while all shards of its site do. */
   private boolean drains(Copy copy) {
     return copy.building
         || (copy.condition == Condition.HEALTHY

@@ -94,7 +94,10 @@ class WalDecoderFuzzTest {
     return wal.take();
   }
 
-  /** Feeds pieces of random size, and returns the messages up to the first doubt. */
+  /**
+   * Feeds pieces of random size, and returns the messages up to the first record that cannot be
+   * decoded.
+   */
   private static List<ByteBuffer> decode(byte[] wal, Fuzzer fuzzer) {
     return Fuzzer.decoded(wal, () -> decodeUnwatched(wal, fuzzer)).orElseThrow();
   }

@@ -20,7 +20,7 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Scratch;
 
-/** {@code check} and {@code plan} change nothing, and foretell what the first start will do. */
+/** {@code check} and {@code plan} change nothing, and predict what the first start will do. */
 class CheckAndPlanTest {
 
   /** What a database holds, with the numbers that differ from one start to the next taken out. */

@@ -205,7 +205,7 @@ class CommandLineTest {
   }
 
   /**
-   * Runs a command that must end with exit code 2 and leave no data directory. Returns its words.
+   * Runs a command that must end with exit code 2 and leave no data directory. Returns its output.
    */
   private static String refused(String... arguments) {
     try (Scratch scratch = Scratch.create("command")) {

@@ -25,7 +25,7 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.node.Json;
 
-/** What is too new to be read is refused in words, and is left as it was. */
+/** A format that is too new to be read is refused with a clear error, and is left unchanged. */
 class OtherReleasesTest {
   private static final byte[] FROM_THE_FUTURE = new ByteWriter(8).int8(99).int8('?').withChecksum();
   private static final String NEWER = "is from a newer release of Tidemark";

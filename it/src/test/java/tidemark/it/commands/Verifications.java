@@ -12,7 +12,7 @@ import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.node.Json;
 
-/** Runs {@code verify}, and gives it something to find. */
+/** Runs {@code verify}, and tampers with rows so that it has differences to find. */
 final class Verifications {
 
   private Verifications() {}

@@ -94,7 +94,7 @@ class VerifyAcrossChangesTest {
     ChildProcess verify;
     try (Connection locker = source.connect();
         Statement statement = locker.createStatement()) {
-      // Its copies have their snapshots by the time that it reads the first table.
+      // By the time that verify reads the first table, it has its snapshots of the copies.
       ChildProcess run = replication.run();
       run.pause();
       verify = replication.cluster().command("verify", "--json");

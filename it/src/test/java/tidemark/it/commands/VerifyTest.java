@@ -77,7 +77,7 @@ class VerifyTest {
       assertThat(same.findValuesAsText("lsn")).containsOnly(same.findValue("lsn").asText());
 
       tamper(replica, "items", "UPDATE %s SET v = 2 WHERE k = 1");
-      // From 18 on the log carries stored columns, and the replica works out only virtual ones.
+      // From 18 on the WAL carries stored columns, and the replica works out only virtual ones.
       String computed = pairing.from.major() >= 18 ? "half" : "twice";
       tamper(replica, "items", "UPDATE %s SET note = NULL WHERE k = 2");
       tamper(replica, "items", "UPDATE %s SET k = -3 WHERE k = 3");
@@ -136,7 +136,7 @@ class VerifyTest {
     }
   }
 
-  /** It sorts and spells otherwise than the source. */
+  /** The replica sorts and formats values differently from the source. */
   private static Database newDatabaseThatDiffers(Pairing pairing) {
     Database replica = new Database(Servers.newDatabase(pairing.to).port(), "sorted_otherwise");
     new Database(replica.port(), "postgres")

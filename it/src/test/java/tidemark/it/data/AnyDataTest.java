@@ -45,9 +45,9 @@ class AnyDataTest {
   }
 
   /**
-   * A story in {@code data/} makes its tables before Tidemark starts; each "then" in it is one
-   * transaction. It is told three times, in three schemas, since a change takes another way when it
-   * is batched with others or is streamed.
+   * A script in {@code data/} creates its tables before Tidemark starts; each "then" in it begins
+   * one transaction. It is run three times, in three schemas, since a change takes a different path
+   * when it is batched with others or is streamed.
    */
   @SideBySide
   @ParameterizedTest
@@ -120,7 +120,8 @@ class AnyDataTest {
   void theFourSumsOfPgbenchAreEqualInEveryRead(Pairing pairing) {
     Database source = Servers.newDatabase(pairing.from);
     Pgbench.initialize(source);
-    // The clients are at work while the history gets its replica identity, and during the copy.
+    // The clients are at work while the history gets its replica identity, and during the initial
+    // sync.
     try (Pgbench pgbench = new Pgbench(source);
         Pairing.Running running = pairing.start(source)) {
       Replication replication = running.replication();
@@ -158,7 +159,7 @@ class AnyDataTest {
     replication.assertSame();
   }
 
-  /** All the stories in one transaction, which is in the replica's stage before it commits. */
+  /** All the scripts in one transaction, which is staged on the replica before it commits. */
   private static void tellStreamed(Pairing.Running running) throws SQLException {
     Replication replication = running.replication();
     try (Connection connection = replication.source().connect();

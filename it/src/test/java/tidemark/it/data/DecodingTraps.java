@@ -90,7 +90,7 @@ final class DecodingTraps {
     source.execute(tally("committed first"));
     slow.execute("DELETE FROM tally WHERE what = 'committed first'");
     try {
-      // These rows share one record of the log.
+      // These rows share one record of the WAL.
       slow.getConnection()
           .unwrap(PGConnection.class)
           .getCopyAPI()

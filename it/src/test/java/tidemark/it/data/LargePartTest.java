@@ -17,7 +17,10 @@ import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 
-/** The versions that a large part replaces take another way to the undo table than a few do. */
+/**
+ * A large part moves replaced row versions to the undo table by a different path than a small part
+ * does.
+ */
 class LargePartTest {
   private static final String SCHEMA =
       """

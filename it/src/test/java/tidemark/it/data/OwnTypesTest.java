@@ -28,7 +28,7 @@ class OwnTypesTest {
           "type public.level is kept as text: the extension pg_logicalinspect cannot be installed",
           "public.rows.n");
 
-  /** The types come with the first copy on one server, and by DDL on shards. */
+  /** The types come with the initial sync on one server, and by DDL on shards. */
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"NEW_TO_OLD", "NEW_TO_OLD_SHARDS"})

@@ -24,7 +24,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.role.gate.publish.PublishSession;
 
-/** Work that Tidemark leaves out for speed is really left out, and no promise depends on it. */
+/** Work that Tidemark skips for speed is really skipped, and no promise depends on it. */
 class ShortCutsTest {
   private static final String TABLES =
       "CREATE TABLE busy (k int PRIMARY KEY); CREATE TABLE quiet (k int PRIMARY KEY)";
@@ -63,7 +63,7 @@ class ShortCutsTest {
     }
   }
 
-  /** As after a crash that took commits back, of which the workers do not know yet. */
+  /** As after a crash that lost commits, which the workers have not noticed yet. */
   @SideBySide
   @Test
   void theReplicaPublishesNothingThatItsOwnRowsDoNotBearOut() throws Exception {

@@ -80,7 +80,7 @@ class TablesTest {
       first.catchUp();
       try (Replication second = Replication.between(source, Servers.newDatabase())) {
         second.catchUp();
-        // Both publications have to let go of it.
+        // Both publications have to drop the table.
         source.execute("ALTER TABLE dropped SET UNLOGGED", "DROP TABLE dropped");
         destroy(first);
         second.assertSameAfter("INSERT INTO bag VALUES (1), (1); UPDATE bag SET v = 2");
@@ -104,7 +104,7 @@ class TablesTest {
       reader.execute("BEGIN; TABLE b");
       try (Replication replication = Replication.between(source, Servers.newDatabase())) {
         eventually(() -> assertThat(replication.run().log()).contains("to be unlocked"));
-        // Were both tables locked in one transaction, this would close a circle.
+        // If both tables were locked in one transaction, this would be a deadlock.
         reader.execute("TABLE a");
         source.execute("INSERT INTO b VALUES (1); UPDATE b SET v = 2; UPDATE a SET v = 2");
         reader.execute("COMMIT");

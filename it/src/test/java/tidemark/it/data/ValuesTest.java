@@ -20,7 +20,10 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 
-/** Whatever a table is called, is keyed by or holds, it arrives unchanged, by copy and by log. */
+/**
+ * Whatever a table's name, key and values are, they arrive unchanged, both by the initial sync and
+ * by streaming.
+ */
 class ValuesTest {
 
   /** Built-in types that no column of {@code everything} has, but for those that take no input. */
@@ -171,7 +174,8 @@ class ValuesTest {
             "ALTER TABLE docs ALTER a SET STORAGE EXTERNAL, ALTER b SET STORAGE EXTERNAL",
             "INSERT INTO docs SELECT k, 0, repeat(k || '\"\\', 3000), repeat(k || '  ', 3000) FROM generate_series(1, 40) k")) {
       replication.assertSame();
-      // While it is away changes pile up, so that several to one row share a batch.
+      // While Tidemark is stopped changes pile up, so that several changes to one row share a
+      // batch.
       replication.run().kill();
       replication
           .source()

@@ -117,7 +117,7 @@ class DdlBacklogTest {
         states.put(replication.sourceLsn(), contents(session));
       }
     }
-    // Nothing is published while this row is locked, so all can still be taken back.
+    // Nothing is published while this row is locked, so all can still be reverted.
     try (OpenTransaction holder =
         OpenTransaction.on(replica, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")) {
       finish(replication.cluster().command("resume"), 0);

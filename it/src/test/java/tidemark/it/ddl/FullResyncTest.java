@@ -24,9 +24,7 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 
-/**
- * When the WAL can no longer be followed, {@code resync --all} copies the tables again in place.
- */
+/** When the WAL can no longer be followed, {@code resync --all} resyncs the tables in place. */
 class FullResyncTest {
   private static final String MORE_TABLES =
       """

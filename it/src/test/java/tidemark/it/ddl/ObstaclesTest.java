@@ -22,7 +22,9 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 
-/** What cannot be followed holds the replica or closes the table, and says so. */
+/**
+ * A change that cannot be replicated stops the replica or closes the table, and the status says so.
+ */
 class ObstaclesTest {
 
   @SideBySide
@@ -173,7 +175,7 @@ class ObstaclesTest {
         replication.assertSameAfter(
             "ALTER TABLE t ADD d int DEFAULT 1", "ALTER TABLE t ALTER c TYPE varchar(9)");
       }
-      // This change has the table copied again, which replaces its storage.
+      // This change causes a resync of the table, which replaces its storage.
       try (OpenTransaction reader =
           OpenTransaction.on(replication.replica(), "CREATE TEMP TABLE own (whole t)")) {
         replication.source().execute("ALTER TABLE t ALTER d TYPE int8");

@@ -39,7 +39,7 @@ class OldSnapshotsTest {
             .as("a small table is truncated under its readers")
             .isEqualTo(2);
 
-        // So soon after a TRUNCATE, the table's new filenode may make it be copied again.
+        // So soon after a TRUNCATE, the table's new filenode may cause a resync.
         source.execute("ALTER TABLE t ADD c int");
         replication.awaitOpen();
         replication.assertSame();

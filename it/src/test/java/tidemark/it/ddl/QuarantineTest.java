@@ -31,7 +31,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 
-/** A failure on the replica closes one table and its ancestors, and they open by themselves. */
+/** A failure on the replica closes one table and its ancestors, and they reopen automatically. */
 class QuarantineTest {
   /** Such a row just fits a page on the source, and not with the replica's two extra columns. */
   private static final String FULL_ROW =
@@ -196,7 +196,7 @@ class QuarantineTest {
       replication.assertSame();
     }
 
-    /** In the first copy, and again later. */
+    /** During the initial sync, and again later. */
     void aRowThatDoesNotFit() {
       assertClosed("row is too big", "full_page");
       replication.source().execute("TRUNCATE full_page");
@@ -341,7 +341,7 @@ class QuarantineTest {
     }
 
     /**
-     * A table can close once more for a copy that was asked for before it opened. Only an error
+     * A table can close once more for a resync that was requested before it reopened. Only an error
      * that tells a reader to try again is tried again.
      */
     private String firstAnswer(String query) {

@@ -25,7 +25,7 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 
-/** A table is copied again on request, and neither the other tables nor the source wait for it. */
+/** A table is resynced on request, and neither the other tables nor the source wait for it. */
 class ResyncTest {
 
   @SideBySide

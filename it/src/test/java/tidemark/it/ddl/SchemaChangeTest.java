@@ -121,7 +121,9 @@ class SchemaChangeTest {
                 .isEmpty());
   }
 
-  /** The queues are lost too, so capture has to find the catalog of its place in the replica. */
+  /**
+   * The queues are lost too, so capture has to find the catalog for its start LSN in the replica.
+   */
   @SideBySide
   @Test
   void changesMadeWhileTidemarkIsDownAreFollowed() throws IOException {

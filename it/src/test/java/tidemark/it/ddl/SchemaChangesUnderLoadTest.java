@@ -25,8 +25,9 @@ import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 
 /**
- * Revisions of every weight come in among transfers, while nodes are killed. Each transaction keeps
- * the books balanced across its revision, so a reader that saw one apart from the other would know.
+ * Schema changes of every size run among transfers, while nodes are killed. Each transaction keeps
+ * the books balanced across its schema change, so a reader that saw the change without the rows, or
+ * the reverse, would notice.
  */
 @StartsEarly
 class SchemaChangesUnderLoadTest {
@@ -105,8 +106,7 @@ class SchemaChangesUnderLoadTest {
           replication.run().kill();
           for (String encodedChange : SCHEMA_CHANGES) {
             books.handOverRegardless(MOST_UNSEEN * 2 / 3);
-            // One of them has the accounts copied again, which would hide a handover that went
-            // wrong.
+            // One of the changes resyncs the accounts, which would hide a handover that went wrong.
             if (revised) {
               source.execute("BEGIN; " + encodedChange + "; COMMIT");
             }
@@ -125,7 +125,10 @@ class SchemaChangesUnderLoadTest {
     }
   }
 
-  /** Each revision meets a crash of some server, which stays away if it has a spare. In step. */
+  /**
+   * Each schema change coincides with a crash of some server, which stays down if it has a spare.
+   * In in-step mode.
+   */
   @SideBySide
   @ParameterizedTest
   @CsvSource({"1, 1, 0, 100ms", "2, 2, 2, 16MB"})

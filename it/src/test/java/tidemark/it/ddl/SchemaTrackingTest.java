@@ -312,7 +312,7 @@ class SchemaTrackingTest {
     source.execute("DROP TABLE scaled, " + String.join(", ", bodies.keySet()));
   }
 
-  /** A copy computes the column on the source, before any replica has judged its function. */
+  /** A sync computes the column on the source, before any replica has checked its function. */
   @Test
   void aCopyDoesNotRunAGeneratedColumnsFunctionWithTidemarksRights() throws SQLException {
     source.execute(

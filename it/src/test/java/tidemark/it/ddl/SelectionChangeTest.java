@@ -10,7 +10,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.Database;
 
-/** {@code include} and {@code exclude} can change without a new copy of the other tables. */
+/** {@code include} and {@code exclude} can change without a resync of the other tables. */
 class SelectionChangeTest {
   @Test
   void tablesComeAndGoWhileTheOthersStayReadable() {

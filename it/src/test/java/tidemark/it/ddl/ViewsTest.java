@@ -70,7 +70,7 @@ class ViewsTest {
     }
   }
 
-  /** The row is planted as a worker leaves it that is ahead of the consistent LSN. */
+  /** The row is inserted as a worker would leave it that is ahead of the consistent LSN. */
   private static void conditionsDoNotMeetUnpublishedRows(Pairing.Running running) {
     for (Database copy : running.copies()) {
       String current =

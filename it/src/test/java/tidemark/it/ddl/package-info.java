@@ -1,2 +1,2 @@
-/** Schema changes take effect at their own LSN, or hold the replica and say why. */
+/** Schema changes take effect at their own LSN, or stop the replica and say why. */
 package tidemark.it.ddl;

@@ -34,7 +34,7 @@ final class Census implements AutoCloseable {
   List<LedgerMetadata> ledgers() throws Exception {
     List<LedgerMetadata> ledgers = new ArrayList<>();
     for (long id : client.newListLedgersOp().execute().get().toIterable()) {
-      // One that fails has just been trimmed.
+      // A ledger that cannot be opened has just been trimmed.
       client.getLedgerMetadata(id).thenAccept(ledgers::add).exceptionally(gone -> null).get();
     }
     return ledgers;

@@ -17,7 +17,7 @@ class EmptyDiskTest {
     try (LoadedCluster run = new LoadedCluster("3xcoordination+queue,capture+gate,apply", "16kB")) {
       run.kill("apply1");
       run.node("queue1").stop();
-      run.awaitReleased(1500); // Meanwhile, new ledgers have only two copies.
+      run.awaitReleased(1500); // Meanwhile, new ledgers have only two replicas.
 
       for (String name : new String[] {"queue1", "queue2", "queue3"}) {
         run.kill(name);

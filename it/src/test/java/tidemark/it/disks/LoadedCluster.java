@@ -106,7 +106,7 @@ final class LoadedCluster implements AutoCloseable {
     cluster.awaitLsn(source.end(), TIMEOUT);
   }
 
-  /** Waits until this many more are in the queues, and no longer in the source's log. */
+  /** Waits until this many more are in the queues, and no longer in the source's WAL. */
   void awaitReleased(int transactions) {
     awaitCommitted(transactions);
     var end = source.end();

@@ -12,7 +12,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import tidemark.lab.StartsEarly;
 
-/** One copy of the queues, with nothing to catch up from but the source. */
+/** Queues with a replication factor of 1, which can recover lost frames only from the source. */
 @StartsEarly
 class LoneCopyTest {
   @Test

@@ -50,7 +50,7 @@ final class StockServers implements AutoCloseable {
     }
   }
 
-  /** The bookies and the test come in by this way. Tidemark is not told of it. */
+  /** The bookies and the test connect on this port. Tidemark is not told of it. */
   String plainAddress() {
     return "127.0.0.1:" + plainPort;
   }

@@ -28,9 +28,10 @@ import tidemark.lab.rig.Site;
 import tidemark.node.status.Status;
 
 /**
- * A closed table is named wherever one looks, and a site that is set to wait for it stays at the
- * last whole state. One replicator, in step and with small queues, feeds a site that goes on and
- * four that wait: three lone servers, and shards behind a head.
+ * A closed table is named by every monitoring interface, and a site that is set to wait for it
+ * stays at the last LSN without a closed table. One replicator, in in-step mode and with small
+ * queues, feeds a site that goes on and four that wait: three single servers, and shards behind a
+ * head.
  */
 @StartsEarly
 class ClosedTablesTest {
@@ -38,7 +39,7 @@ class ClosedTablesTest {
   private static final String LSN = "SELECT tidemark.consistent_lsn()";
 
   /**
-   * {@code holds} is larger than the queues, so a site that took none of its copy would block it.
+   * {@code holds} is larger than the queues, so a site that took none of its resync would block it.
    */
   private static final String[] SCHEMA = {
     "CREATE TABLE holds (id int PRIMARY KEY, paper text)",
@@ -175,7 +176,7 @@ class ClosedTablesTest {
     URI page = cluster.page("run");
     assertThat(refusal(replica, "TABLE holds")).isEqualTo("40001");
     eventually(() -> assertThat(status(page).closed().tables().get(0).reason()).contains("_tm_"));
-    // Its first words, which no format has to escape.
+    // The first words of the reason, which no format has to escape.
     String fix = status(page).closed().tables().get(0).fix().replaceFirst("[^\\w ].*", "");
     assertThat(fix).contains(" ");
     assertThat(finish(cluster.command("wait", "--whole", "--timeout=1s"), 1))

@@ -142,7 +142,7 @@ class PromotionTest {
         LocalCluster cluster = replication.cluster();
         replication.assertSame();
         eventually(() -> assertThat(refusal(spare, "TABLE a")).isEmpty());
-        // The snapshot for the new copy has to wait for this transaction.
+        // The snapshot for the resync has to wait for this transaction.
         statement.execute("BEGIN; INSERT INTO b VALUES (1); UPDATE a SET v = v + 1");
         finish(cluster.command("resync", "a", "--no-wait"), 0);
         eventually(() -> assertThat(refusal(spare, "TABLE a")).isEqualTo("40001"));
@@ -163,7 +163,7 @@ class PromotionTest {
     }
   }
 
-  /** Its connections are dropped as a killed process's are. */
+  /** The promotion's connections are dropped, as a killed process's are. */
   private static Optional<PromotionReport> promoteUntilANewStep(Database front, Set<String> reached)
       throws Exception {
     ProgressListener crashing =

@@ -96,7 +96,9 @@ class SourceLostTest {
     }
   }
 
-  /** The proof that spares the scan needs one look below the final LSN, and one above it. */
+  /**
+   * Skipping the scan needs one reading of the definitions below the final LSN, and one above it.
+   */
   private static Connection holdCounterOnceDefinitionsAreRead(Replication replication)
       throws SQLException {
     awaitDefinitions(replication, replication.replica());

@@ -34,7 +34,7 @@ final class Trading implements AutoCloseable {
       FROM counter
       """;
 
-  /** The log's end before and after a day's commit. */
+  /** The WAL's end before and after a day's commit. */
   private record Span(Lsn before, Lsn after) {}
 
   private final Postgres.Version version;

@@ -33,7 +33,7 @@ class HeadAheadOfItsLsnTest {
       CREATE TABLE untouched (k int PRIMARY KEY)
       """;
 
-  /** Its own inverse. */
+  /** Running this twice restores the original names. */
   private static final String SWAP =
       """
       ALTER TABLE blue RENAME TO cyan; ALTER TABLE green RENAME TO blue; ALTER TABLE cyan RENAME TO green;

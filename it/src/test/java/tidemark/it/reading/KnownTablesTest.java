@@ -129,7 +129,7 @@ class KnownTablesTest {
         Replication replication = replicate(site);
         Connection writer = replication.source().connect()) {
       replication.catchUp();
-      // The copy has to wait for this transaction.
+      // The initial sync has to wait for this transaction.
       state(writer, "BEGIN; INSERT INTO t VALUES (1, 'up')");
       Site.Server server = site.servers().get(0);
       server.postgres().halt();
@@ -147,7 +147,7 @@ class KnownTablesTest {
                   .isEqualTo("40001"));
 
       state(writer, "COMMIT");
-      // The copy begins by ending the sessions that hold a snapshot.
+      // The initial sync begins by ending the sessions that hold a snapshot.
       assertThat(statesUntilAnswered(server.database(), "TABLE t"))
           .allMatch(state -> state.matches("|40001|57P01|08..."));
       replication.assertSame();

@@ -36,7 +36,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.lab.workload.Workload;
 
-/** A copy that has no peer left is filled from the source again, while the load goes on. */
+/** A copy that has no peer left is rebuilt from the source, while the load goes on. */
 @StartsEarly
 class RebuildTest {
   /** The batch is still open, and partly staged, when the copy is lost. */
@@ -199,7 +199,7 @@ class RebuildTest {
                 "TRUNCATE scratch; INSERT INTO scratch SELECT generate_series(1, %d)".formatted(n),
                 "UPDATE t SET w = w + 1 WHERE k %% 50 = %d %% 50".formatted(n));
             if (n <= 12) {
-              // The second default rewrites the table, which is then copied again by itself.
+              // The second default rewrites the table, which is then resynced automatically.
               source.execute(
                   "ALTER TABLE t ADD c%d float8 DEFAULT %s"
                       .formatted(n, n % 3 == 0 ? "random()" : "1"));

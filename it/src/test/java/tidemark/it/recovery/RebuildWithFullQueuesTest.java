@@ -19,11 +19,12 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Site;
 
-/** A copy is lost or given up while the queues are at their cap, and is still filled again. */
+/** A copy is lost or given up while the queues are at their cap, and is still rebuilt. */
 class RebuildWithFullQueuesTest {
 
   /**
-   * The snapshot lies many caps beyond capture. In step, the other shard's frames fill them too.
+   * The snapshot is many times the queue cap ahead of capture. In in-step mode, the other shard's
+   * frames fill the queues too.
    */
   @SideBySide
   @ParameterizedTest

@@ -44,7 +44,8 @@ class RestartTest {
             List.of(
                 "has started as", "creating a replication slot", "copying 3 tables", "copied ")) {
           int seen = run.log().length();
-          // A kill that came late may have let the copy finish, and then it is not made again.
+          // A kill that came late may have let the initial sync finish, and then it is not
+          // repeated.
           Wait.until(
               TIMEOUT,
               () -> Stream.of(phase, "following").anyMatch(run.log().substring(seen)::contains));
@@ -153,7 +154,7 @@ class RestartTest {
       Database source = server.createDatabase("source");
       source.execute("CREATE TYPE mood AS ENUM ('good')", "CREATE TABLE t (m mood PRIMARY KEY)");
       Database replica = server.createDatabase("replica");
-      // Lets the copy create its type and view, and then fails it each time.
+      // Lets the initial sync create its type and view, and then makes it fail each time.
       replica.execute(
           "CREATE FUNCTION fail() RETURNS event_trigger LANGUAGE plpgsql AS"
               + " $$ BEGIN IF to_regclass('public.t') IS NOT NULL THEN RAISE 'no index'; END IF; END $$",

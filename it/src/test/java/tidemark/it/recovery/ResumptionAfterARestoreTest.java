@@ -19,7 +19,9 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.Postgres;
 
-/** A first copy does not keep its pieces if the source has been set back meanwhile. */
+/**
+ * An initial sync does not keep its pieces if the source has been restored from a backup meanwhile.
+ */
 class ResumptionAfterARestoreTest {
 
   /** After the restore, the update takes the very id and place that the lost one had. */
@@ -70,7 +72,9 @@ class ResumptionAfterARestoreTest {
     }
   }
 
-  /** Sets the source back while the copy is half done, and has it take another course. */
+  /**
+   * Restores the source while the initial sync is half done, and then writes different data to it.
+   */
   private static void assertSameAfterARestore(Replication replication, Postgres server, Disk disk) {
     Database source = replication.source();
     Database replica = replication.replica();

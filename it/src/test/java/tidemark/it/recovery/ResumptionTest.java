@@ -32,7 +32,10 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 
-/** A first copy that is cut short goes on where it was, though the source has not stood still. */
+/**
+ * An initial sync that is interrupted resumes where it was, although the source has changed
+ * meanwhile.
+ */
 @StartsEarly
 class ResumptionTest {
   private static final int ROWS = 40_000;
@@ -63,7 +66,7 @@ class ResumptionTest {
         try (SteadyWriter traffic = traffic(source)) {
           awaitStopped(first);
           assertProgressIsShown(replication);
-          if (shards == 1) { // A head is set up only once its shards are whole.
+          if (shards == 1) { // A head is set up only once its shards are synced.
             String state = "SELECT state FROM tidemark.status";
             eventually(() -> assertThat(replication.replica().value(state)).isEqualTo("copying"));
           }
@@ -97,7 +100,10 @@ class ResumptionTest {
         .doesNotContain("copying it starts over", "restored", "\tat ");
   }
 
-  /** Tidemark, the first copy, the source, and Tidemark again while the indexes are built. */
+  /**
+   * Crashes Tidemark, a shard's first copy, the source, and Tidemark again while the indexes are
+   * built.
+   */
   private static void crashEachInTurn(
       Replication replication, Postgres server, Site site, SteadyWriter traffic) {
     Database source = replication.source();

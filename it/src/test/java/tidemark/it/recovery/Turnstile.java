@@ -8,7 +8,7 @@ import java.sql.SQLException;
 import tidemark.core.ProblemException;
 import tidemark.lab.rig.Database;
 
-/** Holds a first copy between two of its pieces, so that a test can crash it there. */
+/** Holds an initial sync between two of its pieces, so that a test can crash it there. */
 final class Turnstile {
   /**
    * Few rows to a page, so that the first two tables have several pieces. The tables are copied in
@@ -78,9 +78,9 @@ final class Turnstile {
   }
 
   /**
-   * Repeats the statements until their assertions hold. Each new attempt at the copy ends all
-   * sessions that hold a snapshot, as it must, and so now and then one of the test's own. Only that
-   * failure is passed over.
+   * Repeats the statements until their assertions hold. Each new attempt at the initial sync ends
+   * all sessions that hold a snapshot, as it must, and so now and then one of the test's own. Only
+   * that failure is passed over.
    */
   static void eventuallyOnTheCopy(Runnable statements) {
     eventually(

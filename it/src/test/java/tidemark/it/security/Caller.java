@@ -24,7 +24,7 @@ import javax.net.ssl.X509ExtendedKeyManager;
 import org.apache.zookeeper.util.PemReader;
 import tidemark.node.base.security.CertificateFolder;
 
-/** Someone who calls at a port: in the clear, or with TLS and whatever certificate they have. */
+/** A raw client of a port: in plain text, or with TLS and any certificate. */
 record Caller(String name, Optional<SSLContext> tls) {
   static final Caller PLAIN = new Caller("a client without TLS", Optional.empty());
 
@@ -82,7 +82,7 @@ record Caller(String name, Optional<SSLContext> tls) {
     } catch (SocketTimeoutException | ConnectException e) {
       throw e;
     } catch (IOException e) {
-      // Hung up rudely.
+      // The other side reset the connection.
     }
     return answer.toString();
   }

@@ -112,7 +112,9 @@ class ConnectionsTest {
     tls.close();
   }
 
-  /** {@code ANN} is her host, name and password, and {@code PGPORT} is always set. */
+  /**
+   * {@code ANN} stands for that user's host, name and password, and {@code PGPORT} is always set.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -66,7 +66,7 @@ class SandboxTest {
           .hasValueSatisfying(problem -> assertThat(problem.hint()).contains("tidemark grants"));
       checkSequences(open(scope, source, "postgres"), source);
       assertThat(source.value("SELECT is_called FROM audited")).isEqualTo("f");
-      // The sessions that have read her table are still there.
+      // The sessions that have read the user's table are still there.
       source.execute(
           "REASSIGN OWNED BY mallory TO postgres; REVOKE ALL ON SCHEMA public FROM mallory");
       assertThat(source.rows("SELECT FROM pg_proc WHERE proname ~ '^tidemark_read'")).isEmpty();
@@ -76,7 +76,7 @@ class SandboxTest {
     }
   }
 
-  /** She keeps putting a view in the place of her sequences while they are being read. */
+  /** The owner keeps replacing the sequences with a view while they are being read. */
   private static void checkSequences(Session session, Database source) throws SQLException {
     source.execute(
         """

@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/** Strangers' connections, which stay open until this is closed or the other side ends them. */
+/**
+ * Connections without a certificate, which stay open until this is closed or the other side ends
+ * them.
+ */
 final class Siege implements AutoCloseable {
   /** Enough that one megabyte for each would exhaust a node's memory. */
   static final int CROWD = 600;
@@ -38,7 +41,7 @@ final class Siege implements AutoCloseable {
     }
   }
 
-  /** Announces the largest length that ZooKeeper believes, at {@code offset}, and sends no more. */
+  /** Announces the largest length that ZooKeeper accepts, at {@code offset}, and sends no more. */
   void promises(int port, int offset) {
     byte[] promise = ByteBuffer.allocate(offset + 4).putInt(offset, MEGABYTE - 1).array();
     for (int i = 0; i < CROWD; i++) {

@@ -34,7 +34,9 @@ import tidemark.node.base.security.CertificateFolder;
 import tidemark.node.io.cluster.Message;
 import tidemark.node.io.cluster.ReplicatorIdentity;
 
-/** A cluster under the bank's load and the checker's eye, with strangers at every port. */
+/**
+ * A cluster under the bank's load and the checker's reads, with unauthorized clients at every port.
+ */
 @StartsEarly
 class StrangersTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -155,14 +157,18 @@ class StrangersTest {
     }
   }
 
-  /** Speaks each port's own protocol. A member shows that the words are right. */
+  /**
+   * Speaks each port's own protocol. The same request with a node's certificate shows that the
+   * request is valid.
+   */
   private void knock(Caller caller, NodeConfig leader, boolean welcome) throws IOException {
     byte[] status =
         Bytes.concat(
             Caller.framed(ReplicatorIdentity.of(config).introduction().encode()),
             Caller.framed(new Message.StatusRequest().encode()));
     byte[] voter = ByteBuffer.allocate(8).putLong(99).array();
-    byte[] line = "srvr\n".getBytes(US_ASCII); // TLS judges nothing shorter than its header.
+    byte[] line =
+        "srvr\n".getBytes(US_ASCII); // TLS rejects nothing that is shorter than its record header.
     int wait = welcome ? 300 : 8000;
     assertThat(
             List.of(
@@ -227,7 +233,10 @@ class StrangersTest {
     siege.promises(leader.quorumPort(), 12);
   }
 
-  /** Restarted members must hear from the third, whose election port has a queue of idlers. */
+  /**
+   * Restarted members must hear from the third, whose election port has a queue of idle
+   * connections.
+   */
   private void electBehindIdlers(Siege siege, LocalCluster cluster, Caller member) {
     assertThat(cluster.nodes()).allMatch(ChildProcess::isAlive);
     cluster.node("coordination2").kill();

@@ -19,7 +19,7 @@ import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 
-/** A backlog is decoded in stretches, by several sessions, and nothing falls between them. */
+/** A backlog is decoded in ranges, by several sessions, and nothing falls between them. */
 class BacklogTest {
   private static final String TABLES =
       "CREATE TABLE t (k serial PRIMARY KEY, v text); CREATE TABLE n (k int PRIMARY KEY, v int);"
@@ -115,7 +115,7 @@ class BacklogTest {
         replication.catchUp();
         replication.assertSameAfter(WRITES);
 
-        // Over a minute's worth for this link, and beyond that a long log.
+        // Over a minute's worth for this link, and beyond that a long WAL.
         proxy.set(CuttableProxy.Cut.SLOW);
         source.execute(WRITES.replace("VALUES (i)", "VALUES (repeat('x', 150000))"));
         writeSegments(source, 18);
@@ -177,7 +177,7 @@ class BacklogTest {
     return source;
   }
 
-  /** A backlog is measured in bytes of log, which come cheaply in segments of 16 MB. */
+  /** A backlog is measured in bytes of WAL, which come cheaply in segments of 16 MB. */
   private static void writeSegments(Database source, int segments) {
     for (int i = 0; i < segments; i++) {
       source.execute(WRITES, "SELECT pg_switch_wal()");

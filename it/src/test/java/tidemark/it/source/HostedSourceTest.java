@@ -88,7 +88,7 @@ class HostedSourceTest {
     service.execute("app", TABLES);
   }
 
-  /** Follows a migration, of which one step makes Tidemark copy a table again. */
+  /** Follows a migration, of which one step makes Tidemark resync a table. */
   private static Replication replicate(HostedService service, String role, Database replica) {
     LocalCluster cluster =
         Replication.usual(LocalCluster.between(service.uri(role), replica)).start();

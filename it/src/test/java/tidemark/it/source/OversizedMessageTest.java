@@ -75,7 +75,7 @@ class OversizedMessageTest {
     assertThat(replication.run().log()).contains("decoding a backlog");
   }
 
-  /** Tidemark's own notices can be large too, and must not be dropped. */
+  /** Tidemark's own logical messages can be large too, and must not be dropped. */
   private static void sendALargeLogicalMessage(Replication replication) {
     replication
         .source()

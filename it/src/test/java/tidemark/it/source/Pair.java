@@ -51,7 +51,7 @@ final class Pair implements AutoCloseable {
         .formatted(standby.port(), primary.port(), NAME);
   }
 
-  /** A slot is copied for good only once the original has caught up with the standby. */
+  /** A slot is synchronized permanently only once the original has caught up with the standby. */
   void awaitSlotOnStandby() {
     standby.configure(Map.of("sync_replication_slots", "on"));
     standby.database(NAME).execute("SELECT pg_reload_conf()");

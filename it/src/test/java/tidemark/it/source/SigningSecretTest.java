@@ -24,7 +24,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.Source;
 
-/** The secret that signs notices stays the same, stays private, and is in nobody's way. */
+/** The secret that signs logical messages stays the same, stays private, and is in nobody's way. */
 class SigningSecretTest {
   private static final String OBJECTS_SCHEMA = "tidemark_0123456789ab_1";
   private static final String VIEW = OBJECTS_SCHEMA + ".signing_secret";

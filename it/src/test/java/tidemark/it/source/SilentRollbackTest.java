@@ -93,7 +93,10 @@ class SilentRollbackTest {
     }
   }
 
-  /** Has capture pass a commit, and release the log up to it: its successor begins no earlier. */
+  /**
+   * Makes capture pass a commit and release the WAL up to it, so that the next attempt begins no
+   * earlier.
+   */
   private static void pass(Replication replication) {
     Database source = replication.source();
     source.execute("INSERT INTO other DEFAULT VALUES");

@@ -20,7 +20,7 @@ import tidemark.lab.StartsEarly;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Postgres.Version;
 
-/** A standby takes the source's place. It is followed only if its log continues ours. */
+/** A standby takes the source's place. It is followed only if its WAL continues ours. */
 @StartsEarly
 class SourceFailoverTest {
 

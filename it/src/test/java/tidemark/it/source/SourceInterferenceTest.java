@@ -19,7 +19,7 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 
-/** With Tidemark installed, a statement on the source fares as it would without (rule 11). */
+/** With Tidemark installed, a statement on the source behaves as it would without (rule 11). */
 class SourceInterferenceTest {
   /** A wait for an unrelated transaction would last for ever, so any limit makes it a failure. */
   private static final String LIMITED = "SET statement_timeout = '60s'; ";

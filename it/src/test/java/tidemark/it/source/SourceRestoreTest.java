@@ -28,7 +28,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Postgres.Version;
 import tidemark.lab.rig.Wait;
 
-/** A source that is set back stops the replica before it takes in anything wrong. */
+/** A source that is restored from a backup stops the replica before anything wrong is applied. */
 class SourceRestoreTest {
 
   @SideBySide

@@ -24,7 +24,7 @@ final class Sources {
     return source;
   }
 
-  /** Takes the log far beyond anything that was read, and adds a row that must never be seen. */
+  /** Takes the WAL far beyond anything that was read, and adds a row that must never be seen. */
   static void overtake(Database source) {
     for (int segment = 0; segment < 3; segment++) {
       source.execute("SELECT pg_logical_emit_message(false, '', '')", "SELECT pg_switch_wal()");

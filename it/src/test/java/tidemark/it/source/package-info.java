@@ -1,5 +1,5 @@
 /**
- * Reading the source's log: backlogs, silent rollbacks, and a source that crashes, fails over or is
+ * Reading the source's WAL: backlogs, silent rollbacks, and a source that crashes, fails over or is
  * restored.
  */
 package tidemark.it.source;

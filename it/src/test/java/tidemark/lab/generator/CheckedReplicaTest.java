@@ -28,7 +28,7 @@ import tidemark.lab.workload.ReadKind;
 import tidemark.lab.workload.Readers;
 import tidemark.lab.workload.Workload;
 
-/** The checker, with the generator's truth, passes an honest replica and no other. */
+/** The checker, with the generator's oracle, passes a correct replica and no other. */
 class CheckedReplicaTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Readers NOBODY = new Readers(0, 1, Map.of(), 0, 0);

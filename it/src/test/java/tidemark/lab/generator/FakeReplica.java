@@ -39,7 +39,7 @@ record FakeReplica(Database database, String generator, List<Table> tables) {
     return new FakeReplica(database, generator, tables);
   }
 
-  /** Moves rows and LSN together, as an honest replica does. */
+  /** Moves rows and LSN together, as a correct replica does. */
   void show(Lsn lsn) throws IOException, SQLException {
     show(lsn, tables, lsn);
   }

@@ -28,7 +28,10 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Batch;
 
-/** The bank on a PostgreSQL source. One thread starts and stops its load; any may ask about it. */
+/**
+ * The bank workload on a PostgreSQL source. One thread starts and stops the load; any thread may
+ * query it.
+ */
 public final class Bank implements LoadedSource {
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
   private static final int FULL_SPEED_TELLERS = 64;
@@ -57,7 +60,7 @@ public final class Bank implements LoadedSource {
     commits = CommitStream.start(source, !batches.isEmpty(), new Announcer());
   }
 
-  /** Opens the bank in an empty database. The load is not started. */
+  /** Creates the bank's tables in an empty database. The load is not started. */
   public static Bank open(Database source, BankLoad load) {
     if (!load.batches().isEmpty()) {
       return open(source, load, load.batches());
@@ -78,12 +81,15 @@ public final class Bank implements LoadedSource {
     return new Bank(source, load, laidOut);
   }
 
-  /** Once a batch has ended: its commit LSN, or if it aborted, a place in the log after that. */
+  /** Once a batch has ended: its commit LSN, or if it aborted, a place in the WAL after that. */
   public Optional<Lsn> batchEnd(int batch) {
     return clerks.get(batch).abortedAt().or(() -> Optional.ofNullable(batchCommits.get(batch)));
   }
 
-  /** Whether a batch has yet to ask for its end. {@link #batchEnd} comes only after decoding. */
+  /**
+   * Whether a batch has yet to send its COMMIT or ROLLBACK. {@link #batchEnd} is known only after
+   * decoding.
+   */
   public boolean isBatchPending(int batch) {
     return clerks.get(batch).isPending();
   }
@@ -141,7 +147,7 @@ public final class Bank implements LoadedSource {
         "committing transfers", () -> threads.stream().noneMatch(Thread::isAlive), committed::sum);
     stopTellers();
     awaitWhileMoving(
-        "sending its log",
+        "sending its WAL",
         () -> truth.commits() - batchCommits.size() >= committed.sum(),
         truth::commits);
     return truth.lastCommit();
@@ -160,7 +166,8 @@ public final class Bank implements LoadedSource {
   }
 
   /**
-   * Commits this many as fast as its tellers can, each with an fsync; returns how many a second.
+   * Commits this many transfers as fast as possible, each with an fsync. Returns transfers a
+   * second.
    */
   public double commitAtFullSpeed(int transactions) {
     int first = lastPeriod().firstNotDue();
@@ -172,7 +179,10 @@ public final class Bank implements LoadedSource {
     return transactions * 1e9 / (double) (System.nanoTime() - began);
   }
 
-  /** The source's own share of the lag, from due to committed, for all since the last call. */
+  /**
+   * The part of the lag that the source itself causes, from scheduled to committed, over all
+   * transfers since the last call.
+   */
   public double takeCommitP99Ms() {
     return (double) commitMicros.getIntervalHistogram().getValueAtPercentile(99) / 1e3;
   }
@@ -252,7 +262,9 @@ public final class Bank implements LoadedSource {
     }
   }
 
-  /** Listeners hear of a commit before the truth counts it, which {@link #stopLoad} relies on. */
+  /**
+   * Listeners are told of a commit before the oracle counts it, which {@link #stopLoad} relies on.
+   */
   private final class Announcer implements CommitStream.Listener {
     @Override
     public void committed(long commitLsn, int number) {

@@ -43,7 +43,10 @@ final class BankBatch {
     return List.copyOf(batches);
   }
 
-  /** Stands in the commit order where a transfer has its number. */
+  /**
+   * The negative number that identifies this batch in the commit order, in place of a transfer's
+   * number.
+   */
   int number() {
     return -1 - index;
   }

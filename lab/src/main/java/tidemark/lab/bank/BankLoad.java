@@ -11,7 +11,7 @@ import tidemark.node.base.config.ConfigException;
  * @param rate transfers a second
  * @param tellers connections that commit them; each waits for its commit's fsync
  * @param pipeline the most that a teller takes in one round trip. Each is a transaction of its own,
- *     and the fsync of the last answers for all.
+ *     and the fsync of the last makes them all durable.
  */
 public record BankLoad(
     long seed,
@@ -37,7 +37,9 @@ public record BankLoad(
     }
   }
 
-  /** With tellers enough for commits of 20 ms, up to 64: more only contend for the log. */
+  /**
+   * Uses enough tellers for commits that take 20 ms, up to 64: more would only contend for the WAL.
+   */
   public static BankLoad of(long seed, int accounts, Keys keys, double rate) {
     return new BankLoad(
         seed, accounts, keys, rate, (int) Math.max(4, Math.min(64, rate / 50)), 1, List.of());

@@ -17,7 +17,7 @@ import tidemark.lab.checker.Read;
 import tidemark.lab.checker.ReadOracle;
 import tidemark.lab.workload.ReadKind;
 
-/** Judges reads by the {@link Ledger}, as soon as the log has been read up to their LSN. */
+/** Verifies reads by the {@link Ledger}, as soon as the WAL has been read up to their LSN. */
 final class BankReadOracle implements ReadOracle {
   private static final int HOT_ACCOUNTS = 16;
   private static final int RANGE = 100;

@@ -15,7 +15,7 @@ import tidemark.lab.rig.ReconnectingConnection;
 import tidemark.node.io.source.PacedSockets;
 
 /**
- * Follows the source's log for the number and commit LSN of each transfer, through restarts of the
+ * Follows the source's WAL for the number and commit LSN of each transfer, through restarts of the
  * source. Its publication has one column of one row of each, so that is all it has to decode.
  */
 final class CommitStream implements AutoCloseable {
@@ -23,7 +23,7 @@ final class CommitStream implements AutoCloseable {
   private static final long RELEASE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Called by the stream's own thread, in the order of the log. */
+  /** Called by the stream's own thread, in the order of the WAL. */
   interface Listener {
     void committed(long commitLsn, int number);
 

@@ -24,7 +24,8 @@ final class Ledger {
   private final int[] lastTransfer;
   private final BitSet inEuros = new BitSet();
 
-  // By place in the commit order. The last two are what going back has to restore.
+  // Indexed by position in the commit order. The last two hold what undoing a transfer has to
+  // restore.
   private long[] commitLsn = new long[1024];
   private int[] number = new int[1024];
   private int[] payersPrevious = new int[1024];
@@ -49,7 +50,7 @@ final class Ledger {
     }
   }
 
-  /** Commits must come in the order of the log. A negative number is a batch's. */
+  /** Commits must come in the order of the WAL. A negative number is a batch's. */
   void committed(long lsn, int transferNumber) {
     if (commits == number.length) {
       commitLsn = Arrays.copyOf(commitLsn, 2 * commits);
@@ -76,7 +77,7 @@ final class Ledger {
     return covered == 0 ? 0 : number[covered - 1];
   }
 
-  /** Makes {@link #rows} and {@link #checksum} tell of this LSN. */
+  /** Makes {@link #rows} and {@link #checksum} answer as of this LSN. */
   void moveTo(long lsn) {
     int target = covered(lsn);
     for (; booked < target; booked++) {
@@ -151,7 +152,7 @@ final class Ledger {
     bookedNumbers.set(transfer.number(), sign > 0);
   }
 
-  /** Books a batch, or takes it back if it is booked. */
+  /** Applies a batch to the model, or undoes it if it is applied. */
   private void flip(BankBatch batch) {
     tallyStatements(batch, bookedBatches.get(batch.index()), -1);
     bookedBatches.flip(batch.index());

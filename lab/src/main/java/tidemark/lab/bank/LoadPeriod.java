@@ -5,7 +5,7 @@ import java.util.concurrent.locks.LockSupport;
 import tidemark.lab.checker.LoadedSource;
 
 /**
- * One stretch of load: consecutive transfers, each due at a time that was fixed at the start and
+ * One period of load: consecutive transfers, each due at a time that was fixed at the start and
  * that does not wait for the ones before.
  */
 final class LoadPeriod {
@@ -57,7 +57,7 @@ final class LoadPeriod {
     return number < notDue ? number : 0;
   }
 
-  /** Waits until a transfer is due, and returns false if the shift has ended before it. */
+  /** Waits until a transfer is due, and returns false if the period has ended before it. */
   boolean awaitDue(int number) {
     while (number >= firstNotDue()) {
       synchronized (this) {

@@ -31,7 +31,7 @@ final class Teller implements AutoCloseable {
     this.committed = committed;
   }
 
-  /** When transfers are overdue, it takes several to the source at a time. */
+  /** When several transfers are overdue, they are sent in one round trip. */
   void work(LoadPeriod period) {
     for (int number = period.claim(1); open && period.awaitDue(number); number = period.claim(1)) {
       List<Transfer> transfers = new ArrayList<>(List.of(load.transfer(number)));
@@ -48,7 +48,7 @@ final class Teller implements AutoCloseable {
     }
   }
 
-  /** For a shift whose transfers are all due at once. */
+  /** For a period whose transfers are all due at once. */
   void workInBulk(LoadPeriod period) {
     int end = period.firstNotDue();
     for (int first = period.claim(BULK); open && first < end; first = period.claim(BULK)) {
@@ -88,7 +88,8 @@ final class Teller implements AutoCloseable {
         }
         call.execute();
       } catch (SQLException failure) {
-        // Its postings being there means that an attempt whose answer was lost did commit.
+        // If the transfer's postings exist, an earlier attempt committed and only its answer was
+        // lost.
         if (!UNIQUE_VIOLATION.equals(failure.getSQLState())) {
           lastFailure = failure.toString();
           source.drop();

@@ -24,7 +24,10 @@ import tidemark.lab.generator.GeneratorSource;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.ResourceUsage;
 
-/** What else goes on at a lone replica during the lag phase: a crowd, a stall, and a diary. */
+/**
+ * Extra activity on a single-server replica during the lag phase: a pool of readers, a stalled
+ * channel, and samples of disk and memory use.
+ */
 final class BackgroundActivity implements AutoCloseable {
   private static final int SAMPLE_SECONDS = 5;
 
@@ -127,7 +130,7 @@ final class BackgroundActivity implements AutoCloseable {
     }
   }
 
-  /** The other channels go on, and what they replace stays in undo. */
+  /** The other channels go on, and the row versions that they replace stay in the undo tables. */
   private Duration stall(Duration length) throws SQLException, InterruptedException {
     if (!length.isZero()) {
       try (Connection connection = replica.connect();

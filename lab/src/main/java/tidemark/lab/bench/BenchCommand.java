@@ -143,7 +143,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Result peer(Peer peer, BenchServers servers, Bank bank, Replicator replicator) {
     Readers usual = Readers.DEFAULT;
-    // Its LSN moves within a transaction, so reads are single statements.
+    // This peer's LSN can move within a transaction, so reads are single statements.
     Readers readers =
         new Readers(usual.connections(), usual.perSecond(), usual.mix(), 0, usual.scanTime());
     TornReads torn = new TornReads(bank.truthWithoutLsn());

@@ -182,7 +182,7 @@ final class BenchOptions {
   @Option(names = "--json", description = "End with one line of JSON.")
   boolean json;
 
-  /** The bank day has other defaults. */
+  /** The workload {@code bank-day} has other defaults. */
   void imply(ParseResult given) {
     if (background.day) {
       workload = given.hasMatchedOption("--workload") ? workload : "bank-day";
@@ -258,13 +258,13 @@ final class BenchOptions {
     return usual.withTellers(tellers, pipeline).withBatches(batches());
   }
 
-  /** That of the workload {@code batch}, which begins five seconds after the warm-up. */
+  /** The batch of the workload {@code batch}, which begins five seconds after the warm-up. */
   private List<Batch> batches() {
     Batch nightly = Workload.load("batch").batches().get(0);
     return batch == 0 ? List.of() : List.of(nightly.resized(batch, warmUp + 5));
   }
 
-  /** Roughly what the lag phase writes. Beyond that, a server reuses its own files. */
+  /** Roughly the WAL that the lag phase writes. Beyond that, a server recycles its WAL files. */
   long lagWalBytes() {
     double transfers = phases.contains(Phase.LAG) ? bankLoad().rate() * (warmUp + seconds) : 0;
     return (long) Math.min(8e9, 1500 * transfers + 300.0 * batch);

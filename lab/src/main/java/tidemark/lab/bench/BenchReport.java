@@ -70,13 +70,15 @@ record BenchReport(
     }
   }
 
-  /** The drain's backlog, decoded into nothing by one process of the source. */
+  /**
+   * How fast one process of the source decodes the drain's backlog when the output is discarded.
+   */
   record Decode(double walsenderRowsPerSecond, double sqlRowsPerSecond) {}
 
   /** The most that the source commits, without the replicator and with it. */
   record Throughput(double aloneTxPerSecond, double attachedTxPerSecond, double share) {}
 
-  /** For peers only: every read of Tidemark is held against the source's exact state. */
+  /** For peers only: every read of Tidemark is compared with the source's exact state. */
   record Torn(long lookUps, long lookUpsTorn, long audits, long auditsTorn) {}
 
   @JsonInclude(JsonInclude.Include.NON_NULL)

@@ -36,7 +36,7 @@ final class BenchServers implements AutoCloseable {
     this.version = version;
   }
 
-  /** The scene is of no use until it has been given a source. */
+  /** A source must be added before these servers can be used. */
   BenchServers(Postgres.Version version, Site.Layout layout) {
     this(version);
     site = Site.start(layout, () -> startServer(version, layout.shards() * layout.copies()));
@@ -61,7 +61,9 @@ final class BenchServers implements AutoCloseable {
     replicaUsage = server::usage;
   }
 
-  /** {@code logBytes} is how much log each server should be able to write without new files. */
+  /**
+   * {@code walBytes} is how much WAL each server should be able to write without creating files.
+   */
   Bank openBank(
       BankLoad load, Postgres.Network network, Map<String, String> settings, long walBytes) {
     Postgres server = Postgres.start(version, network, serverSettings(1));

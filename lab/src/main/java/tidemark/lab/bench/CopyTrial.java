@@ -18,7 +18,10 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ResourceUsage;
 import tidemark.lab.rig.Wait;
 
-/** A bank with a history and no load, which each replicator in turn copies to a fresh replica. */
+/**
+ * Times the initial sync: each replicator in turn copies a bank with a history and no load to a
+ * fresh replica.
+ */
 final class CopyTrial implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofHours(2);
   private static final List<String> TABLES = List.of("accounts", "postings", "holds");
@@ -32,7 +35,7 @@ final class CopyTrial implements AutoCloseable {
           "INSERT INTO holds SELECT n, 1 + n * 7919 %% %1$d, n * 31 %% 100000,"
               + " timestamptz '2020-01-04 00:00+00' + n * interval '1 ms' FROM (SELECT generate_series(1, %3$d::int8)) g (n)");
 
-  /** For writing the history only, which then skips the log. */
+  /** Settings for writing the history only, so that it is not WAL-logged. */
   private static final Map<String, String> UNSAFE =
       Map.of("wal_level", "minimal", "max_wal_senders", "0", "full_page_writes", "off");
 
@@ -85,9 +88,9 @@ final class CopyTrial implements AutoCloseable {
     Map<String, ResourceUsage> roles = new LinkedHashMap<>();
     PhaseMeter meter = start("tidemark", servers, roles);
     try (LocalCluster cluster = builder.start()) {
-      // With a new connection for each look, as the subscription is asked.
+      // Uses a new connection for each poll, as the subscription's poll does.
       if (!Wait.until(TIMEOUT, () -> isReadable(cluster))) {
-        throw new ProblemException("the first copy is stuck", cluster.logTails(), "");
+        throw new ProblemException("the initial sync is stuck", cluster.logTails(), "");
       }
       roles.putAll(cluster.usageByRole());
       Result result = finish(meter, servers);
@@ -115,7 +118,8 @@ final class CopyTrial implements AutoCloseable {
     replica.execute(
         "CREATE SUBSCRIPTION native CONNECTION '%s' PUBLICATION native".formatted(source.uri())
             + " WITH (binary = true, synchronous_commit = off)");
-    // From "f" on, a table's rows are committed and can be read.
+    // From the state "f" of {@code pg_subscription_rel} on, a table's rows are committed and can be
+    // read.
     String copied = "SELECT bool_and(srsubstate IN ('f', 's', 'r')) FROM pg_subscription_rel";
     if (!Wait.until(TIMEOUT, () -> replica.value(copied).equals("t"))) {
       throw new ProblemException("the native subscription is stuck", "Never true: " + copied, "");

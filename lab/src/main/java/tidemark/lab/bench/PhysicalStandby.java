@@ -18,7 +18,8 @@ final class PhysicalStandby implements Replicator {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   /**
-   * It is read just after the snapshot is taken, so it flatters a little and cannot judge reads.
+   * The LSN is read just after the snapshot is taken, so it understates the lag a little and cannot
+   * be used to verify reads.
    */
   private static final String LSN_FUNCTION =
       """
@@ -108,7 +109,7 @@ final class PhysicalStandby implements Replicator {
     return Map.of();
   }
 
-  /** Its server is the scene's replica, and goes with the scene. */
+  /** The standby is the replica of {@link BenchServers}, which stops it. */
   @Override
   public void close() {}
 

@@ -7,18 +7,18 @@ import tidemark.lab.rig.ResourceUsage;
 
 /** Something that is running and keeps a replica of the source. */
 interface Replicator extends AutoCloseable {
-  /** Stops reading the source's log, so that a backlog builds up there. */
+  /** Stops reading the source's WAL, so that a backlog builds up there. */
   void stopCapture();
 
-  /** Reads the log again. Returns at once: the time it takes to get going is part of the drain. */
+  /** Reads the WAL again. Returns at once: the time it takes to get going is part of the drain. */
   void startCapture();
 
-  /** Its half that applies, if it can stop that and go on receiving. */
+  /** The replicator's apply side, if that can be stopped while it goes on receiving. */
   default Optional<Applying> applying() {
     return Optional.empty();
   }
 
-  /** What takes the log from a replicator's own disk into the replica. */
+  /** The part that moves changes from a replicator's own disk into the replica. */
   interface Applying {
     void stop();
 
@@ -34,7 +34,7 @@ interface Replicator extends AutoCloseable {
   /** Returns once all that its LSN claims is visible. The load has stopped. */
   default void settle() {}
 
-  /** The end of its logs, to explain a failure. */
+  /** The last lines of the replicator's logs, to explain a failure. */
   default String logTails() {
     return "";
   }

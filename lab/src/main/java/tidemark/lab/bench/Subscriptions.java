@@ -13,7 +13,7 @@ import tidemark.lab.rig.Wait;
 
 /**
  * Native subscriptions to the bank, set up for speed: binary transfer, and commits that do not wait
- * for fsync, which is safe because the source keeps its log until they are flushed.
+ * for fsync, which is safe because the source keeps its WAL until they are flushed.
  */
 final class Subscriptions implements Replicator {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -21,7 +21,8 @@ final class Subscriptions implements Replicator {
 
   /**
    * Lets the same probe time every replicator. The origin moves just before its commit is visible
-   * and belongs to no snapshot, so this flatters a subscription a little and cannot judge reads.
+   * and belongs to no snapshot, so this understates a subscription's lag a little and cannot be
+   * used to verify reads.
    */
   private static final String LSN_FUNCTION =
       """
@@ -54,14 +55,19 @@ final class Subscriptions implements Replicator {
     names = IntStream.range(0, count).mapToObj(i -> "native_" + i).toList();
   }
 
-  /** One, which keeps transactions whole. The bank must not have made a transfer yet. */
+  /**
+   * One subscription, which keeps transactions atomic. The bank must not have made a transfer yet.
+   */
   static Subscriptions one(Database source, Database replica, BankLoad load) {
     Bank.createTables(replica, load);
     String more = load.batches().isEmpty() ? "" : ", statements, batches";
     return start(source, replica, List.of("accounts, postings, holds" + more), ORIGIN);
   }
 
-  /** Four that share out the accounts, and so commit the two sides of a transfer apart. */
+  /**
+   * Four subscriptions that divide the accounts, and so commit the two sides of a transfer
+   * separately.
+   */
   static Subscriptions filtered(Database source, Database replica, BankLoad load) {
     Bank.createTables(replica, load);
     String share =
@@ -121,7 +127,7 @@ final class Subscriptions implements Replicator {
     return Map.of();
   }
 
-  /** They go with their servers. */
+  /** The subscriptions end with their servers. */
   @Override
   public void close() {}
 

@@ -56,7 +56,7 @@ final class Trial {
   }
 
   Result run(Phases phases) {
-    // A server's peak memory is only what has been seen. Looking is not free, so do it seldom.
+    // Peak memory is known only from samples. Sampling has a cost, so it is done seldom.
     ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
     try {
       var unused = sampler.scheduleWithFixedDelay(this::usageByRole, 5, 5, TimeUnit.SECONDS);
@@ -68,8 +68,8 @@ final class Trial {
 
   private Result measure(Phases phases) {
     await(end);
-    // The first copy can be read before the replicator follows the log; one transaction shows it
-    // does.
+    // The replica is readable after the initial sync, before the replicator streams. One
+    // transaction shows that it does.
     end = source.buildBacklog(1);
     await(end);
     long refusedAtStart = checker.report().readsRefused();
@@ -147,7 +147,7 @@ final class Trial {
     Wait.sleep(phases.warmUp());
   }
 
-  /** Null for the generator, which commits on the dot. */
+  /** Null for the generator, which commits exactly on schedule. */
   private Double commitP99Ms() {
     return source instanceof Bank bank ? rounded(bank.takeCommitP99Ms()) : null;
   }
@@ -193,12 +193,13 @@ final class Trial {
     return drain(transactions, receive, applying::start);
   }
 
-  /** In the order attached, alone, alone, attached, so that a drift favours neither. */
+  /** Measures with the replicator, without, without and with, so that a drift favours neither. */
   private Throughput throughput(long transactions) {
     tell("running the source at its limit");
     int each = Math.toIntExact(Math.max(1, transactions / 5));
     servers.checkpoint();
-    measureFullSpeed(each); // After a checkpoint, the first change of each page logs all of it.
+    measureFullSpeed(
+        each); // After a checkpoint, the first change of each page writes a full-page image.
     await(end);
     double attached = measureFullSpeed(each);
     await(end);
@@ -225,7 +226,7 @@ final class Trial {
     Counts after = source.counts();
     whenBuilt.run();
     servers.checkpoint();
-    tell("draining it");
+    tell("draining the backlog");
     PhaseMeter meter = new PhaseMeter(this::usageByRole);
     start.run();
     await(first);
@@ -254,7 +255,7 @@ final class Trial {
         movedAt = System.nanoTime();
       } else if (System.nanoTime() - movedAt > STALL.toNanos()) {
         throw new ProblemException(
-            "%s stands still at %s, short of %s".formatted(name, reached, goal),
+            "%s is stalled at %s, and has not reached %s".formatted(name, reached, goal),
             checker.report().details() + "\n" + replicator.logTails(),
             "");
       }

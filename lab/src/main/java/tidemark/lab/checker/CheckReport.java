@@ -28,7 +28,7 @@ public record CheckReport(
     WENT_BACKWARD,
     /** The replica did not reach the source's last commit in time. */
     NEVER_CAUGHT_UP,
-    /** A read failed with an error that is not retryable, or could not be judged. */
+    /** A read failed with an error that is not retryable, or could not be verified. */
     FAILED_READ
   }
 }

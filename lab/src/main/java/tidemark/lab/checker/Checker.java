@@ -21,7 +21,10 @@ import tidemark.lab.checker.SqlClient.Answer;
 import tidemark.lab.workload.ReadKind;
 import tidemark.lab.workload.Readers;
 
-/** Reads a replica until told to stop, and holds every answer against the source's truth. */
+/**
+ * Reads a replica until told to stop, and compares every answer with the source's state at that
+ * LSN.
+ */
 public final class Checker implements AutoCloseable {
   private static final long RETRY_NANOS = Duration.ofMillis(20).toNanos();
   private static final long LEAST_SCAN_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
@@ -64,7 +67,7 @@ public final class Checker implements AutoCloseable {
     return LagProbe.start(new SqlClient(replicaUri, findings), source);
   }
 
-  /** Starts a crowd, whose findings count here. */
+  /** Starts a pool of readers, whose findings count here. */
   public ReaderPool admit(
       ReaderPool.Size size, ReaderPool.Target target, TimedQuery.Source questions) {
     return new ReaderPool(target, questions, findings, size);
@@ -75,7 +78,10 @@ public final class Checker implements AutoCloseable {
     return spawnAvailabilityReader(new SqlClient(replicaUri, findings), () -> ReadKind.RANGE);
   }
 
-  /** Adds a reader that never leaves this head. What it is told must fit what the others were. */
+  /**
+   * Adds a reader that never leaves this head. Its answers must be consistent with those of the
+   * other readers.
+   */
   public CheckedReader stayOn(String headUri) {
     return spawnAvailabilityReader(SqlClient.pinnedTo(headUri, findings), this::drawKind);
   }
@@ -88,7 +94,8 @@ public final class Checker implements AutoCloseable {
         outsider -> {
           while (reading && !checkedReader.isClosed()) {
             checkedReader.note(check(outsider, choose(kinds.get())));
-            // The LSN alone takes another way through a head than rows do.
+            // A query for the LSN alone takes a different path through a head than a query for
+            // rows.
             outsider.read(List.of(), false);
             pause(RETRY_NANOS);
           }
@@ -150,7 +157,7 @@ public final class Checker implements AutoCloseable {
     return stop();
   }
 
-  /** Stops without the final comparison, once every read made so far has been judged. */
+  /** Stops without the final comparison, once every read made so far has been verified. */
   public CheckReport stop() {
     stopReaders();
     CompletableFuture.allOf(verdicts.toArray(CompletableFuture<?>[]::new))

@@ -64,7 +64,7 @@ final class Findings {
     timing = false;
   }
 
-  /** The wait for the first whole state is no outage, and is not timed. */
+  /** The wait for the first consistent state is not an outage, and is not timed. */
   synchronized void refused() {
     refused++;
     if (timing && everAnswered && !refusing) {

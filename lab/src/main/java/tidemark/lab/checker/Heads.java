@@ -59,7 +59,7 @@ final class Heads {
     return DriverManager.getConnection(url, properties);
   }
 
-  /** How long to wait for an answer. With nowhere else to go it is 0, which is for ever. */
+  /** How long to wait for an answer. With only one server it is 0, which means no limit. */
   int timeoutMillis() {
     return areSeveral() ? (int) timeoutMillis : 0;
   }

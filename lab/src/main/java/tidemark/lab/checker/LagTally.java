@@ -25,7 +25,10 @@ final class LagTally {
   private final Histogram all = new Histogram(3);
   private final NavigableMap<Integer, Histogram> bySecond = new TreeMap<>();
 
-  /** For each read that ended a wait of over a second: when the longest such wait reached one. */
+  /**
+   * For each read that ended a wait of over a second: the time at which the longest such wait
+   * reached one second.
+   */
   private final NavigableMap<Long, Long> lateSince = new TreeMap<>();
 
   LagTally(long origin) {
@@ -54,7 +57,7 @@ final class LagTally {
     }
   }
 
-  /** How long the next transaction in the log has been waiting. */
+  /** How long the next transaction in the WAL has been waiting. */
   synchronized long current(long now) {
     return waiting.isEmpty() ? 0 : Math.max(0, now - waiting.peek().scheduled());
   }
@@ -105,7 +108,7 @@ final class LagTally {
     }
   }
 
-  /** The length of the union of all late spells, swept from the present backward. */
+  /** The total length of all periods in which a transaction was late, counting overlaps once. */
   private long timeLate(long now, long oldestWaiting) {
     long countedFrom = Math.min(now, oldestWaiting + SECOND);
     long total = now - countedFrom;

@@ -11,7 +11,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import tidemark.core.log.Lsn;
 
-/** One of a crowd. It puts its questions to the views, and some to plain tables as well. */
+/**
+ * One reader of a {@link ReaderPool}. It runs its queries on the views, and some on plain tables as
+ * well.
+ */
 final class PooledReader implements AutoCloseable {
   /** Only one question in so many also goes to plain tables, to add little to the measured load. */
   private static final int TIMED_ONE_IN = 4;
@@ -44,7 +47,10 @@ final class PooledReader implements AutoCloseable {
     }
   }
 
-  /** Returns the views' answer. Whichever goes second finds warm pages, so a coin decides. */
+  /**
+   * Returns the views' answer. Whichever query runs second finds warm pages, so the order is
+   * random.
+   */
   String time(String kind, TimedQuery timedQuery) throws SQLException {
     if (ThreadLocalRandom.current().nextInt(TIMED_ONE_IN) > 0 && timings.has(kind)) {
       return String.join(";", run(timedQuery.sql(), timedQuery));

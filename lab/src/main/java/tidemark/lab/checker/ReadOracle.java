@@ -20,7 +20,9 @@ public interface ReadOracle {
   /** A cheap query, as in {@link Read#queries}, that fetches a row of a replicated table. */
   String probe();
 
-  /** False if the replica's LSN is a mere stand-in, which may step back without any harm. */
+  /**
+   * False if the replica's LSN is only an approximation, which may move backward without any harm.
+   */
   default boolean trustsLsn() {
     return true;
   }

@@ -60,7 +60,7 @@ public final class ReaderPool implements AutoCloseable {
     spawn(size.snapshots(), pooledReader -> report(pooledReader, size.hold()));
   }
 
-  /** Stops, and returns the times by kind once every answer has been judged. */
+  /** Stops, and returns the times by kind once every answer has been verified. */
   public Map<String, Timings.Pair> finish() throws InterruptedException {
     close();
     for (Thread thread : threads) {

@@ -75,7 +75,7 @@ final class SqlClient implements AutoCloseable {
         execute("ROLLBACK");
         return;
       } catch (SQLException lost) {
-        // Then it needs a new session after all.
+        // The client then needs a new session after all.
       }
     }
     if (failure.getCause() instanceof SocketTimeoutException) {
@@ -85,7 +85,10 @@ final class SqlClient implements AutoCloseable {
     heads.moveOn();
   }
 
-  /** A head that returns empty has no schema to refuse with. That is no excuse for a shard. */
+  /**
+   * A head that comes back with an empty disk has no schema that could raise 40001. That excuse
+   * does not hold for an error from a shard.
+   */
   private boolean mayBeAnEmptyHead(SQLException failure) {
     return (pinned || heads.areSeveral())
         && !answeredHere

@@ -98,7 +98,8 @@ final class Demo {
     List<String> names = cluster.nodes().stream().map(ChildProcess::name).toList();
     screen.say("Starting %d nodes: %s ...", names.size(), String.join(" ", names));
     cluster.awaitReadable(TIMEOUT);
-    // The copy can be read before every node is up; one transfer shows that the whole path is.
+    // The replica can be read before every node is up; one transfer shows that the whole path
+    // works.
     cluster.awaitLsn(bank.buildBacklog(1), TIMEOUT);
     screen.say("Copied %,d accounts. Look for yourself, from another terminal:%n", ACCOUNTS);
     screen.say(

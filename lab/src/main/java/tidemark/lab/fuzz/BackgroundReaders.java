@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Wait;
 
-/** Clients that read the replica all the time. Their reads are kept until they can be judged. */
+/** Clients that read the replica all the time. Their reads are kept until they can be verified. */
 final class BackgroundReaders implements AutoCloseable {
   private static final int READERS = 2;
   private static final Duration GAP = Duration.ofMillis(15);
@@ -41,7 +41,7 @@ final class BackgroundReaders implements AutoCloseable {
     }
   }
 
-  /** Judges the reads so far. No commit may be under way on the source. */
+  /** Verifies the reads so far. No commit may be under way on the source. */
   void checkAgainst(SourceHistory history) {
     for (ReplicaRead read = reads.poll(); read != null; read = reads.poll()) {
       history.check(read);

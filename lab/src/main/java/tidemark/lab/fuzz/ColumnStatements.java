@@ -64,7 +64,7 @@ final class ColumnStatements {
                 "ALTER TABLE audit.log " + random.oneOf("ADD note text DEFAULT 'x'", "DROP note")));
   }
 
-  /** Without a key these make a table unfit. */
+  /** These statements make a table without a key impossible to replicate. */
   List<Option> virtualColumns() {
     return List.of(
         onRoot(schema.version() >= 18 ? 1 : 0, table -> add(table, generated(table, "VIRTUAL"))));

@@ -14,7 +14,7 @@ final class FindingException extends RuntimeException {
     LSN_MOVED_BACKWARD,
     /** The consistent LSN did not reach the source's, or Tidemark exited. */
     REPLICA_STOPPED,
-    /** A table that is fit to replicate did not open again. */
+    /** A table that can be replicated did not reopen. */
     STAYS_CLOSED,
     CLOSED_FOR_NEW_PARTITION,
     /** {@code tidemark verify} reported a difference that no reader saw. */

@@ -16,7 +16,7 @@ final class FuzzCounts {
     STATEMENTS_FAILED,
     /** For another of the workload's transactions. */
     STATEMENTS_WAITED,
-    /** For a moment, as for a table that is being copied. */
+    /** For a moment, as for a table that is being resynced. */
     STATEMENTS_WAITED_FOR_TIDEMARK,
     COMMITS,
     KILLS,

@@ -8,7 +8,7 @@ import tidemark.node.base.config.ConfigException;
 
 /** One line of a statement log, such as {@code 2: COMMIT} or {@code ! kill_tidemark}. */
 sealed interface FuzzStep {
-  /** Parts a line of the log from the note on its outcome. */
+  /** Separates a line of the statement log from the note on its outcome. */
   String NOTE = "  --> ";
 
   Pattern LINE = Pattern.compile("([0-9]): (.+)|! ([a-z_]+) ?(.*)");
@@ -40,7 +40,10 @@ sealed interface FuzzStep {
     START_TIDEMARK,
     /** Waits for the consistent LSN to reach the source's, while transactions stay open. */
     CATCH_UP,
-    /** Rolls back what is open, and waits until every fit table is readable and up to date. */
+    /**
+     * Rolls back what is open, and waits until every table that can be replicated is readable and
+     * up to date.
+     */
     SETTLE,
     /** Catches up, and at once reads the named table, which must not be closed. */
     EXPECT_OPEN,

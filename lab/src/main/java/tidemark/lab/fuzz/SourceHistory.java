@@ -10,7 +10,7 @@ import tidemark.lab.fuzz.FindingException.Kind;
 import tidemark.lab.fuzz.SourceState.Promise;
 import tidemark.lab.fuzz.SourceState.SourceTable;
 
-/** The source's state after each commit of a round, by which reads of the replica are judged. */
+/** The source's state after each commit of a round, by which reads of the replica are verified. */
 final class SourceHistory {
   private final List<SourceState> states = new ArrayList<>();
   private final FuzzCounts counts;
@@ -97,7 +97,7 @@ final class SourceHistory {
           && !read.answers().containsKey(name)
           && !read.refused().contains(name)
           && !goneBy(read.lsnAfterwards(), name, index)) {
-        String how = read.errors().getOrDefault(name, "it is not in pg_class");
+        String how = read.errors().getOrDefault(name, "the table is not in pg_class");
         return finding(
             Kind.MISSING_TABLE, name + " is unknown on the replica" + where + ": " + how);
       }

@@ -8,7 +8,7 @@ import tidemark.lab.fuzz.RandomChoices.Option;
 
 /**
  * Draws statements for one round. Each round leaves out some kinds of DDL and favours others: with
- * all kinds at once, tables are copied again so often that a wrong value seldom lasts to be read.
+ * all kinds at once, tables are resynced so often that a wrong value seldom lasts to be read.
  */
 final class StatementMix {
   private static final int MOST_KINDS = 150;

@@ -104,7 +104,7 @@ final class StepRunner implements AutoCloseable {
     settings.put("allow_in_place_tablespaces", "on");
     settings.put("wal_writer_delay", "10ms");
     settings.put("max_prepared_transactions", "10");
-    // The least there is, so that a transaction of a thousand rows is streamed.
+    // The minimum, so that a transaction of a thousand rows is streamed.
     settings.put("logical_decoding_work_mem", "64kB");
     sourceServer = Postgres.start(Postgres.Version.valueOf(versionsAndShards[0]), settings);
     source = sourceServer.createDatabase("source");
@@ -228,8 +228,9 @@ final class StepRunner implements AutoCloseable {
   }
 
   /**
-   * The change takes effect at an LSN that is not known, so reads are not judged until the replica
-   * has the new list of tables. The patterns must change that list, or this cannot tell when.
+   * The change takes effect at an LSN that is not known, so reads are not verified until the
+   * replica has the new list of tables. The patterns must change that list, or this cannot tell
+   * when.
    */
   private void changeExclude(String patterns) throws SQLException {
     settle();

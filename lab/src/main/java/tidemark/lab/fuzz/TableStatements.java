@@ -62,7 +62,7 @@ final class TableStatements {
         new Option(3, this::leaveRowsAlone));
   }
 
-  /** These can make a table unfit. */
+  /** These statements can make a table impossible to replicate. */
   List<Option> unlogged() {
     return List.of(
         new Option(2, () -> alter(leaf(), "SET UNLOGGED")),

@@ -12,6 +12,9 @@ interface Changes {
     DELETE
   }
 
-  /** The stamp, never negative, decides the row's new values. Preloaded rows have stamp zero. */
+  /**
+   * The stamp identifies the write and decides the row's new values. It is never negative;
+   * preloaded rows have stamp zero.
+   */
   void change(int table, Operation operation, long key, int stamp);
 }

@@ -55,7 +55,8 @@ final class Control {
 
   static InetSocketAddress address(String uri) {
     if (!uri.matches("generator://[\\w.-]+:\\d{1,5}") || URI.create(uri).getPort() > 65_535) {
-      throw new ConfigException("not a generator's address: " + uri, "", "It needs host:port.");
+      throw new ConfigException(
+          "not a generator's address: " + uri, "", "The URI needs host:port.");
     }
     return new InetSocketAddress(URI.create(uri).getHost(), URI.create(uri).getPort());
   }

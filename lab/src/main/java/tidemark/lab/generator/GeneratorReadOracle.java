@@ -16,10 +16,10 @@ import tidemark.lab.checker.ReadOracle;
 import tidemark.lab.workload.ReadKind;
 
 /**
- * Judges reads by playing the log to their LSN.
+ * Verifies reads by playing the log to their LSN.
  *
- * <p>Short reads return slightly out of LSN order, so they are held back for a moment and judged in
- * order. A scan returns long after its LSN has passed, so scans have a model of their own.
+ * <p>Short reads return slightly out of LSN order, so they are held back for a moment and verified
+ * in order. A scan returns long after its LSN has passed, so scans have a model of their own.
  */
 final class GeneratorReadOracle implements ReadOracle {
   private static final long HOLD_NANOS = Duration.ofSeconds(1).toNanos();

@@ -183,7 +183,10 @@ public final class GeneratorServer implements AutoCloseable {
     Blocks.send(out.size() > block ? out.int32(0) : out, socket);
   }
 
-  /** All pieces of a copy share one model. It is never advanced, since they may be reading it. */
+  /**
+   * All pieces of an initial sync share one model. It is never advanced, since they may be reading
+   * it.
+   */
   private synchronized Model modelAt(long lsn) {
     if (copied.filter(model -> model.standsAt(lsn)).isEmpty()) {
       Model model = new Model(log.layout());
@@ -198,7 +201,8 @@ public final class GeneratorServer implements AutoCloseable {
     int count = in.readInt();
     RoutingPlan plan = Json.read(Blocks.text(in), RoutingPlan.class);
     if (number < 0 || number >= count) {
-      throw new ProblemException("there is no share %d of %d".formatted(number, count), "", "");
+      throw new ProblemException(
+          "there is no capture partition %d of %d".formatted(number, count), "", "");
     }
     PartitionRowFilter rowFilter =
         new PartitionRowFilter(

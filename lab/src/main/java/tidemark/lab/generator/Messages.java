@@ -30,7 +30,7 @@ final class Messages implements Changes {
   /** The ordinary transaction that has begun, for as long as none of it has been written. */
   private Optional<Begin> unwritten = Optional.empty();
 
-  /** With a sieve, only its rows are written, and only the transactions that have any. */
+  /** With a row filter, only matching rows are written, and only the transactions that have any. */
   Messages(WorkloadLayout layout, Optional<PartitionRowFilter> rowFilter) {
     this.rowFilter = rowFilter;
     this.layout = layout;
@@ -46,7 +46,7 @@ final class Messages implements Changes {
     Blocks.send(out, socket);
   }
 
-  /** Sets the time of sending, which would be too dear to ask the clock for in every message. */
+  /** Sets the send time. Reading the clock for every message would cost too much. */
   void tick(long nowMicros) {
     sentMicros = nowMicros;
   }
@@ -87,7 +87,9 @@ final class Messages implements Changes {
     }
   }
 
-  /** The last transaction that was left out is sent empty: its LSN and time move the marks. */
+  /**
+   * The last transaction that was left out is sent empty: its LSN and time advance the watermarks.
+   */
   private void writeLeftOut() {
     if (unwritten.isPresent()) {
       Begin last = unwritten.get();

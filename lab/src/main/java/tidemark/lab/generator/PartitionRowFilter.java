@@ -5,7 +5,7 @@ import tidemark.core.routing.CapturePartition;
 import tidemark.core.routing.PartitionHash;
 import tidemark.core.routing.RoutingPlan;
 
-/** Tells the rows that are on one share's channels. For one thread. */
+/** Selects the rows that belong to the channels of one capture partition. For one thread. */
 final class PartitionRowFilter {
   /** For each table, whether each of its slices is wanted. */
   private final boolean[][] wanted;

@@ -69,7 +69,10 @@ final class Traffic {
     }
   }
 
-  /** Where the wish cannot be met, an insert stands in; or a delete, if all keys are in use. */
+  /**
+   * If the chosen operation is impossible, an insert replaces it; or a delete, if all keys are in
+   * use.
+   */
   private void pick(SeededRandom random, long time) {
     Keyspace keyspace = layout.keys().get(lastTable);
     Keys keys = keyspace.spec();

@@ -15,8 +15,8 @@ import tidemark.lab.checker.TimedQuery;
 import tidemark.lab.workload.TableSpec;
 
 /**
- * A crowd's questions, for any workload. They are about two tables: the busiest of those that are
- * preloaded, such as accounts, and the busiest of the others, such as postings.
+ * The queries of a reader pool, for any workload. They are about two tables: the busiest of those
+ * that are preloaded, such as accounts, and the busiest of the others, such as postings.
  */
 final class WorkloadQueries implements TimedQuery.Source {
   private static final int GROUPED_IDS = 100_000;

@@ -11,7 +11,7 @@
  *
  * <p>{@link tidemark.lab.generator.GeneratorServer} speaks {@code docs/generator-protocol.md}.
  * {@link tidemark.lab.generator.GeneratorSource} is the lab's end: it computes the same log for
- * itself, so lag and truth are known also while the generator's process is paused or dead. The data
- * at an LSN comes from playing the log into a {@code Model}.
+ * itself, so lag and the right answers are known also while the generator's process is paused or
+ * dead. The data at an LSN comes from playing the log into a {@code Model}.
  */
 package tidemark.lab.generator;

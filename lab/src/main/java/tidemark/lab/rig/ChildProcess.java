@@ -12,7 +12,10 @@ import tidemark.core.ProblemException;
 
 /** A process that can be stopped, killed, paused and started again, with its output in a file. */
 public final class ChildProcess {
-  /** The signal that asks a program for a clean stop, and the one that the sweeper ends it with. */
+  /**
+   * The signal that asks a program for a clean stop, and the one with which the clean-up process of
+   * {@link Scratch} ends it.
+   */
   record Signals(String gentle, String last) {
     static final Signals USUAL = new Signals("TERM", "KILL");
   }
@@ -122,7 +125,7 @@ public final class ChildProcess {
     Host.signal("CONT", family());
   }
 
-  /** For a server: limits the size of its files to nothing. */
+  /** For a server: sets its file size limit to zero, so that every write fails. */
   void failWrites() {
     for (ProcessHandle member : family()) {
       Host.run(Host.unprivileged(List.of("prlimit", "--pid=" + member.pid(), "--fsize=0:")));
@@ -143,7 +146,10 @@ public final class ChildProcess {
     process = scratch.spawn(command, logFile(), signals.last());
   }
 
-  /** The cost so far, over all restarts. A family's peak memory is the highest seen by a call. */
+  /**
+   * The cost so far, over all restarts. The peak memory of the process and its children is the
+   * highest that any call has seen.
+   */
   public synchronized ResourceUsage usage() {
     ResourceUsage now = ResourceUsage.of(family());
     seen =
@@ -181,6 +187,6 @@ public final class ChildProcess {
   }
 
   ProblemException failure(String what) {
-    return new ProblemException(name + " " + what, "Its log ends:\n" + logTail(), "");
+    return new ProblemException(name + " " + what, "The end of its log:\n" + logTail(), "");
   }
 }

@@ -20,7 +20,7 @@ public record ClusterShape(List<Node> nodes) {
   /** {@code queue1}, {@code capture1}, {@code gate1} and {@code apply1}. */
   public static final ClusterShape SMALL = ofGroups("coordination+queue,capture,gate,apply");
 
-  /** Three copies of the queue, and two apply nodes. */
+  /** Three queue nodes that each hold every frame, and two apply nodes. */
   public static final ClusterShape FULL = ofGroups("3xcoordination+queue,capture,gate,2xapply");
 
   /** Can lose any one node. */

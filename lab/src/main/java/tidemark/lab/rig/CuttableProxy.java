@@ -120,7 +120,7 @@ public final class CuttableProxy implements AutoCloseable {
         spawn(() -> connection.serve(target));
       }
     } catch (IOException closed) {
-      // The wire has been closed.
+      // The proxy has been closed.
     }
   }
 
@@ -188,7 +188,7 @@ public final class CuttableProxy implements AutoCloseable {
     try {
       socket.close();
     } catch (IOException alreadyBroken) {
-      // It is being thrown away.
+      // The connection is being discarded anyway.
     }
   }
 

@@ -12,7 +12,10 @@ import java.nio.file.Path;
 import java.util.List;
 import tidemark.core.ProblemException;
 
-/** A server's folder, which can be lost or set back. Its server must be frozen or gone. */
+/**
+ * A server's folder, which can be erased or restored from an image. Its server must be frozen or
+ * gone.
+ */
 public record Disk(Path folder) {
   /** Keeps an image beside the folder, such as a snapshot of the volume would be. */
   public void keepImage() {

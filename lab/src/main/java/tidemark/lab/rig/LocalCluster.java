@@ -259,7 +259,7 @@ public final class LocalCluster implements AutoCloseable {
     return heads.stream().flatMap(head -> head.consistentLsn().stream()).findFirst();
   }
 
-  /** Waits for the first whole state. Fails at once if a node ends meanwhile. */
+  /** Waits for the first consistent state. Fails at once if a node ends meanwhile. */
   public void awaitReadable(Duration timeout) {
     awaitLsn(Lsn.ZERO, timeout);
   }

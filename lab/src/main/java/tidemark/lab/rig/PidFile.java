@@ -26,7 +26,10 @@ record PidFile(Path path) {
     }
   }
 
-  /** Takes a killed server's pid out. No server would start if another process had that now. */
+  /**
+   * Removes a killed server's pid from the file. No server would start if another process had that
+   * pid now.
+   */
   void disown() {
     try {
       if (exists()) {

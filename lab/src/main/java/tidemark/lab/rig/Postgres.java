@@ -216,8 +216,8 @@ public final class Postgres implements AutoCloseable {
   }
 
   /**
-   * Gives an idle server the files for its next log, as one has that has been running for a while.
-   * A new server fills each with zeros when it needs it, and all commits wait for that.
+   * Preallocates WAL segments on an idle server, as a long-running server has them. A new server
+   * fills each segment with zeros when it needs it, and all commits wait for that.
    */
   public void preallocateWal(long bytes) {
     String names =
@@ -247,14 +247,14 @@ public final class Postgres implements AutoCloseable {
   public void wipe(String database) {
     new Disk(dataFolder()).erase();
     initialize();
-    // Made before the server listens, so that no client meets it without.
+    // The database is created before the server listens, so that no client finds it missing.
     String script = "echo \"CREATE DATABASE $2\" | \"$0/postgres\" --single -D \"$1\" postgres";
     List<String> command =
         List.of("sh", "-c", script, binaries.toString(), dataFolder().toString(), database);
     ChildProcess.start(scratch, "single", Host.unprivileged(command)).awaitSuccess(TIMEOUT);
   }
 
-  /** Has it sleep before each flush of its log, or no longer. */
+  /** Turns on or off a sleep before each WAL flush. */
   public void delayFlushes(boolean delay) {
     configure(
         Map.of(

@@ -34,7 +34,7 @@ public final class ReconnectingConnection {
         current.get().abort(Runnable::run);
       }
     } catch (SQLException alreadyBroken) {
-      // It is being thrown away.
+      // The connection is being discarded anyway.
     }
   }
 }

@@ -65,7 +65,7 @@ public final class ReplicaLock implements AutoCloseable {
     try {
       connection.abort(Runnable::run);
     } catch (SQLException serverIsGone) {
-      // And the lock with it.
+      // The lock is released with the connection.
     }
   }
 }

@@ -29,8 +29,8 @@ public record ResourceUsage(double cpuSeconds, long peakBytes) {
   }
 
   /**
-   * Reads a family, parent first. PostgreSQL's processes all map the same buffers, so shared memory
-   * counts once, at the most that any of them has touched.
+   * Reads a process and its children, parent first. PostgreSQL's processes all map the same
+   * buffers, so shared memory counts once, at the most that any of them has touched.
    */
   static ResourceUsage of(List<ProcessHandle> family) {
     double cpu = 0;

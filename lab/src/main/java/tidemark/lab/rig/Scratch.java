@@ -28,7 +28,8 @@ public final class Scratch implements AutoCloseable {
   private static volatile boolean exiting;
 
   static {
-    // The sweepers would act a moment after our exit anyway; this way the prompt returns last.
+    // The clean-up processes would act a moment after our exit anyway; this way the shell's prompt
+    // returns only after them.
     Runtime.getRuntime().addShutdownHook(new Thread(Scratch::closeAll, "sweep"));
   }
 
@@ -69,7 +70,7 @@ public final class Scratch implements AutoCloseable {
     }
   }
 
-  /** Whether this program is ending, so that failures are only the echo of the clean-up. */
+  /** Whether this program is ending, in which case failures are only a result of the clean-up. */
   public static boolean exiting() {
     return exiting;
   }

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * A folder with little room above a reserve, which a ballast file can take away.
+ * A folder with little room above a reserve, which a filler file can take away.
  *
  * <p>For root it is a file system of its own, in memory. For others it lies on the usual disk, and
  * the reserve is nearly all that is free there, so whoever else writes to that disk uses the room.
@@ -60,7 +60,7 @@ public final class SmallDisk implements AutoCloseable {
     return reserveBytes;
   }
 
-  /** Adds ballast until what is free is well below the reserve. */
+  /** Grows the filler file until the free space is well below the reserve. */
   public void fill() {
     byte[] block = new byte[8 << 20];
     try (OutputStream out =

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import tidemark.core.ProblemException;
 
-/** Waiting for things that announce themselves to nobody. */
+/** Polling for conditions that give no notification. */
 public final class Wait {
   private static final Duration POLL = Duration.ofMillis(20);
 

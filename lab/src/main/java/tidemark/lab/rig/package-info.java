@@ -7,8 +7,8 @@
  * restarted.
  *
  * <p>A {@link tidemark.lab.rig.Site} is the servers of a replica with shards and copies. A {@link
- * tidemark.lab.rig.CuttableProxy} cuts one off, and its {@link tidemark.lab.rig.Disk} can be lost
- * or set back.
+ * tidemark.lab.rig.CuttableProxy} cuts one off, and its {@link tidemark.lab.rig.Disk} can be erased
+ * or restored.
  *
  * <p>Everything lives in a {@link tidemark.lab.rig.Scratch}. Cleaning up is not left to Java code,
  * which does not run after {@code kill -9}: each scratch has a small shell process that waits for

@@ -66,14 +66,16 @@ final class Batches {
     double committed = run.event("the batch commits");
     String largestChunk =
         run.servers().replica().value("SELECT max(octet_length(changes)) FROM tidemark_data.stage");
-    findings.promise("it is streamed before its commit", staged > 0, Quantity.showBytes(staged));
+    findings.promise(
+        "the batch is streamed before its commit", staged > 0, Quantity.showBytes(staged));
     if (!largestChunk.isEmpty()) {
-      findings.figure("its largest chunk", Long.parseLong(largestChunk) / 1e3, "kB");
+      findings.figure("the batch's largest chunk", Long.parseLong(largestChunk) / 1e3, "kB");
     }
     run.awaitLsn(run.awaitBatchEnd(0));
-    findings.figure("it is visible after", run.event("the batch is visible") - committed, "s");
+    findings.figure(
+        "the batch is visible after", run.event("the batch is visible") - committed, "s");
     findings.figure("lag is under 1 s again after", run.recover(committed), "s");
-    findings.figure("it was open for", committed - opened, "s");
+    findings.figure("the batch was open for", committed - opened, "s");
     double whileOpen = run.worstP99Between(opened, committed - 0.5);
     findings.atMost("worst second's p99 while it is open", whileOpen, 250, "ms");
     double worst =

@@ -17,7 +17,7 @@ record Copies(ScenarioRun run, int shard) implements RoleMachines {
     return statusSays(copy, Status.Copy::read);
   }
 
-  /** "Following" alone might be old news, so it must also pass the present end of the log. */
+  /** "Following" alone might be old news, so it must also pass the present end of the WAL. */
   @Override
   public void awaitReady(Machine copy) {
     Lsn end = run.source().end();

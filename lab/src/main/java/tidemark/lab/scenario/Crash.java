@@ -61,7 +61,9 @@ final class Crash {
     return needs -> needs.shape(needs.scale.pick(ClusterShape.STANDBY, ClusterShape.parse(small)));
   }
 
-  /** Every victim suffers every fault, in an order and in company that the seed decides. */
+  /**
+   * Every victim gets every fault. The seed decides the order, and which faults happen together.
+   */
   private static void atRandom(ScenarioRun run) {
     Random random = new Random(run.seed());
     List<FaultTarget> victims = new ArrayList<>();
@@ -78,7 +80,8 @@ final class Crash {
     while (!deck.isEmpty()) {
       List<PlannedFault> round = shuffledFaults(deck, run.scale().pick(1, 2) + random.nextInt(4));
       run.event(round.toString());
-      // Each by itself: a clean stop may have to wait for the return of another victim.
+      // Each is undone on its own thread: a clean stop may have to wait for the return of another
+      // victim.
       together(round.stream().map(planned -> injectAndUndo(planned, random)).toList());
       if (deck.isEmpty() || random.nextBoolean()) {
         slowest = Math.max(slowest, awaitProgress(run));
@@ -88,7 +91,9 @@ final class Crash {
     run.sheet().figure("longest wait for what was committed during a round", slowest, "s");
     allAtOnce(run, FaultKind.PAUSE, victims);
     allAtOnce(run, FaultKind.KILL, victims);
-    run.sheet().proof("readers felt it", run.checks().readsRefused() > 0, "reads were refused");
+    run.sheet()
+        .proof(
+            "the faults affected readers", run.checks().readsRefused() > 0, "reads were refused");
     run.sheet().figure("longest refusal of reads", run.checks().longestRefusalMs() / 1000, "s");
   }
 
@@ -170,7 +175,8 @@ final class Crash {
   }
 
   /**
-   * It freezes in the middle of its work, and wakes when all is still, so any change would show.
+   * The node freezes in the middle of its work, and wakes when all is quiet, so that any change it
+   * makes would show.
    */
   private static void zombie(
       ScenarioRun run, String name, Predicate<Status> isReplaced, Predicate<Status> hasNoticed) {
@@ -188,7 +194,7 @@ final class Crash {
     String before = appliedPositions(run);
     node.resume();
     double woken = run.event(name + " wakes");
-    run.awaitStatus(name + " to learn of its fate", hasNoticed);
+    run.awaitStatus(name + " to notice that it has been replaced", hasNoticed);
     run.hold(woken, Duration.ofSeconds(3));
     findings.promise(name + " changes nothing", appliedPositions(run).equals(before), "");
     run.source().startLoad();

@@ -4,13 +4,13 @@ import java.util.Locale;
 import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Postgres;
 
-/** What befalls a machine in {@link Failover}, and how it returns. */
+/** What happens to a machine in {@link Failover}, and how it returns. */
 enum Fault {
   KILL,
   PAUSE,
-  /** Nothing passes its wires. */
+  /** No traffic passes in either direction. */
   CUT,
-  /** It hears the others, but they do not hear it. */
+  /** The machine receives from the others, but they receive nothing from it. */
   ONE_WAY,
   /** Tidemark's nodes cannot reach it, but heads and readers can. */
   HALF_CUT,
@@ -71,7 +71,7 @@ enum Fault {
     return this == CUT || this == ONE_WAY || this == HALF_CUT || this == HEAD_CUT;
   }
 
-  /** Whether what the machine holds after its return has yet to be shown right. */
+  /** Whether the machine's data has to be verified after its return. */
   boolean losesData() {
     return this == GIVEN_UP || this == FULL_DISK || this == OLD_DISK || this == EMPTY_DISK;
   }

@@ -10,7 +10,7 @@ import tidemark.lab.checker.CheckedReader;
 import tidemark.lab.checker.LagReport;
 import tidemark.lab.rig.Postgres;
 
-/** One fault of one role, from a whole cluster to a whole cluster. */
+/** One fault of one role, from a healthy cluster until the cluster is healthy again. */
 final class FaultEpisode {
   private static final double REFUSAL_GOAL_SECONDS = 5;
   private static final Duration SETTLE_TIME = Duration.ofSeconds(2);
@@ -58,7 +58,8 @@ final class FaultEpisode {
   static void measure(
       ScenarioRun run, String name, double lagGoalSeconds, Runnable faultAndReturn) {
     run.recover(run.now());
-    // Lag is kept by the whole second, so the fault begins in one that nothing else has touched.
+    // Lag is recorded for each full second, so the fault begins in a second that nothing else has
+    // disturbed.
     double from = Math.ceil(run.now());
     run.hold(from, Duration.ofMillis(100));
     try (CheckedReader reader = run.checker().availabilityReader()) {
@@ -176,7 +177,9 @@ final class FaultEpisode {
     }
   }
 
-  /** The checker holds whatever the old head says against what the new one has said before. */
+  /**
+   * The checker compares whatever the old head answers with what the new head has answered before.
+   */
   private void loseHead(SiteHeads heads, Machine head) {
     try (CheckedReader pinned = run.checker().stayOn(heads.server(head).database().uri())) {
       run.await("the old head to be read", () -> pinned.answered() > 0);

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
-/** Where a script writes down what it finds. */
+/** Collects the findings of a scenario. */
 final class FindingSheet {
   private final List<Finding> findings = new ArrayList<>();
 
@@ -16,12 +16,15 @@ final class FindingSheet {
     findings.add(new Finding(Finding.Kind.PROOF, name, shown, detail));
   }
 
-  /** A promise that the script has waited for: had it been broken, the run would be over. */
+  /**
+   * Records a promise as kept. The scenario has waited for it, so the run would have ended had it
+   * been broken.
+   */
   void kept(String name, String detail) {
     promise(name, true, detail);
   }
 
-  /** A proof that the script has waited for. */
+  /** Records a proof, which the scenario has waited for, that the fault had an effect. */
   void shown(String name, String detail) {
     proof(name, true, detail);
   }

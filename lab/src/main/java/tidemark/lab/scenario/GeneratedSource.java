@@ -8,7 +8,10 @@ import tidemark.lab.rig.GeneratorProcess;
 import tidemark.lab.workload.Transactions;
 import tidemark.lab.workload.Workload;
 
-/** The generator. It has one database only, so being busy elsewhere is aborting everything. */
+/**
+ * The generator as a scenario's source. It has only one database, so it imitates load on another
+ * database by aborting every transaction.
+ */
 record GeneratedSource(GeneratorProcess generator) implements Source {
   static GeneratedSource open(ScenarioRequirements needs, long seed) {
     Workload bank =

@@ -57,7 +57,7 @@ final class InStep {
       replica.kill().run();
       double killed = run.event("kill -9 of the replica");
       replica.start().run();
-      double back = run.event("the replica has replayed its own log, and takes connections");
+      double back = run.event("the replica has replayed its own WAL, and takes connections");
       run.sheet().figure("replica: PostgreSQL's own recovery took", back - killed, "s");
       run.sheet().figure("replica: lag is under 1 s again after", run.recover(killed), "s");
       run.sheet()
@@ -69,7 +69,10 @@ final class InStep {
     }
   }
 
-  /** Workers and gate restart while the others stand at the limit, with much more in the queues. */
+  /**
+   * Workers and gate restart while the others wait at the apply limit, with much more in the
+   * queues.
+   */
   private static void stallAndRestart(ScenarioRun run, SkewGauge.Measure measure, long skew) {
     LocalCluster cluster = run.servers().cluster();
     long account = run.source().hottestAccount();

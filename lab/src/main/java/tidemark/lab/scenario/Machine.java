@@ -44,7 +44,7 @@ record Machine(
     return victim.name();
   }
 
-  /** Ends it at once, before its disk is taken away. */
+  /** Stops the machine at once, before its disk is replaced. */
   void halt() {
     server.ifPresentOrElse(Postgres::halt, victim.kill());
   }

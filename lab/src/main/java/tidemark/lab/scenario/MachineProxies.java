@@ -5,7 +5,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import tidemark.lab.rig.CuttableProxy;
 
-/** The wires by which others call a machine, and those by which it calls them. */
+/**
+ * The proxies through which others connect to a machine, and those through which it connects to
+ * them.
+ */
 record MachineProxies(List<CuttableProxy> inbound, List<CuttableProxy> outbound) {
   static MachineProxies of(Optional<CuttableProxy> inFront) {
     return new MachineProxies(inFront.stream().toList(), List.of());
@@ -15,7 +18,7 @@ record MachineProxies(List<CuttableProxy> inbound, List<CuttableProxy> outbound)
     return Stream.concat(inbound.stream(), outbound.stream()).toList();
   }
 
-  /** All that the machine sends is lost, while it still hears the others. */
+  /** Drops all that the machine sends, while it still receives from the others. */
   void mute() {
     inbound.forEach(proxy -> proxy.set(CuttableProxy.Cut.ANSWERS));
     outbound.forEach(proxy -> proxy.set(CuttableProxy.Cut.REQUESTS));

@@ -9,22 +9,26 @@ import tidemark.lab.rig.LocalCluster;
 import tidemark.node.base.config.NodeConfig;
 
 /**
- * Wires between nodes. A node that is cut off by them loses its links and coordination, but keeps
- * the queues and the databases. That is worse than losing all, since it can still do harm.
+ * Proxies between nodes. A node that they cut off loses its links to other nodes and to ZooKeeper,
+ * but still reaches the queues and the databases. That is worse than losing everything, since it
+ * can still do harm.
  */
 final class NodeProxies implements AutoCloseable {
   private record Way(String from, String to, CuttableProxy wire) {}
 
   private final List<Way> ways = new ArrayList<>();
 
-  /** Puts a wire in front of a node's queue. */
+  /** Puts a proxy in front of a node's queue. */
   void queue(LocalCluster.Builder cluster, String node, Function<String, NodeConfig> members) {
     CuttableProxy proxy = new CuttableProxy(() -> members.apply(node).queuePort());
     ways.add(new Way("", node, proxy));
     cluster.set("nodes." + node + ".queue-address", "127.0.0.1:" + proxy.port());
   }
 
-  /** Gives each node a cluster file in which the way to or from a node of the role is a wire. */
+  /**
+   * Gives each node a cluster file in which connections to or from a node of the role pass through
+   * a proxy.
+   */
   void role(
       LocalCluster.Builder cluster,
       ClusterShape shape,

@@ -46,7 +46,10 @@ record Nodes(ScenarioRun run, NodeConfig.Role role) implements RoleMachines {
         && !(role == NodeConfig.Role.APPLY && isPlaced(machine));
   }
 
-  /** A spare capture or gate shows nothing of itself, and is put to the test when it is needed. */
+  /**
+   * A spare capture or gate node has no visible state, so it is tested only when it has to take
+   * over.
+   */
   @Override
   public void awaitReady(Machine machine) {
     run.await(

@@ -10,7 +10,10 @@ import tidemark.lab.workload.Mix;
 import tidemark.node.base.config.Quantity;
 import tidemark.node.status.Status;
 
-/** A channel with nothing to say: by nature, because the source is idle, or cut off. */
+/**
+ * A channel without changes: because its tables are seldom written, because the source is idle, or
+ * because it is cut off.
+ */
 final class Quiet {
   private static final int CHANNEL = 1;
   private static final double USUAL_LAG_MS = 250;
@@ -57,8 +60,8 @@ final class Quiet {
     double silent = run.event("the source falls silent");
     run.awaitLsn(last);
     findings.atMost("worst second's p99", run.worstP99Between(0, silent), USUAL_LAG_MS, "ms");
-    run.await("the log to be released", () -> run.source().released().covers(last));
-    findings.kept("a silent source's log is released", "through " + last);
+    run.await("the WAL to be released", () -> run.source().released().covers(last));
+    findings.kept("a silent source's WAL is released", "through " + last);
     findings.figure("released after", run.now() - silent, "s");
     // Longer than any timeout on the connection to the source.
     run.hold(silent, run.scale().seconds(35, 3));
@@ -77,7 +80,7 @@ final class Quiet {
   private static void elsewhere(ScenarioRun run) {
     Source source = run.source();
     Lsn first = source.end();
-    double began = run.event("the source's log moves, with nothing in it for the replica");
+    double began = run.event("the source's WAL moves, with nothing in it for the replica");
     double slowest = 0;
     do {
       Lsn end = source.end();
@@ -87,18 +90,18 @@ final class Quiet {
       run.hold(asked, Duration.ofMillis(250));
     } while (run.now() - began < run.scale().pick(20, 3));
     Lsn last = source.end();
-    run.await("the log to be released", () -> source.released().covers(last));
+    run.await("the WAL to be released", () -> source.released().covers(last));
     source.database().ifPresent(database -> awaitRecycling(run, database, last));
     FindingSheet findings = run.sheet();
     findings.proof(
-        "the log moved without a commit of ours",
+        "the WAL moved without a commit of ours",
         !first.covers(last) && source.loaded().counts().committed() == 0,
         Quantity.showBytes(last.bits() - first.bits()));
-    findings.kept("the consistent LSN follows, and the log is released", "through " + last);
-    findings.atMost("the consistent LSN trails the log by", 1000 * slowest, USUAL_LAG_MS, "ms");
+    findings.kept("the consistent LSN follows, and the WAL is released", "through " + last);
+    findings.atMost("the consistent LSN trails the WAL by", 1000 * slowest, USUAL_LAG_MS, "ms");
   }
 
-  /** A slot's files go only when its restart point moves, for which a checkpoint is an occasion. */
+  /** A slot's WAL is removed only when its restart_lsn moves, which a checkpoint allows. */
   private static void awaitRecycling(ScenarioRun run, Database source, Lsn through) {
     run.await(
         "the slot's restart point to move",
@@ -108,7 +111,10 @@ final class Quiet {
         });
   }
 
-  /** Without manifests only its own heartbeats speak for a channel, so silence stops the bank. */
+  /**
+   * Without manifests only a channel's own heartbeats advance its watermark, so cutting them off
+   * stops the consistent LSN.
+   */
   private static void heartbeats(ScenarioRun run) {
     for (QueueProxy.Cut cut : QueueProxy.Cut.values()) {
       double began = cut(run, cut);
@@ -140,10 +146,12 @@ final class Quiet {
     run.sheet().kept("manifests carry the consistent LSN past each cut", "");
   }
 
-  /** Returns an LSN from well inside the cut, which only a manifest can vouch for. */
+  /**
+   * Returns an LSN from well inside the cut, to which only a manifest can advance the watermark.
+   */
   private static Lsn expectNoFreeze(ScenarioRun run, QueueProxy.Cut cut, double began) {
     String problem =
-        run.awaitStatus("the channel's trouble", status -> problemOf(status).contains("heartbeat"))
+        run.awaitStatus("the channel's problem", status -> problemOf(status).contains("heartbeat"))
             .channels()
             .get(CHANNEL)
             .problem();
@@ -167,7 +175,7 @@ final class Quiet {
     proxy.heal();
     double healed = run.event("the way is open again");
     run.sheet().atMost(cut + ": lag is under 1 s again after", run.recover(healed), 15, "s");
-    run.awaitStatus("the channel's trouble to end", status -> problemOf(status).isEmpty());
+    run.awaitStatus("the channel's problem to end", status -> problemOf(status).isEmpty());
     run.sheet().kept(cut + ": the channel reconnects by itself", "");
   }
 

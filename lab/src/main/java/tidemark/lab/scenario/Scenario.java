@@ -4,7 +4,7 @@ import java.io.PrintStream;
 import java.util.List;
 import java.util.Locale;
 
-/** The scenarios, and how one of their variants is played from an empty scene to its report. */
+/** The scenarios, and how one of their variants is run, from starting the servers to the report. */
 enum Scenario {
   STALL,
   QUIET,
@@ -29,7 +29,7 @@ enum Scenario {
     };
   }
 
-  /** All that the variants do, on as few clusters as will serve. */
+  /** Runs that cover the faults of all variants on as few clusters as possible. */
   List<Variant> tours() {
     return this == FAILOVER ? Failover.tours() : variants();
   }

@@ -61,13 +61,13 @@ final class ScenarioRequirements {
     return this;
   }
 
-  /** Puts a wire in front of each node's queue. */
+  /** Puts a proxy in front of each node's queue. */
   ScenarioRequirements queueWires() {
     queueWires = true;
     return this;
   }
 
-  /** Puts wires between the nodes of this role and all others. */
+  /** Puts proxies between the nodes of this role and all others. */
   ScenarioRequirements wires(String role) {
     wiredRole = Optional.of(role);
     return this;
@@ -103,7 +103,7 @@ final class ScenarioRequirements {
     return this;
   }
 
-  /** The load moves the source's log, but brings nothing to replicate. */
+  /** The load moves the source's WAL, but brings nothing to replicate. */
   ScenarioRequirements busyElsewhere() {
     busyElsewhere = true;
     return this;

@@ -26,7 +26,7 @@ import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Readers;
 import tidemark.node.status.Status;
 
-/** One variant being played: the load, the checker, and the steps that scripts have in common. */
+/** One variant being run: the load, the checker, and the steps that scripts have in common. */
 final class ScenarioRun implements AutoCloseable {
   /** Anything may take as long as it needs on a slow machine, but not stand still for this long. */
   static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -56,7 +56,9 @@ final class ScenarioRun implements AutoCloseable {
     servers.replica().execute("CHECKPOINT");
     checker =
         Checker.start(servers.site().uri(), source.truth(), scale().pick(Readers.DEFAULT, FEW));
-    servers.status(); // The first takes long, which must not count as time to name a cause.
+    servers
+        .status(); // The first status query is slow, which must not count as time taken to name a
+    // cause.
     servers.source().startLoad();
     Wait.sleep(scale().warmUp());
     memory = new Memory(servers.cluster());
@@ -204,7 +206,7 @@ final class ScenarioRun implements AutoCloseable {
 
   /** Waits for a batch's end on the source. */
   Lsn awaitBatchEnd(int batch) {
-    // The source's speed is not on trial, and a batch that fails there says so.
+    // The source's speed is not under test, and a batch that fails there reports that.
     while (source().batchEnd(batch).isEmpty()) {
       Wait.sleep(TICK);
     }
@@ -239,7 +241,7 @@ final class ScenarioRun implements AutoCloseable {
   /**
    * Checks P4 at the end of a fault.
    *
-   * @param bound where the source's log ended once the fault had taken hold
+   * @param bound where the source's WAL ended once the fault had taken hold
    */
   void expectWaiting(String fault, Lsn bound) {
     Lsn end = source().end();
@@ -250,7 +252,7 @@ final class ScenarioRun implements AutoCloseable {
         "at %s, and must not pass %s".formatted(consistent(), bound));
   }
 
-  /** Waits until the status names the channel, for a reason that holds these words. */
+  /** Waits until the status names the channel, for a reason that contains this text. */
   void expectNamed(String fault, double since, int channel, String words) {
     Predicate<Status.Wait> isRight =
         wait -> Objects.equals(wait.channel(), channel) && wait.reason().contains(words);
@@ -267,7 +269,10 @@ final class ScenarioRun implements AutoCloseable {
 
   private ProblemException stuck(String message) {
     String status =
-        servers.status().map(last -> "it waits for " + last.waitingFor()).orElse("no gate answers");
+        servers
+            .status()
+            .map(last -> "the site waits for " + last.waitingFor())
+            .orElse("no gate answers");
     return new ProblemException(message, "As to the status, " + status + ".", "");
   }
 

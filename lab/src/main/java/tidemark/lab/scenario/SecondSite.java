@@ -38,7 +38,8 @@ final class SecondSite {
     run.event(fault + " the second site");
     site.servers().forEach(server -> fault.inject(Machine.of(server)));
     Lsn bound = run.source().end();
-    // From now: on a busy machine, the striking alone can take as long as the outage.
+    // Counted from now: on a busy machine, injecting the fault can itself take as long as the
+    // outage.
     run.hold(run.now(), run.scale().outage());
     Lsn end = run.source().end();
     run.awaitLsn(end);

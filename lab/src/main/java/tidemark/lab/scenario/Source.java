@@ -23,10 +23,10 @@ sealed interface Source extends AutoCloseable permits GeneratedSource, BankSourc
   /** Starts the load that the variant asks for. */
   void startLoad();
 
-  /** Where the log ends now. The replica is sure to get there only while the load goes on. */
+  /** Where the WAL ends now. The replica is sure to get there only while the load goes on. */
   Lsn end();
 
-  /** How far Tidemark has let go of the log. */
+  /** The LSN up to which Tidemark has released the source's WAL. */
   Lsn released();
 
   /** Whether a batch has yet to commit or abort. */

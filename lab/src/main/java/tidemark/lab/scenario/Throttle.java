@@ -14,7 +14,7 @@ import tidemark.node.status.Status;
 
 /** The queues can take no more, so capture has to stop reading (P5). */
 final class Throttle {
-  /** Longer than the source waits for a sign of life, which is ten seconds. */
+  /** Longer than the source's wal_sender_timeout, which is ten seconds. */
   private static final Duration STANDSTILL = Duration.ofSeconds(12);
 
   /** Capture looks at the cap between two messages, and may have this much in hand by then. */
@@ -69,7 +69,7 @@ final class Throttle {
   private static void disk(ScenarioRun run) {
     SmallDisk disk = run.servers().disk();
     disk.fill();
-    // The queue nodes free what they can, which the ballast then takes too.
+    // The queue nodes free what they can, which the filler file then takes too.
     standStill(run, run.event("another file fills the queues' disk"), disk::fill);
     Status named =
         run.awaitStatus(
@@ -80,7 +80,10 @@ final class Throttle {
     resume(run, run.event("the file is removed"));
   }
 
-  /** Waits until capture has been throttled, with its marks standing, for a whole standstill. */
+  /**
+   * Waits until capture has been throttled, with its watermarks not moving, for the time {@code
+   * STANDSTILL}.
+   */
   private static void standStill(ScenarioRun run, double began, Runnable upkeep) {
     Status first = run.awaitStatus("capture to be throttled", status -> status.throttled() != null);
     double since = run.event("status: capture is throttled: " + first.throttled());
@@ -125,7 +128,7 @@ final class Throttle {
         .promise("capture resumes on the same connection", connections == 1, connections + " made");
   }
 
-  /** How often capture has connected to the source's log. */
+  /** How often capture has connected to the source's WAL. */
   static long connections(ScenarioRun run) {
     return run.servers().cluster().nodesWith("capture").stream()
         .flatMap(node -> node.log().lines())
@@ -152,7 +155,7 @@ final class Throttle {
       run.event("a session on the replica locks all accounts");
       Status early = run.awaitStatus("capture to be throttled", s -> s.throttled() != null);
       run.sheet().proof("no warning at first", early.warnings().isEmpty(), "");
-      run.event("capture is throttled, and another database fills the source's log");
+      run.event("capture is throttled, and another database fills the source's WAL");
       Database other = new Database(source.port(), "postgres");
       while (heldBytes(source) <= limit / 2) {
         other.execute("SELECT pg_logical_emit_message(true, 'ballast', repeat('x', 8000000))");

@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
-/** One way to play a scenario: what it needs, and what then happens. */
+/** One way to run a scenario: what it needs, and what then happens. */
 record Variant(
     String name,
     Set<Source.Kind> sources,

@@ -1,16 +1,16 @@
 /**
- * The failures that bite, brought about on real processes.
+ * Failure scenarios, run on real processes.
  *
- * <p>A {@link tidemark.lab.scenario.Scenario} has variants. Each says what it {@code
- * ScenarioRequirements}, gets a fresh {@code ScenarioServers} (source, replica and cluster), and
- * acts out its script through a {@code ScenarioRun}, while the outside checker reads. Faults come
- * from outside: locks, signals, a proxy that loses packets, a ballast file. The product has no hook
- * for any of them.
+ * <p>A {@link tidemark.lab.scenario.Scenario} has variants. Each states its {@code
+ * ScenarioRequirements}, gets fresh {@code ScenarioServers} (source, replica and cluster), and runs
+ * its script through a {@code ScenarioRun}, while the checker reads from outside. Faults come from
+ * outside too: locks, signals, a proxy that loses packets, a file that fills the disk. The product
+ * has no hook for any of them.
  *
- * <p>A script writes findings of four kinds on its {@code FindingSheet}. A <em>promise</em> must
+ * <p>A script records findings of four kinds on its {@code FindingSheet}. A <em>promise</em> must
  * hold on any machine, so scripts wait for outcomes and compare LSNs, never durations. A
- * <em>proof</em> shows that the fault did bite, since a run in which it did not has tested nothing.
- * Either fails the run. A <em>goal</em> is a speed or a size, and is reported as met or missed. A
- * <em>figure</em> is only reported.
+ * <em>proof</em> shows that the fault had an effect, since a run in which it had none has tested
+ * nothing. Either fails the run. A <em>goal</em> is a speed or a size, and is reported as met or
+ * missed. A <em>figure</em> is only reported.
  */
 package tidemark.lab.scenario;

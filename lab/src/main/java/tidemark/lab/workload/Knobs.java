@@ -8,8 +8,8 @@ import org.tomlj.TomlArray;
 import tidemark.node.base.config.TomlSection;
 
 /**
- * The kinds of value that a workload has. A bad one is noted and replaced by its default, so that
- * reading goes on and finds the other mistakes too.
+ * Reads the values of a workload file. An invalid value is recorded and replaced by its default, so
+ * that reading goes on and finds the other mistakes too.
  */
 record Knobs(TomlSection section) {
   private static final double LARGEST = 1e9;

@@ -96,14 +96,15 @@ public record Workload(
     return plan;
   }
 
-  /** Keeps something from becoming nothing. */
+  /** Keeps a positive number from being scaled to zero. */
   static long scale(long count, double factor) {
     return count == 0 ? 0 : Math.max(1, Math.round(count * factor));
   }
 
   private static void requirePositive(String what, double value) {
     if (!(value > 0)) {
-      throw new ConfigException("the " + what + " must be above zero", "It is " + value + ".", "");
+      throw new ConfigException(
+          "the " + what + " must be above zero", "The value is " + value + ".", "");
     }
   }
 }

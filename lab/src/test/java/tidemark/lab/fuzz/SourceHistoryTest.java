@@ -15,7 +15,7 @@ import tidemark.lab.fuzz.FindingException.Kind;
 import tidemark.lab.fuzz.SourceState.Promise;
 import tidemark.lab.fuzz.SourceState.SourceTable;
 
-/** The fuzzer's judge accepts the state at a read's LSN, and no other. */
+/** The fuzzer accepts the state at a read's LSN, and no other. */
 class SourceHistoryTest {
   private final SourceHistory history = new SourceHistory(new FuzzCounts());
 

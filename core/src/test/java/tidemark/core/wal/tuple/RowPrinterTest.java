@@ -176,7 +176,9 @@ class RowPrinterTest {
         .contains("TOO_LARGE", "nested");
   }
 
-  /** The printed row or the doubt, for a row that lies between other bytes. */
+  /**
+   * The printed row or the reason why it is undecodable, for a row that lies between other bytes.
+   */
   private String outcome(TableLayout table, byte[] row, byte neighbors) {
     byte[] wal = new byte[row.length + 64];
     Arrays.fill(wal, neighbors);

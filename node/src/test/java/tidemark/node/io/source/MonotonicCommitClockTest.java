@@ -43,7 +43,7 @@ class MonotonicCommitClockTest {
     return commit(lsn, lsn, micros);
   }
 
-  /** A notice is streamed under the whole transaction, and names its savepoint itself. */
+  /** A logical message is streamed under the whole transaction, and names its savepoint itself. */
   private void change(int xid, int savepoint) {
     commitClock.see(
         new WalEvent.LogicalMessage(
