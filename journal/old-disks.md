@@ -22,7 +22,7 @@ also fails in that way when only `RecoveringQuorumPeer` is switched off.
 **ZooKeeper** (`RecoveringQuorumPeer`, `RecoveryVotes`). Until a server has synced with a leader once, it accepts the result of an election only
 when it knows of a majority, not counting itself, that has nothing newer than the candidate.
 
-**BookKeeper** (`LedgerRepair`, `LedgerCopy`). Before a bookie serves requests, it puts its open ledgers into limbo, in which it accepts entries
+**BookKeeper** (`LedgerRepair`, `LedgerReplica`). Before a bookie serves requests, it puts its open ledgers into limbo, in which it accepts entries
 but never answers that an entry does not exist. It fences the ledgers that ZooKeeper does not list as open. Writers roll over to a new ledger whenever a bookie comes or goes
 (`BookieHealthCheck`). Once a ledger is closed, the bookie fetches all the entries that the others have, and takes the ledger out of limbo; if no writer closes the ledger, the bookie
 fences it first. Afterwards it fills the gaps in its other ledgers, and takes on those that are under-replicated. BookKeeper's own

@@ -133,7 +133,7 @@ Before the redesign, 32 defects were each written down as a case that fails on `
 | Tables without columns | `tablesWithoutColumnsAreFollowed` |
 | A wide table without a key | `ViewsTest.aWideTableWithoutAKeyIsFollowed` |
 | A collation of one's own | `OwnTypesTest.valuesReadTheSameAndTheOperatorIsTold` |
-| A byte with no UTF-8 form | `EncodingTest.inTheFirstCopyInTheStreamAndInAResync` |
+| A byte with no UTF-8 form | `EncodingTest.inTheInitialSyncInTheStreamAndInAResync` |
 | One's own view on a widened table | `ViewsTest.ownViewsSurviveChangesToOtherColumns` |
 | A column added to three years of partitions | `LargeSchemaChangeTest`, with 40 partitions and a lock table that is smaller in proportion |
 | Readers starve a schema change | `ViewsTest.readersCannotStarveAChange` |

@@ -65,7 +65,7 @@ public record ClusterSnapshot(
       boolean promoted,
       Frontier frontier,
       PublishedCatalogs catalogs,
-      Heads heads,
+      HeadRotation heads,
       List<Copy> copies,
       List<Copy> read) {
     public Catalog publishedCatalog() {
@@ -92,8 +92,8 @@ public record ClusterSnapshot(
    *
    * @param failure why there is no active one; empty if there is, or none has failed yet
    */
-  public record Heads(OptionalInt active, String failure, List<SpareHead> spares) {
-    static final Heads NONE = new Heads(OptionalInt.empty(), "", List.of());
+  public record HeadRotation(OptionalInt active, String failure, List<SpareHead> spares) {
+    static final HeadRotation NONE = new HeadRotation(OptionalInt.empty(), "", List.of());
   }
 
   /**

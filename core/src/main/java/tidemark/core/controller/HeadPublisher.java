@@ -113,9 +113,9 @@ final class HeadPublisher {
     }
   }
 
-  ClusterSnapshot.Heads snapshot() {
+  ClusterSnapshot.HeadRotation snapshot() {
     boolean active = phase != Phase.DISCONNECTED && phase != Phase.CONNECTING;
-    return new ClusterSnapshot.Heads(
+    return new ClusterSnapshot.HeadRotation(
         active ? head : OptionalInt.empty(), failure, spares.snapshot());
   }
 

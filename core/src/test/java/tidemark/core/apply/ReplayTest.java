@@ -54,7 +54,7 @@ class ReplayTest {
   }
 
   @Test
-  void theOpeningOfACopyThatWasOvertakenReplaysNothing() {
+  void theEndOfASupersededResyncReplaysNothing() {
     insertInTransactions(100);
 
     assertThat(replayed(TOKEN + 1, "90:90:")).isEmpty();

@@ -56,7 +56,7 @@ class WorkerTest {
       new Batch(Catalog.of(List.of(Fixtures.table(TABLE))), Map.of(TABLE, Fixtures.table(TABLE)));
 
   @Test
-  void aPartAboveTheGateWaitsWhileTheReachMovesUpToTheGate() {
+  void aPartAboveTheGateWaitsWhileTheResolvedLsnMovesUpToTheGate() {
     receive(10, change(INSERT, "1", "a", "x"));
     receive(30, change(INSERT, "2", "b", "y"));
 

@@ -24,7 +24,7 @@ class ChannelWatermarksTest {
       new ChannelWatermarks(CapturePartition.whole(2), List.of(at(0), at(0)), at(0));
 
   @Test
-  void aSilentChannelHoldsTheLowestMark() {
+  void aSilentChannelHoldsTheLowestWatermark() {
     frame(BUSY, 100);
 
     assertThat(watermarks.of(BUSY)).isEqualTo(at(100));
@@ -32,7 +32,7 @@ class ChannelWatermarksTest {
   }
 
   @Test
-  void aManifestVouchesForTheChannelsThatItDoesNotName() {
+  void aManifestAdvancesTheChannelsThatItDoesNotName() {
     manifest(0, 100, BUSY);
 
     assertThat(watermarks.of(QUIET)).isEqualTo(at(100));
@@ -40,7 +40,7 @@ class ChannelWatermarksTest {
   }
 
   @Test
-  void aNamedChannelWaitsForItsOwnFrameAndThenGainsWhatWasVouchedSince() {
+  void aNamedChannelWaitsForItsOwnFrameAndThenAdvancesToTheLatestManifest() {
     manifest(0, 100);
     manifest(100, 200, QUIET);
     manifest(200, 300);
@@ -54,7 +54,7 @@ class ChannelWatermarksTest {
   }
 
   @Test
-  void aChannelThatOwesHundredsOfFramesIsNeverVouchedPastOne() {
+  void aChannelThatAwaitsHundredsOfFramesNeverAdvancesPastOne() {
     for (long from = 0; from < 6000; from += 20) {
       manifest(from, from + 10, BUSY);
       manifest(from + 10, from + 20);

@@ -12,7 +12,7 @@ class WalReleasePolicyTest {
   }
 
   @Test
-  void aSingleCopyReleasesOnlyMarksThatHaveBeenPublished() {
+  void unreplicatedQueuesReleaseOnlyWatermarksThatHaveBeenPublished() {
     WalReleasePolicy walRelease = new WalReleasePolicy(false);
 
     assertThat(advance(walRelease, 200, 100)).isZero();

@@ -181,7 +181,7 @@ class CatalogUpdaterTest {
   }
 
   @Test
-  void aRevisionThatTakesANameAwayJoinsNoGroup() {
+  void aSchemaChangeThatTakesANameAwayJoinsNoGroup() {
     start(new Relation(ROOT).partitioned(), new Relation(LEAF));
     assertThat(joinsGroup(new Relation(MIDDLE).flag(Flag.EMPTY).flag(Flag.CURRENT))).isTrue();
     assertThat(joinsGroup(new Relation(LEAF).named("renamed"))).isFalse();

@@ -32,7 +32,7 @@ class HandoverPolicyTest {
   }
 
   @Test
-  void theWalsenderIsLeftToPassADoubt() {
+  void theWalsenderIsLeftToPassUndecodableWal() {
     HandoverPolicy.Candidate ready = new HandoverPolicy.Candidate(Lsn.ZERO, Lsn.MAX, true);
     policy.tookOver(Lsn.ZERO, 0);
     policy.gaveUp("a doubt", new Lsn(500), new Lsn(100), 0);

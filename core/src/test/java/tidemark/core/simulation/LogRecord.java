@@ -1,7 +1,7 @@
 package tidemark.core.simulation;
 
 import java.util.List;
-import tidemark.core.source.Wire;
+import tidemark.core.source.WalsenderMessages;
 
 /**
  * A record in the source's log.
@@ -11,7 +11,7 @@ import tidemark.core.source.Wire;
 record LogRecord(long start, long end, long writtenAt, Body body) {
   sealed interface Body {}
 
-  record Write(int xid, int subXid, Wire.Content content) implements Body {}
+  record Write(int xid, int subXid, WalsenderMessages.Content content) implements Body {}
 
   /** Aborts these subtransactions; the whole transaction if its own id is among them. */
   record Abort(int xid, List<Integer> subXids) implements Body {}

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import tidemark.core.log.Lsn;
-import tidemark.core.source.Wire;
+import tidemark.core.source.WalsenderMessages;
 
 /**
  * One connection to the source. Like PostgreSQL, it reads the log from further back than it was
@@ -48,7 +48,7 @@ final class Walsender {
       LogRecord record = log.get(next++);
       decode(record);
       if (!isWritten(next) || world.percent(10)) {
-        outbox.add(Wire.keepalive(record.end()));
+        outbox.add(WalsenderMessages.keepalive(record.end()));
       }
     }
     return Optional.ofNullable(outbox.poll());
@@ -81,7 +81,7 @@ final class Walsender {
       if (subXid == abort.xid()
           ? transaction.streamed
           : transaction.streamedSubXids.contains(subXid)) {
-        outbox.add(Wire.streamAbort(abort.xid(), subXid));
+        outbox.add(WalsenderMessages.streamAbort(abort.xid(), subXid));
       }
     }
   }
@@ -89,30 +89,34 @@ final class Walsender {
   private void commit(LogRecord record, LogRecord.Commit commit, Decoded transaction) {
     if (transaction.streamed) {
       stream(commit.xid(), transaction);
-      outbox.add(Wire.streamCommit(commit.xid(), record.start(), record.end(), commit.micros()));
+      outbox.add(
+          WalsenderMessages.streamCommit(
+              commit.xid(), record.start(), record.end(), commit.micros()));
       return;
     }
     world.reachIf(everStreamed.contains(commit.xid()), Rare.STREAM_RESENT_IN_ONE_PIECE);
-    outbox.add(Wire.begin(commit.xid(), record.start()));
+    outbox.add(WalsenderMessages.begin(commit.xid(), record.start()));
     for (LogRecord change : transaction.unsent) {
       outbox.add(write(change).content().at(change.start(), OptionalInt.empty()));
       if (world.percent(5)) {
-        outbox.add(Wire.keepalive(record.end())); // Says nothing about the rest having been sent.
+        outbox.add(
+            WalsenderMessages.keepalive(
+                record.end())); // Says nothing about the rest having been sent.
       }
     }
-    outbox.add(Wire.commit(record.start(), record.end(), commit.micros()));
+    outbox.add(WalsenderMessages.commit(record.start(), record.end(), commit.micros()));
   }
 
   private void stream(int xid, Decoded transaction) {
     world.reach(Rare.SOURCE_STREAMED);
     everStreamed.add(xid);
-    outbox.add(Wire.streamStart(xid, !transaction.streamed));
+    outbox.add(WalsenderMessages.streamStart(xid, !transaction.streamed));
     for (LogRecord record : transaction.unsent) {
       outbox.add(
           write(record).content().at(record.start(), OptionalInt.of(write(record).subXid())));
       transaction.streamedSubXids.add(write(record).subXid());
     }
-    outbox.add(Wire.streamStop());
+    outbox.add(WalsenderMessages.streamStop());
     transaction.unsent.clear();
     transaction.streamed = true;
   }

@@ -10,7 +10,7 @@ import tidemark.core.Fixtures;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
-import tidemark.core.source.Wire;
+import tidemark.core.source.WalsenderMessages;
 
 /** Writes a history: a few sessions at once, on few keys, so that they meet often. */
 final class Workload {
@@ -82,14 +82,14 @@ final class Workload {
       return;
     }
     Optional<Values> old = read(row, session);
-    Wire.Content content;
+    WalsenderMessages.Content content;
     if (old.isEmpty()) {
       Values values = values();
       session.write(row, Optional.of(values));
-      content = Wire.insert(row.table(), row.with(values));
+      content = WalsenderMessages.insert(row.table(), row.with(values));
     } else if (world.percent(20)) {
       session.write(row, Optional.empty());
-      content = Wire.delete(row.table(), row.keyOnly());
+      content = WalsenderMessages.delete(row.table(), row.keyOnly());
     } else {
       content = update(session, row, old.get());
     }
@@ -103,11 +103,13 @@ final class Workload {
         IntStream.rangeClosed(1, keys).mapToObj(key -> new RowId(table, key)).toList();
     if (rows.stream().noneMatch(row -> isLocked(row, session))) {
       rows.forEach(row -> session.write(row, Optional.empty()));
-      append(new LogRecord.Write(session.xid(), session.subXid(), Wire.truncate(table)), 64);
+      append(
+          new LogRecord.Write(session.xid(), session.subXid(), WalsenderMessages.truncate(table)),
+          64);
     }
   }
 
-  private Wire.Content update(Session session, RowId row, Values old) {
+  private WalsenderMessages.Content update(Session session, RowId row, Values old) {
     boolean kept = world.percent(60);
     Values sent = kept ? new Values("v" + writes++, Fixtures.KEPT) : values();
     Values values = kept ? new Values(sent.small(), old.large()) : sent;
@@ -117,8 +119,8 @@ final class Workload {
     session.write(row, Optional.empty());
     session.write(target, Optional.of(values));
     return moves || world.percent(10)
-        ? Wire.update(row.table(), row.keyOnly(), target.with(sent))
-        : Wire.update(row.table(), row.with(sent));
+        ? WalsenderMessages.update(row.table(), row.keyOnly(), target.with(sent))
+        : WalsenderMessages.update(row.table(), row.with(sent));
   }
 
   private void rollBack(Session session, int level) {

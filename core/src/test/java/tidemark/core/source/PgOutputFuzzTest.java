@@ -39,21 +39,22 @@ class PgOutputFuzzTest {
   private static final OptionalInt WHOLE = OptionalInt.empty();
   private static final List<byte[]> SESSION =
       List.of(
-          Wire.begin(700, 150),
-          Wire.relation(Fixtures.table(7)).at(100, WHOLE),
-          Wire.insert(7, row("1", "one", NULL)).at(110, WHOLE),
-          Wire.update(7, row("1", "two", KEPT)).at(120, WHOLE),
-          Wire.update(7, row("1", NULL, NULL), row("22", "three", KEPT)).at(130, WHOLE),
-          Wire.logicalMessage("tidemark", "0 7").at(140, WHOLE),
-          Wire.commit(150, 190, 1_800_000_000_000_000L),
-          Wire.keepalive(200),
-          Wire.streamStart(701, true),
-          Wire.delete(7, row("22", NULL, NULL)).at(210, OptionalInt.of(701)),
-          Wire.insert(7, row("333", "four", "five")).at(220, OptionalInt.of(702)),
-          Wire.truncate(7).at(230, OptionalInt.of(702)),
-          Wire.streamStop(),
-          Wire.streamAbort(701, 702),
-          Wire.streamCommit(701, 250, 290, 1_800_000_000_000_001L));
+          WalsenderMessages.begin(700, 150),
+          WalsenderMessages.relation(Fixtures.table(7)).at(100, WHOLE),
+          WalsenderMessages.insert(7, row("1", "one", NULL)).at(110, WHOLE),
+          WalsenderMessages.update(7, row("1", "two", KEPT)).at(120, WHOLE),
+          WalsenderMessages.update(7, row("1", NULL, NULL), row("22", "three", KEPT))
+              .at(130, WHOLE),
+          WalsenderMessages.logicalMessage("tidemark", "0 7").at(140, WHOLE),
+          WalsenderMessages.commit(150, 190, 1_800_000_000_000_000L),
+          WalsenderMessages.keepalive(200),
+          WalsenderMessages.streamStart(701, true),
+          WalsenderMessages.delete(7, row("22", NULL, NULL)).at(210, OptionalInt.of(701)),
+          WalsenderMessages.insert(7, row("333", "four", "five")).at(220, OptionalInt.of(702)),
+          WalsenderMessages.truncate(7).at(230, OptionalInt.of(702)),
+          WalsenderMessages.streamStop(),
+          WalsenderMessages.streamAbort(701, 702),
+          WalsenderMessages.streamCommit(701, 250, 290, 1_800_000_000_000_001L));
 
   @Test
   void theUndamagedSessionIsCapturedToItsEnd() {
@@ -85,8 +86,8 @@ class PgOutputFuzzTest {
   @Test
   void anInsertWithAKeptColumnIsRefused() {
     PgOutput decoder = new PgOutput();
-    decoder.decode(Wire.begin(700, 150));
-    byte[] insert = Wire.insert(7, row("1", "one", KEPT)).at(110, WHOLE);
+    decoder.decode(WalsenderMessages.begin(700, 150));
+    byte[] insert = WalsenderMessages.insert(7, row("1", "one", KEPT)).at(110, WHOLE);
 
     assertThatThrownBy(() -> decoder.decode(insert)).isInstanceOf(CorruptException.class);
   }

@@ -59,8 +59,8 @@ class CheckAndPlanTest {
 
       try (Replication replication = Replication.between(source, replica)) {
         replication.catchUp();
-        assertForetold(plan.at("/sql/0"), withTables(Servers.newDatabase()), source);
-        assertForetold(plan.at("/sql/1"), Servers.newDatabase(), replica);
+        assertPredicted(plan.at("/sql/0"), withTables(Servers.newDatabase()), source);
+        assertPredicted(plan.at("/sql/1"), Servers.newDatabase(), replica);
         JsonNode inForce = json(finish(replication.cluster().command("plan", "--json"), 0));
         assertThat(inForce.get("in_force").asBoolean()).isTrue();
         assertThat(inForce.get("tables")).isEqualTo(plan.get("tables"));
@@ -105,7 +105,7 @@ class CheckAndPlanTest {
   }
 
   /** A slot has to be made in a transaction of its own. */
-  private static void assertForetold(JsonNode script, Database trial, Database real) {
+  private static void assertPredicted(JsonNode script, Database trial, Database real) {
     trial.execute(script.get("sql").asText().split("(?=SELECT pg_create_logical)"));
     assertThat(trial.rows(OBJECTS)).isNotEmpty().isEqualTo(real.rows(OBJECTS));
     trial.execute(

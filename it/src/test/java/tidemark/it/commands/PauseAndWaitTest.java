@@ -106,7 +106,7 @@ class PauseAndWaitTest {
   /** Nothing else may write to this source, not even a replica in the same server. */
   @SideBySide
   @Test
-  void theEndOfAnIdleSourcesLogIsReachedAndOnlyOnAServerThatMayAnswer() throws SQLException {
+  void theEndOfAnIdleSourcesWalIsReachedAndOnlyOnAServerThatMayAnswer() throws SQLException {
     Map<String, String> quiet = Map.of("autovacuum", "off", "bgwriter_delay", "10s");
     try (Postgres server = Postgres.start(quiet);
         Replication replication =

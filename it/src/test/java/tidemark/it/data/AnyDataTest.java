@@ -24,19 +24,19 @@ import tidemark.lab.rig.Postgres;
 /** The awkward parts of real databases, between versions, on one server and on shards. */
 @StartsEarly
 class AnyDataTest {
-  private static final List<Story> STORIES =
+  private static final List<Script> SCRIPTS =
       Stream.of("keyless", "identities", "partitions", "generated", "keys", "large")
-          .map(Story::read)
+          .map(Script::read)
           .toList();
 
   /** More than the source decodes in memory, and more than capture holds. */
   private static final String BALLAST =
       "INSERT INTO public.ballast SELECT repeat('x', 1000) FROM generate_series(1, 10000)";
 
-  private record Story(String name, String beginning, List<String> steps) {
-    static Story read(String name) {
+  private record Script(String name, String beginning, List<String> steps) {
+    static Script read(String name) {
       List<String> parts = List.of(Schemas.script("data/" + name + ".sql").split("(?=-- then )"));
-      return new Story(name, parts.get(0), parts.subList(1, parts.size()));
+      return new Script(name, parts.get(0), parts.subList(1, parts.size()));
     }
 
     String in(String telling, String statements) {
@@ -57,11 +57,11 @@ class AnyDataTest {
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute("CREATE TABLE ballast (filler text)");
-      for (Story story : STORIES) {
+      for (Script script : SCRIPTS) {
         for (String telling : List.of("stepwise", "batched", "streamed")) {
           source.execute(
-              "CREATE SCHEMA " + telling + "_" + story.name(),
-              story.in(telling, story.beginning()));
+              "CREATE SCHEMA " + telling + "_" + script.name(),
+              script.in(telling, script.beginning()));
         }
       }
       try (Pairing.Running running = pairing.start(source)) {
@@ -111,7 +111,7 @@ class AnyDataTest {
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW_SHARDS", "NEW_TO_OLD"})
   void theTrapsOfLogicalDecodingAreAvoided(Pairing pairing) throws SQLException {
-    DecodingTraps.springAll(pairing);
+    DecodingTraps.runAll(pairing);
   }
 
   @SideBySide
@@ -137,10 +137,10 @@ class AnyDataTest {
 
   private static void tellStepwise(Replication replication) {
     Database source = replication.source();
-    for (Story story : STORIES) {
-      String schema = "stepwise_" + story.name();
-      for (String step : story.steps()) {
-        source.execute(story.in("stepwise", "BEGIN; " + step + "; COMMIT"));
+    for (Script script : SCRIPTS) {
+      String schema = "stepwise_" + script.name();
+      for (String step : script.steps()) {
+        source.execute(script.in("stepwise", "BEGIN; " + step + "; COMMIT"));
         replication.catchUp();
         assertThat(contents(replication.replica(), source, schema))
             .as(step)
@@ -177,7 +177,7 @@ class AnyDataTest {
   }
 
   private static Stream<String> steps(String telling) {
-    return STORIES.stream()
-        .flatMap(story -> story.steps().stream().map(step -> story.in(telling, step)));
+    return SCRIPTS.stream()
+        .flatMap(script -> script.steps().stream().map(step -> script.in(telling, step)));
   }
 }

@@ -46,7 +46,7 @@ final class DecodingTraps {
     source = replication.source();
   }
 
-  static void springAll(Pairing pairing) throws SQLException {
+  static void runAll(Pairing pairing) throws SQLException {
     Map<String, String> streaming =
         pairing.from.major() < 16
             ? Map.of()

@@ -17,7 +17,7 @@ class EncodingTest {
   @SideBySide
   @ParameterizedTest
   @CsvSource({"WIN1252, UTF8, €é", "SQL_ASCII, SQL_ASCII, 水"})
-  void inTheFirstCopyInTheStreamAndInAResync(String from, String to, String text) {
+  void inTheInitialSyncInTheStreamAndInAResync(String from, String to, String text) {
     Database source = Servers.newDatabase(from);
     String undecodable = "convert_from('\\x81', '%s')".formatted(from);
     source.execute(

@@ -100,7 +100,7 @@ class ScaleTest {
 
   @SideBySide
   @Test
-  void theQueuesDiskAndTheSourcesLogAreFreed() {
+  void theQueuesDiskAndTheSourcesWalAreFreed() {
     try (Postgres server = Postgres.start()) {
       Database source = server.createDatabase("source");
       source.execute(TABLES);

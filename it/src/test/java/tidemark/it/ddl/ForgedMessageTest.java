@@ -26,7 +26,7 @@ class ForgedMessageTest {
 
   @SideBySide
   @Test
-  void anOrdinaryUserCanChangeTablesButNotForgeANotice() throws SQLException {
+  void anOrdinaryUserCanChangeTablesButNotForgeAMessage() throws SQLException {
     try (Replication replication = Replication.of(SCHEMA)) {
       replication.catchUp();
       Database source = replication.source();
@@ -73,7 +73,7 @@ class ForgedMessageTest {
 
   @SideBySide
   @Test
-  void whoeverMayReadAndWriteAllDataAndTheLogCannotForgeANotice() {
+  void whoeverMayReadAndWriteAllDataAndTheWalCannotForgeAMessage() {
     try (Replication replication = Replication.of(SCHEMA)) {
       replication.catchUp();
       Database source = replication.source();

@@ -1,8 +1,8 @@
 package tidemark.it.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.it.ddl.Books.AUDITS;
-import static tidemark.it.ddl.Books.SCHEMA;
+import static tidemark.it.ddl.AuditedTransfers.AUDITS;
+import static tidemark.it.ddl.AuditedTransfers.SCHEMA;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Commands.json;
 import static tidemark.it.fixture.Replication.eventually;
@@ -65,7 +65,8 @@ class FullResyncTest {
         LocalCluster cluster = replication.cluster();
         replication.catchUp();
         replication.replica().execute(OWN_OBJECTS);
-        try (Books books = new Books(replication, List.of(replication.replica()), "40001")) {
+        try (AuditedTransfers books =
+            new AuditedTransfers(replication, List.of(replication.replica()), "40001")) {
           AUDITS.forEach(books::awaitProgress);
           dropSlot(source);
           source.execute(UNSEEN_CHANGES);
@@ -136,7 +137,8 @@ class FullResyncTest {
         Copies.awaitFollowing(replication.cluster());
         replication.assertSameAfter("ALTER TABLE moods ADD late int");
         replication.replica().execute(OWN_OBJECTS);
-        try (Books books = new Books(replication, List.of(replication.replica()), "40001")) {
+        try (AuditedTransfers books =
+            new AuditedTransfers(replication, List.of(replication.replica()), "40001")) {
           AUDITS.forEach(books::awaitProgress);
           source.execute("DROP PUBLICATION " + source.value(SLOTS), UNSEEN_CHANGES);
           finish(replication.cluster().command("resync", "--all", "--yes"), 0);

@@ -29,7 +29,7 @@ class ObstaclesTest {
 
   @SideBySide
   @Test
-  void whatTheReplicaCannotFollowHoldsItUntilThatIsMended() {
+  void whatTheReplicaCannotFollowHoldsItUntilThatIsFixed() {
     try (Replication replication = Replication.of(SCHEMA)) {
       replication.catchUp();
       Database replica = replication.replica();
@@ -230,7 +230,7 @@ class ObstaclesTest {
 
   @SideBySide
   @Test
-  void aRowRemovedFromTheReplicaIsReportedAndItsTableCopiedAgain() {
+  void aRowRemovedFromTheReplicaIsReportedAndItsTableResynced() {
     try (Replication replication = Replication.of(SCHEMA)) {
       replication.catchUp();
       String storage = currentTable(replication.replica(), "t");

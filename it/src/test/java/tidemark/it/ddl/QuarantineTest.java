@@ -251,9 +251,9 @@ class QuarantineTest {
 
     private void whatCannotBeCreated() {
       String twice = "CREATE FUNCTION twice(v int) RETURNS int IMMUTABLE LANGUAGE sql RETURN 2 * v";
-      Database front = replication.replica();
+      Database readerEndpoint = replication.replica();
       // On shards the name is taken on the head, and the type's name on the copies.
-      front.execute("CREATE VIEW taken AS SELECT 7 AS k");
+      readerEndpoint.execute("CREATE VIEW taken AS SELECT 7 AS k");
       onCopies(copy -> "CREATE TYPE colour AS ENUM ('red', 'blue')");
       replication
           .source()
@@ -271,8 +271,8 @@ class QuarantineTest {
       assertClosed("twice(integer) does not exist", "generated");
       assertClosed("\"colour\" already exists", "all_colours", "colours WHERE k = 1");
       awaitLogged("closed public.taken");
-      assertThat(front.rows("TABLE taken")).as("the user's own view").containsExactly("7");
-      assertThat(front.rows("TABLE innocent")).hasSize(1);
+      assertThat(readerEndpoint.rows("TABLE taken")).as("the user's own view").containsExactly("7");
+      assertThat(readerEndpoint.rows("TABLE innocent")).hasSize(1);
 
       replication
           .source()
@@ -282,7 +282,7 @@ class QuarantineTest {
           .as("no copy is made while the table cannot be created")
           .doesNotContain("resyncing table public.generated");
 
-      front.execute("DROP VIEW taken");
+      readerEndpoint.execute("DROP VIEW taken");
       onCopies(copy -> twice);
       onCopies(copy -> "DROP TYPE IF EXISTS colour");
       awaitViewOf("taken");

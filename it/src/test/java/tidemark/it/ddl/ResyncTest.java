@@ -1,8 +1,8 @@
 package tidemark.it.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.it.ddl.Books.AUDITS;
-import static tidemark.it.ddl.Books.SCHEMA;
+import static tidemark.it.ddl.AuditedTransfers.AUDITS;
+import static tidemark.it.ddl.AuditedTransfers.SCHEMA;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Copies.currentTable;
 import static tidemark.it.fixture.Replication.eventually;
@@ -31,7 +31,7 @@ class ResyncTest {
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
-  void resyncMendsATableWhileTheOthersGoOn(Pairing pairing) throws SQLException {
+  void resyncRepairsATableWhileTheOthersGoOn(Pairing pairing) throws SQLException {
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
@@ -44,7 +44,7 @@ class ResyncTest {
             "UPDATE %s SET paper = paper || 'damaged'".formatted(currentTable(copy, "accounts")));
         finish(replication.cluster().command("resync", "nothing"), 2);
 
-        try (Books books = new Books(replication);
+        try (AuditedTransfers books = new AuditedTransfers(replication);
             Statement statement = open.createStatement()) {
           // An open writer keeps the snapshot from being taken, and so the table closed.
           statement.execute("BEGIN; DELETE FROM accounts WHERE id = 0");

@@ -63,18 +63,18 @@ class SchemaChangeTest {
   @ParameterizedTest
   @EnumSource
   void everyKindOfChangeIsFollowed(Pairing pairing) {
-    List<String> story = story("schema-changes.sql");
+    List<String> script = script("schema-changes.sql");
     Map<String, String> settings = new HashMap<>(Map.of("shared_buffers", "32MB"));
     if (pairing == Pairing.NEW_TO_OLD_SHARDS) {
       settings.put("debug_logical_replication_streaming", "immediate");
     }
     try (Postgres server = Postgres.start(pairing.from, settings)) {
       Database source = server.createDatabase("source");
-      source.execute(story.get(0));
+      source.execute(script.get(0));
       try (Pairing.Running running = pairing.start(source)) {
         Replication replication = running.replication();
         replication.assertSame();
-        play(story, running);
+        play(script, running);
         replication.assertSameAfter("DELETE FROM t WHERE id % 2 = 0", "UPDATE slack SET a = 1");
       }
     }
@@ -84,20 +84,20 @@ class SchemaChangeTest {
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
   void soAreThoseOfTheRarerTablesAndTypes(Pairing pairing) {
-    List<String> story = story("rare-schema-changes.sql");
+    List<String> script = script("rare-schema-changes.sql");
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
-      source.execute(story.get(0));
+      source.execute(script.get(0));
       try (Pairing.Running running = pairing.start(source)) {
         running.replication().assertSame();
-        play(story, running);
+        play(script, running);
       }
     }
   }
 
-  private static void play(List<String> story, Pairing.Running running) {
+  private static void play(List<String> script, Pairing.Running running) {
     Replication replication = running.replication();
-    for (String step : story.subList(1, story.size())) {
+    for (String step : script.subList(1, script.size())) {
       long copied = copies(replication);
       replication
           .source()
@@ -127,16 +127,16 @@ class SchemaChangeTest {
   @SideBySide
   @Test
   void changesMadeWhileTidemarkIsDownAreFollowed() throws IOException {
-    List<String> story = story("schema-changes.sql");
+    List<String> script = script("schema-changes.sql");
     try (Postgres server = Site.smallServer()) {
       Database source = server.createDatabase("source");
-      source.execute(story.get(0));
+      source.execute(script.get(0));
       try (Replication replication = Replication.between(source, Servers.newDatabase())) {
         replication.catchUp();
-        for (int step = 1; step < story.size(); step++) {
+        for (int step = 1; step < script.size(); step++) {
           source.execute(
               "BEGIN; SET LOCAL session_replication_role = replica; "
-                  + story.get(step)
+                  + script.get(step)
                   + "; COMMIT");
           if (step % 12 == 0) {
             replication.run().kill();
@@ -246,7 +246,7 @@ class SchemaChangeTest {
     }
   }
 
-  private static List<String> story(String resource) {
+  private static List<String> script(String resource) {
     String[] steps =
         Schemas.script(resource).split("(?m)^(?=-- (follow|follow alone|copy|either): )");
     assertThat(steps).hasSizeGreaterThan(30);

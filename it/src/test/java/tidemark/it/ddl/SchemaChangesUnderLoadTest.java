@@ -1,10 +1,10 @@
 package tidemark.it.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.it.ddl.Books.AUDITS;
-import static tidemark.it.ddl.Books.MOST_UNSEEN;
-import static tidemark.it.ddl.Books.RETRYABLE;
-import static tidemark.it.ddl.Books.SCHEMA;
+import static tidemark.it.ddl.AuditedTransfers.AUDITS;
+import static tidemark.it.ddl.AuditedTransfers.MOST_UNSEEN;
+import static tidemark.it.ddl.AuditedTransfers.RETRYABLE;
+import static tidemark.it.ddl.AuditedTransfers.SCHEMA;
 import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Replication.eventually;
 
@@ -54,7 +54,7 @@ class SchemaChangesUnderLoadTest {
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
-  void noReaderSeesARevisionApartFromItsTransaction(Pairing pairing) {
+  void noReaderSeesASchemaChangeApartFromItsTransaction(Pairing pairing) {
     Random random = new Random(Long.getLong("ddl.seed", 1));
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
@@ -62,7 +62,7 @@ class SchemaChangesUnderLoadTest {
       try (Pairing.Running running = pairing.start(source)) {
         Replication replication = running.replication();
         replication.catchUp();
-        try (Books books = new Books(replication)) {
+        try (AuditedTransfers books = new AuditedTransfers(replication)) {
           for (int round = 0; round < Integer.getInteger("ddl.rounds", 2); round++) {
             for (String encodedChange : SCHEMA_CHANGES) {
               source.execute("BEGIN; " + encodedChange + "; COMMIT");
@@ -85,7 +85,8 @@ class SchemaChangesUnderLoadTest {
   }
 
   /**
-   * What {@link Books#MOST_UNSEEN} leaves out: every transfer of a long backlog hands a row over.
+   * What {@link AuditedTransfers#MOST_UNSEEN} leaves out: every transfer of a long backlog hands a
+   * row over.
    */
   @SideBySide
   @ParameterizedTest
@@ -102,7 +103,7 @@ class SchemaChangesUnderLoadTest {
       try (Pairing.Running running = pairing.start(source)) {
         Replication replication = running.replication();
         replication.catchUp();
-        try (Books books = new Books(replication)) {
+        try (AuditedTransfers books = new AuditedTransfers(replication)) {
           replication.run().kill();
           for (String encodedChange : SCHEMA_CHANGES) {
             books.handOverRegardless(MOST_UNSEEN * 2 / 3);
@@ -132,19 +133,20 @@ class SchemaChangesUnderLoadTest {
   @SideBySide
   @ParameterizedTest
   @CsvSource({"1, 1, 0, 100ms", "2, 2, 2, 16MB"})
-  void revisionsSurviveTheLossOfAReplicaServer(int shards, int copies, int heads, String skew) {
+  void schemaChangesSurviveTheLossOfAReplicaServer(int shards, int copies, int heads, String skew) {
     Random random = new Random(Long.getLong("ddl.seed", 1));
     try (Postgres server = Site.smallServer();
         Site site = Site.start(new Site.Layout(shards, copies, heads, false), Site::smallServer)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
-      List<Database> fronts =
+      List<Database> readerEndpoints =
           (heads == 0 ? site.copies() : site.heads()).stream().map(Site.Server::database).toList();
       try (Replication replication =
           Replication.between(
               source, site, cluster -> cluster.set("apply.skew", '"' + skew + '"'))) {
         replication.catchUp();
-        try (Books books = new Books(replication, fronts, RETRYABLE + "|08...|57P0[23]")) {
+        try (AuditedTransfers books =
+            new AuditedTransfers(replication, readerEndpoints, RETRYABLE + "|08...|57P0[23]")) {
           for (String encodedChange : SCHEMA_CHANGES) {
             awaitFollowing(replication.cluster());
             Postgres victim = site.servers().get(random.nextInt(site.servers().size())).postgres();

@@ -65,7 +65,7 @@ class SchemaTrackingTest {
 
   /** In the decoded WAL, a message ties with the row after it, and savepoints are merged by LSN. */
   @Test
-  void aRowDoesNotOvertakeTheNoticeOfAnEarlierSavepoint() {
+  void aRowDoesNotOvertakeTheMessageOfAnEarlierSavepoint() {
     source.execute(
         "BEGIN; SAVEPOINT s; CREATE TABLE tied (k int); RELEASE s; SAVEPOINT s; INSERT INTO tied VALUES (1), (2); RELEASE s;"
             + " SAVEPOINT s; ALTER TABLE tied ADD v int; RELEASE s; SAVEPOINT s; INSERT INTO tied VALUES (3, 3); COMMIT");
@@ -314,7 +314,7 @@ class SchemaTrackingTest {
 
   /** A sync computes the column on the source, before any replica has checked its function. */
   @Test
-  void aCopyDoesNotRunAGeneratedColumnsFunctionWithTidemarksRights() throws SQLException {
+  void aSyncDoesNotRunAGeneratedColumnsFunctionWithTidemarksRights() throws SQLException {
     source.execute(
         "CREATE ROLE author; CREATE FUNCTION hers(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1'",
         "ALTER FUNCTION hers OWNER TO author");
@@ -342,7 +342,7 @@ class SchemaTrackingTest {
   }
 
   @Test
-  void aFirstCopyClosesOnlyTheTableWithSuchAValue() {
+  void anInitialSyncClosesOnlyTheTableWithSuchAValue() {
     Database old = Servers.newDatabase(Postgres.Version.V15);
     old.execute(
         "CREATE TABLE thirds (k int PRIMARY KEY, g numeric(8, 1) GENERATED ALWAYS AS (k / 3.0) STORED); INSERT INTO thirds VALUES (1)",
@@ -464,7 +464,7 @@ class SchemaTrackingTest {
   }
 
   @Test
-  void aTableTakenOutOfThePublicationIsCopiedAgain() {
+  void aTableTakenOutOfThePublicationIsResynced() {
     source.execute(
         "CREATE TABLE strayed (id int PRIMARY KEY)",
         """

@@ -34,16 +34,16 @@ class EmptyDiskTest {
   }
 
   @Test
-  void aSpareNodeTakesOverTheCopiesOfOneThatIsGone() throws Exception {
+  void aSpareNodeTakesOverTheLedgersOfOneThatIsGone() throws Exception {
     try (LoadedCluster run = new LoadedCluster("coordination+capture+gate,4xqueue,apply", "16kB")) {
       run.kill("apply1");
       run.awaitReleased(1500);
 
       run.node("queue1").stop();
-      try (Census census = new Census(run.config())) {
+      try (LedgerListing listing = new LedgerListing(run.config())) {
         await()
             .atMost(LoadedCluster.TIMEOUT)
-            .until(() -> census.everyLedgerIsOn("queue2", "queue3", "queue4"));
+            .until(() -> listing.everyLedgerIsOn("queue2", "queue3", "queue4"));
       }
       run.kill("queue2", "queue3");
       run.wipe("queue2");

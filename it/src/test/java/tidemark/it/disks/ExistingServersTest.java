@@ -27,16 +27,16 @@ class ExistingServersTest {
   void aClusterRunsBesideThemAndLeavesOnlyWhatIsNotItsOwn() throws Exception {
     try (StockServers stock = new StockServers(3);
         LoadedCluster run = new LoadedCluster(SHAPE, settings(stock));
-        Census census = new Census(run.config(), stock.plainUri());
+        LedgerListing listing = new LedgerListing(run.config(), stock.plainUri());
         ZooKeeper zooKeeper =
             ZooKeeperClient.newBuilder().connectString(stock.plainAddress()).build()) {
       await()
           .atMost(LoadedCluster.TIMEOUT)
-          .until(() -> census.ledgers().stream().anyMatch(each -> each.getEnsembleSize() == 3));
+          .until(() -> listing.ledgers().stream().anyMatch(each -> each.getEnsembleSize() == 3));
       Map<String, byte[]> label =
           Map.of("tidemark.attempt", "1".getBytes(UTF_8), "tidemark.owner", "shop".getBytes(UTF_8));
       long neighbours =
-          census.client.createLedger(1, 1, 1, DigestType.CRC32C, new byte[0], label).getId();
+          listing.client.createLedger(1, 1, 1, DigestType.CRC32C, new byte[0], label).getId();
 
       stock.bookies.get(0).kill();
       run.awaitReplicated(300);
@@ -49,7 +49,7 @@ class ExistingServersTest {
       ChildProcess destroy = run.cluster.command("destroy", "--yes");
       assertThat(destroy.awaitExit(LoadedCluster.TIMEOUT)).as(destroy::log).isZero();
       assertThat(zooKeeper.exists("/apps/bank/tidemark", false)).isNull();
-      assertThat(census.ledgers())
+      assertThat(listing.ledgers())
           .extracting(LedgerMetadata::getLedgerId)
           .containsExactly(neighbours);
     }

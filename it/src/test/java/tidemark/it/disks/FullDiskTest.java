@@ -31,26 +31,26 @@ class FullDiskTest {
   @Test
   void nothingAcknowledgedIsLostAndTheNodeResumesByItself() throws Exception {
     try (LoadedCluster run = new LoadedCluster("coordination+capture+gate+apply,queue", "32MB");
-        Census census = new Census(run.config())) {
-      Written first = writeUntilTheDiskIsFull(run, census);
+        LedgerListing listing = new LedgerListing(run.config())) {
+      Written first = writeUntilTheDiskIsFull(run, listing);
       run.kill(NODE);
       run.start(NODE);
-      assertIntact(census, first);
+      assertIntact(listing, first);
       run.awaitReplicated(100);
 
-      Written second = writeUntilTheDiskIsFull(run, census);
+      Written second = writeUntilTheDiskIsFull(run, listing);
       limitFiles(run, "unlimited");
-      assertIntact(census, second);
+      assertIntact(listing, second);
       run.awaitReplicated(100);
       assertThat(run.node(NODE).isAlive()).isTrue();
       run.assertNothingLost();
     }
   }
 
-  private static Written writeUntilTheDiskIsFull(LoadedCluster run, Census census)
+  private static Written writeUntilTheDiskIsFull(LoadedCluster run, LedgerListing listing)
       throws Exception {
     BooleanSupplier stopped = run.logs(NODE, "(WARN|ERROR): queue: ");
-    LedgerHandle ledger = census.client.createLedger(1, 1, DigestType.CRC32C, NO_PASSWORD);
+    LedgerHandle ledger = listing.client.createLedger(1, 1, DigestType.CRC32C, NO_PASSWORD);
     AtomicLong acknowledged = new AtomicLong(ledger.addEntry(entry(0)));
     AtomicBoolean failed = new AtomicBoolean();
     limitFiles(run, "8000000");
@@ -74,13 +74,13 @@ class FullDiskTest {
     return new Written(ledger.getId(), acknowledged.get());
   }
 
-  private static void assertIntact(Census census, Written written) throws Exception {
+  private static void assertIntact(LedgerListing listing, Written written) throws Exception {
     await()
         .atMost(LoadedCluster.TIMEOUT)
         .ignoreExceptionsInstanceOf(BKException.BKNotEnoughBookiesException.class)
-        .until(() -> takesEntries(census));
+        .until(() -> takesEntries(listing));
     try (LedgerHandle ledger =
-        census.client.openLedgerNoRecovery(written.ledger(), DigestType.CRC32C, NO_PASSWORD)) {
+        listing.client.openLedgerNoRecovery(written.ledger(), DigestType.CRC32C, NO_PASSWORD)) {
       // Those that were on their way may be missing, but a recovery cannot get past a torn one.
       for (long id = 0; id <= written.lastAcknowledged() + WINDOW; id++) {
         try {
@@ -93,8 +93,8 @@ class FullDiskTest {
     }
   }
 
-  private static boolean takesEntries(Census census) throws Exception {
-    try (LedgerHandle ledger = census.client.createLedger(1, 1, DigestType.CRC32C, NO_PASSWORD)) {
+  private static boolean takesEntries(LedgerListing listing) throws Exception {
+    try (LedgerHandle ledger = listing.client.createLedger(1, 1, DigestType.CRC32C, NO_PASSWORD)) {
       return ledger.addEntry(new byte[1]) == 0;
     }
   }

@@ -53,7 +53,7 @@ final class LoadedCluster implements AutoCloseable {
       cluster =
           scope.own(
               wanted.shape(shape).channels(CHANNELS).jvmOption("-XX:TieredStopAtLevel=1").start());
-      checker = scope.own(Checker.start(replica.uri(), source.truth(), workload.readers()));
+      checker = scope.own(Checker.start(replica.uri(), source.oracle(), workload.readers()));
       cluster.awaitReadable(TIMEOUT);
       source.startLoad();
       awaitReplicated(100);

@@ -10,8 +10,8 @@ class ReturningNodeTest {
   @Test
   void aQueueNodeThatIsBackStandsInForAnotherWhileCoordinationIsAway() throws Exception {
     try (LoadedCluster run = new LoadedCluster("coordination,3xqueue,capture,gate+apply", "32MB");
-        Census census = new Census(run.config())) {
-      run.until(() -> isWhole(census));
+        LedgerListing listing = new LedgerListing(run.config())) {
+      run.until(() -> isWhole(listing));
       BooleanSupplier missed = run.logs("capture1", "the queue nodes that accept frames are now");
       run.node("queue1").stop();
       run.until(missed);
@@ -29,9 +29,9 @@ class ReturningNodeTest {
     }
   }
 
-  private static boolean isWhole(Census census) {
+  private static boolean isWhole(LedgerListing listing) {
     try {
-      return census.ledgers().stream()
+      return listing.ledgers().stream()
           .filter(ledger -> !ledger.isClosed())
           .allMatch(ledger -> ledger.getEnsembleSize() == 3);
     } catch (Exception e) {

@@ -51,9 +51,9 @@ class PromotionTest {
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
   void aPlannedPromotionUnderLoadLosesNothing(Pairing pairing) {
-    Database source = Trading.shop(Servers.newDatabase(pairing.from));
+    Database source = ShopWorkload.shop(Servers.newDatabase(pairing.from));
     try (Pairing.Running running = pairing.start(source);
-        Trading trading = trade(running.replication())) {
+        ShopWorkload trading = trade(running.replication())) {
       Replication replication = running.replication();
       Database replica = replication.replica();
       replica.execute(
@@ -88,11 +88,12 @@ class PromotionTest {
   @ParameterizedTest
   @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
   void aPromotionThatIsCutOffBeforeEachOfItsStepsStillEndsRight(Pairing pairing) throws Exception {
-    Database source = Trading.shop(Servers.newDatabase(pairing.from));
+    Database source = ShopWorkload.shop(Servers.newDatabase(pairing.from));
     try (Pairing.Running running = pairing.start(source, Promotions::counterApart);
-        Trading trading = trade(running.replication())) {
-      Database front = running.replication().replica();
-      Database first = running.site().map(site -> site.copies().get(0).database()).orElse(front);
+        ShopWorkload trading = trade(running.replication())) {
+      Database readerEndpoint = running.replication().replica();
+      Database first =
+          running.site().map(site -> site.copies().get(0).database()).orElse(readerEndpoint);
       try (Connection blocker = holdCounter(first)) {
         runAhead(trading, first);
         running.replication().run().kill();
@@ -104,10 +105,10 @@ class PromotionTest {
       Set<String> reached = ConcurrentHashMap.newKeySet();
       Optional<PromotionReport> report = Optional.empty();
       while (report.isEmpty()) {
-        report = promoteUntilANewStep(front, reached);
+        report = promoteUntilANewStep(readerEndpoint, reached);
         if (reached.stream()
             .noneMatch(step -> step.startsWith("constraint public.customers_email_key"))) {
-          assertThat(refusal(front, "UPDATE customers SET email = email WHERE id = 10"))
+          assertThat(refusal(readerEndpoint, "UPDATE customers SET email = email WHERE id = 10"))
               .as("a write before the unique index is there")
               .matches("40001|55000");
         }
@@ -115,17 +116,17 @@ class PromotionTest {
 
       assertThat(reached).hasSizeGreaterThan(100);
       assertThat(report.get().undone()).isNotEmpty();
-      trading.assertStateAt(Lsn.parse(report.get().finalLsn()), front);
+      trading.assertStateAt(Lsn.parse(report.get().finalLsn()), readerEndpoint);
       if (running.site().isEmpty()) {
-        assertSameSchema(front, source);
+        assertSameSchema(readerEndpoint, source);
       }
-      assertWritable(front);
+      assertWritable(readerEndpoint);
     }
   }
 
   @SideBySide
   @Test
-  void aTableThatIsBeingCopiedAgainIsWaitedForOrLeftOutAndOtherSitesGoOn() throws SQLException {
+  void aTableThatIsBeingResyncedIsWaitedForOrLeftOutAndOtherSitesGoOn() throws SQLException {
     try (Postgres server = Site.smallServer()) {
       Database source = server.createDatabase("source");
       source.execute(
@@ -164,8 +165,8 @@ class PromotionTest {
   }
 
   /** The promotion's connections are dropped, as a killed process's are. */
-  private static Optional<PromotionReport> promoteUntilANewStep(Database front, Set<String> reached)
-      throws Exception {
+  private static Optional<PromotionReport> promoteUntilANewStep(
+      Database readerEndpoint, Set<String> reached) throws Exception {
     ProgressListener crashing =
         new ProgressListener() {
           @Override
@@ -180,7 +181,8 @@ class PromotionTest {
         };
     try (Scope scope = new Scope()) {
       Promotion promotion =
-          new Promotion(scope, Promotion.serversBehind(DatabaseUri.parse(front.uri())), crashing);
+          new Promotion(
+              scope, Promotion.serversBehind(DatabaseUri.parse(readerEndpoint.uri())), crashing);
       return Optional.of(promotion.run(promotion.begun().orElse(PromotionInputs.withoutQueues())));
     } catch (Crash expected) {
       return Optional.empty();

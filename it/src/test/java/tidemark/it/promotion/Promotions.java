@@ -28,9 +28,9 @@ final class Promotions {
 
   private Promotions() {}
 
-  static Trading trade(Replication replication) {
+  static ShopWorkload trade(Replication replication) {
     replication.cluster().awaitReadable(TIMEOUT);
-    Trading trading = new Trading(replication.source(), List.of(replication.replica()));
+    ShopWorkload trading = new ShopWorkload(replication.source(), List.of(replication.replica()));
     trading.awaitSeen();
     return trading;
   }
@@ -58,7 +58,7 @@ final class Promotions {
     return connection;
   }
 
-  static void runAhead(Trading trading, Database copy) {
+  static void runAhead(ShopWorkload trading, Database copy) {
     trading.awaitCommitted(40);
     awaitStored(copy, "seats", "holder > " + trading.acknowledged());
     awaitStored(copy, "orders", "amount > " + trading.acknowledged());

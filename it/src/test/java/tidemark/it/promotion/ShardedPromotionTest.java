@@ -31,7 +31,7 @@ class ShardedPromotionTest {
   @SideBySide
   @Test
   void shardsEndAtOneLsnAndAreWritableThroughTheHead() throws SQLException {
-    Database source = Trading.shop(Servers.newDatabase());
+    Database source = ShopWorkload.shop(Servers.newDatabase());
     source.execute(
         "CREATE TABLE doubled (a int, k int GENERATED ALWAYS AS (a * 2) STORED PRIMARY KEY)");
     try (Site site = Site.start(Site.Layout.of(2, 2), () -> Servers.small(Postgres.Version.V15));
@@ -44,7 +44,7 @@ class ShardedPromotionTest {
       cluster.awaitReadable(TIMEOUT);
       awaitFollowing(cluster);
       List<Database> heads = site.heads().stream().map(Site.Server::database).toList();
-      try (Trading trading = new Trading(source, heads)) {
+      try (ShopWorkload trading = new ShopWorkload(source, heads)) {
         trading.awaitSeen();
         site.copiesOf(1).get(0).postgres().kill();
         trading.awaitCommitted(20);

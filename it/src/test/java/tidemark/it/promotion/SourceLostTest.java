@@ -53,10 +53,10 @@ class SourceLostTest {
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
   void theReplicaAloneIsTakenBackWithoutAScanAndStaysSafeFromOldProcesses(Pairing pairing)
       throws SQLException {
-    Database source = Trading.shop(Servers.newDatabase(pairing.from));
+    Database source = ShopWorkload.shop(Servers.newDatabase(pairing.from));
     source.execute(BIG);
     try (Pairing.Running running = pairing.start(source, Promotions::counterApart);
-        Trading trading = trade(running.replication());
+        ShopWorkload trading = trade(running.replication());
         Connection blocker = holdCounterOnceDefinitionsAreRead(running.replication());
         Connection reader = running.replication().replica().connect();
         Statement oldSnapshot = reader.createStatement()) {
@@ -119,7 +119,7 @@ class SourceLostTest {
   @ValueSource(strings = {"run", "full"})
   void withSourceAndProcessesGoneTheQueuesAreStillApplied(String shape) throws SQLException {
     try (Postgres server = Postgres.start(Postgres.Version.V15, Map.of())) {
-      Database source = Trading.shop(server.createDatabase("shop"));
+      Database source = ShopWorkload.shop(server.createDatabase("shop"));
       source.execute("CREATE TABLE secret (id int PRIMARY KEY); CREATE VIEW leak AS TABLE secret");
       try (Replication replication =
               Replication.between(
@@ -130,7 +130,7 @@ class SourceLostTest {
                           .shape(ClusterShape.parse(shape))
                           .set("tls.dir", "certs")
                           .set("exclude", "[\"public.secret\"]"));
-          Trading trading = trade(replication)) {
+          ShopWorkload trading = trade(replication)) {
         LocalCluster cluster = replication.cluster();
         int queued = killAllWithDaysInTheQueues(server, replication, trading);
         ChildProcess planned = cluster.command("promote", "--yes");
@@ -150,7 +150,7 @@ class SourceLostTest {
 
   /** Returns how many days are certain to be in the queues. */
   private static int killAllWithDaysInTheQueues(
-      Postgres server, Replication replication, Trading trading) throws SQLException {
+      Postgres server, Replication replication, ShopWorkload trading) throws SQLException {
     LocalCluster cluster = replication.cluster();
     int queued;
     try (Connection blocker = holdCounter(replication.replica())) {
@@ -170,27 +170,28 @@ class SourceLostTest {
   @ParameterizedTest
   @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
   void theSchemaIsThatOfTheFinalLsn(Pairing pairing) throws SQLException {
-    List<String> story = List.of(Schemas.script("rolled-back-changes.sql").split("(?=-- then )"));
+    List<String> script = List.of(Schemas.script("rolled-back-changes.sql").split("(?=-- then )"));
     Database source = Servers.newDatabase(pairing.from);
     Database expected = Servers.newDatabase(pairing.from);
-    source.execute(story.get(0));
-    expected.execute(story.subList(0, 4).toArray(String[]::new));
+    source.execute(script.get(0));
+    expected.execute(script.subList(0, 4).toArray(String[]::new));
     try (Pairing.Running running =
         pairing.start(source, cluster -> cluster.plan(Map.of("public.counter", "0")))) {
       Replication replication = running.replication();
-      Database front = replication.replica();
-      Database first = running.site().map(site -> site.copies().get(0).database()).orElse(front);
-      replication.assertSameAfter(story.get(1));
+      Database readerEndpoint = replication.replica();
+      Database first =
+          running.site().map(site -> site.copies().get(0).database()).orElse(readerEndpoint);
+      replication.assertSameAfter(script.get(1));
       try (Connection overlapping = source.connect();
           Statement statement = overlapping.createStatement()) {
-        statement.execute("BEGIN;\n" + story.get(2));
-        source.execute(story.get(3));
+        statement.execute("BEGIN;\n" + script.get(2));
+        source.execute(script.get(3));
         statement.execute("COMMIT");
       }
       awaitDefinitions(replication, first);
       replication.catchUp();
       try (Connection blocker = holdCounter(first)) {
-        source.execute(story.get(4));
+        source.execute(script.get(4));
         eventually(
             () ->
                 assertThat(storedTables(first))
@@ -199,16 +200,16 @@ class SourceLostTest {
         awaitStored(first, "renamed", "extra = 'last'");
 
         PromotionReport report =
-            promote(replication.cluster(), "--source-lost", "--replica=" + front.uri());
+            promote(replication.cluster(), "--source-lost", "--replica=" + readerEndpoint.uri());
 
         assertThat(report.leftOut()).isEmpty();
         assertThat(report.text()).doesNotContain("OUT OF DATE");
         assertThat(report.notes()).anyMatch(note -> note.contains("widened_low.v keeps the type"));
       }
-      assertTakenBack(front, expected);
+      assertTakenBack(readerEndpoint, expected);
       if (running.site().isEmpty()) {
         expected.execute("ALTER TABLE widened ALTER v TYPE varchar(20)");
-        assertSameSchema(front, expected);
+        assertSameSchema(readerEndpoint, expected);
       }
     }
   }
@@ -250,13 +251,13 @@ class SourceLostTest {
     }
   }
 
-  private static void assertTakenBack(Database front, Database expected) {
-    assertThat(contents(front, expected)).isEqualTo(contents(expected, expected));
-    assertThat(front.rows("TABLE late")).isEqualTo(expected.rows("TABLE late"));
-    assertThat(refusal(front, "TABLE newcomer")).isEqualTo("42P01");
-    front.execute(
+  private static void assertTakenBack(Database readerEndpoint, Database expected) {
+    assertThat(contents(readerEndpoint, expected)).isEqualTo(contents(expected, expected));
+    assertThat(readerEndpoint.rows("TABLE late")).isEqualTo(expected.rows("TABLE late"));
+    assertThat(refusal(readerEndpoint, "TABLE newcomer")).isEqualTo("42P01");
+    readerEndpoint.execute(
         "INSERT INTO plain (id, v) VALUES (-1, NULL); INSERT INTO widened VALUES (-1, 1)");
-    assertThat(refusal(front, "INSERT INTO plain (id, v) VALUES (-2, 'forbidden')"))
+    assertThat(refusal(readerEndpoint, "INSERT INTO plain (id, v) VALUES (-2, 'forbidden')"))
         .isEqualTo("23514");
   }
 

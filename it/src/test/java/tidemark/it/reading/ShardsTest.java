@@ -199,7 +199,7 @@ class ShardsTest {
   @SideBySide
   @ParameterizedTest
   @CsvSource({"V15, V18", "V18, V15"})
-  void everyTypeAndKeySurvivesTheCopyTheRebuildAndTheHead(
+  void everyTypeAndKeySurvivesTheInitialSyncTheRebuildAndTheHead(
       Postgres.Version from, Postgres.Version to) {
     Database source = Servers.newDatabase(from);
     source.execute(Schemas.script("types.sql"));

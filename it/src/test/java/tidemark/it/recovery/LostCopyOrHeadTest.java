@@ -63,7 +63,7 @@ class LostCopyOrHeadTest {
         Site.Server copy = copyReadBy(old, site);
 
         List.of(old, copy)
-            .forEach(server -> server.wire().orElseThrow().set(CuttableProxy.Cut.NODES));
+            .forEach(server -> server.proxy().orElseThrow().set(CuttableProxy.Cut.NODES));
         old.database().execute("SELECT setval('setback', 3600)");
         assertThat(old.database().value("SELECT now() < true_now() - interval '59 min'"))
             .isEqualTo("t");
@@ -177,7 +177,7 @@ class LostCopyOrHeadTest {
       eventually(
           () -> assertThat(refusal(replication.replica(), "SELECT later FROM items")).isEmpty());
 
-      copy.wire().orElseThrow().set(CuttableProxy.Cut.NODES);
+      copy.proxy().orElseThrow().set(CuttableProxy.Cut.NODES);
       copy.postgres().halt();
       disk.restoreImage();
       copy.postgres().restart();
@@ -186,7 +186,7 @@ class LostCopyOrHeadTest {
       try (Connection client = copy.database().connect();
           Statement lock = client.createStatement()) {
         lock.execute("BEGIN; LOCK tidemark_data.channel IN SHARE MODE");
-        copy.wire().orElseThrow().set(CuttableProxy.Cut.NONE);
+        copy.proxy().orElseThrow().set(CuttableProxy.Cut.NONE);
         eventually(
             () -> assertThat(refusal(replication.replica(), "TABLE items")).isEqualTo("40001"));
       }
@@ -277,7 +277,7 @@ class LostCopyOrHeadTest {
         head.database()
             .value("SELECT srvoptions FROM pg_foreign_server WHERE srvname = 'tidemark_0'");
     return site.copies().stream()
-        .filter(copy -> options.contains("port=" + copy.wire().orElseThrow().port()))
+        .filter(copy -> options.contains("port=" + copy.proxy().orElseThrow().port()))
         .findAny()
         .orElseThrow();
   }

@@ -60,7 +60,7 @@ class RebuildTest {
             Site.start(new Site.Layout(shards, copies, shards - 1, false), Site::smallServer);
         LocalCluster cluster = cluster(generator.source().uri(), site).start();
         Checker checker =
-            Checker.start(site.uri(), generator.source().truth(), workload.readers())) {
+            Checker.start(site.uri(), generator.source().oracle(), workload.readers())) {
       GeneratorSource source = generator.source();
       cluster.awaitReadable(TIMEOUT);
       awaitFollowing(cluster);
@@ -150,7 +150,7 @@ class RebuildTest {
 
       cluster.node("capture1").restart();
       try (Checker checker =
-          Checker.start(site.uri(), generator.source().truth(), workload.readers())) {
+          Checker.start(site.uri(), generator.source().oracle(), workload.readers())) {
         assertThat(checker.finish(beyond, TIMEOUT).details()).isEmpty();
       }
     }

@@ -149,7 +149,7 @@ class RestartTest {
 
   @SideBySide
   @Test
-  void aCopyThatStartsOverTakesTheTypesAsTheyAreThen() {
+  void anInitialSyncThatStartsOverTakesTheTypesAsTheyAreThen() {
     try (Postgres server = Postgres.start()) {
       Database source = server.createDatabase("source");
       source.execute("CREATE TYPE mood AS ENUM ('good')", "CREATE TABLE t (m mood PRIMARY KEY)");

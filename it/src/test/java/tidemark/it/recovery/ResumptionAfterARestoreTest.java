@@ -2,10 +2,10 @@ package tidemark.it.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.eventually;
-import static tidemark.it.recovery.Turnstile.TABLES;
-import static tidemark.it.recovery.Turnstile.TURNSTILE;
-import static tidemark.it.recovery.Turnstile.allow;
-import static tidemark.it.recovery.Turnstile.awaitStopped;
+import static tidemark.it.recovery.InitialSyncBlocker.BLOCKER;
+import static tidemark.it.recovery.InitialSyncBlocker.TABLES;
+import static tidemark.it.recovery.InitialSyncBlocker.allow;
+import static tidemark.it.recovery.InitialSyncBlocker.awaitStopped;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -37,7 +37,7 @@ class ResumptionAfterARestoreTest {
       server.restart();
       source.execute("UPDATE b_keyed SET v = 1 WHERE u = 1");
       Database replica = Servers.newDatabase();
-      replica.execute(TURNSTILE);
+      replica.execute(BLOCKER);
       allow(replica, 0, 1);
       try (Replication replication = Replication.between(source, replica)) {
         assertSameAfterARestore(replication, server, disk);
@@ -53,7 +53,7 @@ class ResumptionAfterARestoreTest {
       Database source = server.createDatabase("source");
       source.execute(TABLES);
       Database replica = Servers.newDatabase();
-      replica.execute(TURNSTILE);
+      replica.execute(BLOCKER);
       allow(replica, 0, 1);
       Disk disk = new Disk(server.dataFolder());
       try (Connection open = source.connect();

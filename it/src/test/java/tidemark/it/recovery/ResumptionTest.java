@@ -5,11 +5,11 @@ import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
-import static tidemark.it.recovery.Turnstile.TABLES;
-import static tidemark.it.recovery.Turnstile.TURNSTILE;
-import static tidemark.it.recovery.Turnstile.allow;
-import static tidemark.it.recovery.Turnstile.awaitStopped;
-import static tidemark.it.recovery.Turnstile.firstRow;
+import static tidemark.it.recovery.InitialSyncBlocker.BLOCKER;
+import static tidemark.it.recovery.InitialSyncBlocker.TABLES;
+import static tidemark.it.recovery.InitialSyncBlocker.allow;
+import static tidemark.it.recovery.InitialSyncBlocker.awaitStopped;
+import static tidemark.it.recovery.InitialSyncBlocker.firstRow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
@@ -60,7 +60,7 @@ class ResumptionTest {
       Database source = server.createDatabase("source");
       source.execute(TABLES);
       Database first = site.copies().get(0).database();
-      first.execute(TURNSTILE);
+      first.execute(BLOCKER);
       allow(first, 0, 1);
       try (Replication replication = start(source, site)) {
         try (SteadyWriter traffic = traffic(source)) {
@@ -124,7 +124,7 @@ class ResumptionTest {
     server.halt();
     server.restart();
     allow(first, -1, 100);
-    Turnstile.eventuallyOnTheCopy(
+    InitialSyncBlocker.eventuallyOnTheCopy(
         () ->
             assertThat(first.rows("SELECT 1 FROM pg_indexes WHERE tablename ~ '^current_z_last'"))
                 .hasSize(1));
@@ -143,7 +143,7 @@ class ResumptionTest {
       Database source = Servers.newDatabase();
       source.execute(TABLES);
       Site.Server first = site.copies().get(0);
-      first.database().execute(TURNSTILE);
+      first.database().execute(BLOCKER);
       allow(first.database(), 0, 1);
       try (Replication replication = start(source, site)) {
         awaitStopped(first.database());
@@ -172,7 +172,7 @@ class ResumptionTest {
     Database source = Servers.newDatabase();
     source.execute(TABLES);
     Database replica = Servers.newDatabase();
-    replica.execute(TURNSTILE);
+    replica.execute(BLOCKER);
     allow(replica, 0, 1);
     try (Replication replication = Replication.between(source, replica)) {
       awaitStopped(replica);

@@ -67,18 +67,18 @@ class CertificatesTest {
         .isEqualTo(before);
 
     byte[] get = "GET /status HTTP/1.0\r\n\r\n".getBytes(US_ASCII);
-    Caller added = Caller.withTls("b", certs, Optional.of(certs.node("b")));
+    RawClient added = RawClient.withTls("b", certs, Optional.of(certs.node("b")));
     await()
         .atMost(TIMEOUT)
         .ignoreExceptions()
         .until(() -> added.ask(http, get).contains("consistent_lsn"));
-    try (Siege siege = new Siege()) {
-      siege.garbage(http);
-      siege.idle(http, 100);
+    try (ConnectionFlood flood = new ConnectionFlood()) {
+      flood.garbage(http);
+      flood.idle(http, 100);
       assertThat(added.ask(http, get)).contains("consistent_lsn");
     }
-    assertThat(Caller.PLAIN.ask(http, get)).doesNotContain("HTTP");
-    assertThat(Caller.withTls("nobody", certs, Optional.empty()).ask(http, get)).isEmpty();
+    assertThat(RawClient.PLAIN.ask(http, get)).doesNotContain("HTTP");
+    assertThat(RawClient.withTls("nobody", certs, Optional.empty()).ask(http, get)).isEmpty();
   }
 
   @Test
@@ -126,7 +126,7 @@ class CertificatesTest {
     InetAddress own = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
     for (int each : List.of(port, port + 1, port + 2)) {
       await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> new Socket(own, each).close());
-      assertThatThrownBy(() -> Caller.connect(each)).isInstanceOf(ConnectException.class);
+      assertThatThrownBy(() -> RawClient.connect(each)).isInstanceOf(ConnectException.class);
     }
   }
 

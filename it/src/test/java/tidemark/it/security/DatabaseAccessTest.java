@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
-import static tidemark.it.security.Rights.assertDenied;
-import static tidemark.it.security.Rights.checkReader;
+import static tidemark.it.security.PrivilegeAssertions.assertDenied;
+import static tidemark.it.security.PrivilegeAssertions.checkReader;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -148,7 +148,7 @@ class DatabaseAccessTest {
   private static void checkEveryRead(Bank bank, ChildProcess run) {
     try (Checker checker =
         Checker.start(
-            uri("reader", "replica", verified), bank.truth(), Workload.load("bank").readers())) {
+            uri("reader", "replica", verified), bank.oracle(), Workload.load("bank").readers())) {
       bank.stopLoad();
       CheckReport report = checker.finish(bank.buildBacklog(100), TIMEOUT);
       assertThat(report.details()).as(run::log).isEmpty();

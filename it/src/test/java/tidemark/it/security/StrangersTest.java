@@ -64,19 +64,22 @@ class StrangersTest {
           CertificateFolder ours = new CertificateFolder(config.tls().orElseThrow());
           CertificateFolder theirs = new CertificateFolder(elsewhere);
           CertificateAuthority.complete(theirs, List.of());
-          Caller member = Caller.withTls("a member", ours, Optional.of(ours.operator()));
+          RawClient member = RawClient.withTls("a member", ours, Optional.of(ours.operator()));
           NodeConfig leader = leader(member);
-          knock(member, leader, true);
-          knock(Caller.PLAIN, leader, false);
-          knock(Caller.withTls("no certificate", ours, Optional.empty()), leader, false);
-          knock(Caller.withTls("a foreigner", ours, Optional.of(theirs.operator())), leader, false);
+          tryPorts(member, leader, true);
+          tryPorts(RawClient.PLAIN, leader, false);
+          tryPorts(RawClient.withTls("no certificate", ours, Optional.empty()), leader, false);
+          tryPorts(
+              RawClient.withTls("a foreigner", ours, Optional.of(theirs.operator())),
+              leader,
+              false);
           assertThat(smuggle(member)).isEqualTo(HUNG_UP);
-          try (Siege siege = new Siege()) {
-            siege.unfinished(worker.queuePort());
-            flood(siege, leader);
+          try (ConnectionFlood flood = new ConnectionFlood()) {
+            flood.unfinished(worker.queuePort());
+            flood(flood, leader);
             assertThat(read(member)).isEqualTo(NO_SUCH_LEDGER);
-            electBehindIdlers(siege, cluster, member);
-            await().atMost(TIMEOUT).until(() -> siege.open() == 0);
+            electBehindIdleConnections(flood, cluster, member);
+            await().atMost(TIMEOUT).until(() -> flood.open() == 0);
           }
         });
   }
@@ -86,9 +89,9 @@ class StrangersTest {
     replicate(
         false,
         cluster -> {
-          try (Siege siege = new Siege()) {
-            flood(siege, leader(Caller.PLAIN));
-            assertThat(read(Caller.PLAIN)).isEqualTo(NO_SUCH_LEDGER);
+          try (ConnectionFlood flood = new ConnectionFlood()) {
+            flood(flood, leader(RawClient.PLAIN));
+            assertThat(read(RawClient.PLAIN)).isEqualTo(NO_SUCH_LEDGER);
           }
         });
   }
@@ -103,7 +106,7 @@ class StrangersTest {
       try (LocalCluster cluster =
               (tls ? wanted.set("tls.dir", "certs") : wanted).channels(4).start();
           Checker checker =
-              Checker.start(replica.uri(), bank.truth(), Workload.load("bank").readers())) {
+              Checker.start(replica.uri(), bank.oracle(), Workload.load("bank").readers())) {
         config = cluster.config();
         worker = config.member("queue1");
         cluster.awaitReadable(TIMEOUT);
@@ -139,7 +142,7 @@ class StrangersTest {
     assertThat(source.rows("TABLE pg_event_trigger")).isEmpty();
   }
 
-  private NodeConfig leader(Caller caller) {
+  private NodeConfig leader(RawClient caller) {
     List<NodeConfig> quorum = config.membersWith(NodeConfig.Role.COORDINATION);
     return await()
         .atMost(TIMEOUT)
@@ -149,7 +152,7 @@ class StrangersTest {
         .orElseThrow();
   }
 
-  private static boolean leads(NodeConfig peer, Caller caller) {
+  private static boolean leads(NodeConfig peer, RawClient caller) {
     try {
       return caller.ask(peer.coordinationPort(), SRVR).contains("Mode: leader");
     } catch (IOException e) {
@@ -161,11 +164,11 @@ class StrangersTest {
    * Speaks each port's own protocol. The same request with a node's certificate shows that the
    * request is valid.
    */
-  private void knock(Caller caller, NodeConfig leader, boolean welcome) throws IOException {
+  private void tryPorts(RawClient caller, NodeConfig leader, boolean welcome) throws IOException {
     byte[] status =
         Bytes.concat(
-            Caller.framed(ReplicatorIdentity.of(config).introduction().encode()),
-            Caller.framed(new Message.StatusRequest().encode()));
+            RawClient.framed(ReplicatorIdentity.of(config).introduction().encode()),
+            RawClient.framed(new Message.StatusRequest().encode()));
     byte[] voter = ByteBuffer.allocate(8).putLong(99).array();
     byte[] line =
         "srvr\n".getBytes(US_ASCII); // TLS rejects nothing that is shorter than its record header.
@@ -182,33 +185,33 @@ class StrangersTest {
   }
 
   /** Asks the queue node for an entry, in the wire protocol that nodes use. Returns its code. */
-  private int read(Caller caller) throws IOException {
+  private int read(RawClient caller) throws IOException {
     return exchange(caller, new byte[0], readRequest());
   }
 
   /**
    * All but the last byte of the request is sent before TLS begins, as a forger on the path could.
    */
-  private int smuggle(Caller member) throws IOException {
+  private int smuggle(RawClient member) throws IOException {
     byte[] request = readRequest();
     return exchange(member, Arrays.copyOf(request, request.length - 1), new byte[] {0, 0, 0, 0});
   }
 
   private static byte[] readRequest() {
-    return Caller.framed(ByteBuffer.allocate(20).putInt(0x02020000).putLong(1L << 30).array());
+    return RawClient.framed(ByteBuffer.allocate(20).putInt(0x02020000).putLong(1L << 30).array());
   }
 
-  private int exchange(Caller caller, byte[] before, byte[] after) throws IOException {
-    try (Socket plain = Caller.connect(worker.queuePort())) {
+  private int exchange(RawClient caller, byte[] before, byte[] after) throws IOException {
+    try (Socket plain = RawClient.connect(worker.queuePort())) {
       try {
         if (caller.tls().isPresent()) {
-          ByteBuffer opening = ByteBuffer.allocate(Caller.START_TLS.length + before.length);
-          plain.getOutputStream().write(opening.put(Caller.START_TLS).put(before).array());
-          Caller.frame(plain);
+          ByteBuffer opening = ByteBuffer.allocate(RawClient.START_TLS.length + before.length);
+          plain.getOutputStream().write(opening.put(RawClient.START_TLS).put(before).array());
+          RawClient.frame(plain);
         }
         Socket socket = caller.upgrade(plain);
         socket.getOutputStream().write(after);
-        return ByteBuffer.wrap(Caller.frame(socket)).getInt(4);
+        return ByteBuffer.wrap(RawClient.frame(socket)).getInt(4);
       } catch (SocketTimeoutException e) {
         throw e;
       } catch (IOException e) {
@@ -217,7 +220,7 @@ class StrangersTest {
     }
   }
 
-  private void flood(Siege siege, NodeConfig leader) {
+  private void flood(ConnectionFlood flood, NodeConfig leader) {
     for (int port :
         List.of(
             worker.port(),
@@ -225,23 +228,24 @@ class StrangersTest {
             leader.coordinationPort(),
             leader.quorumPort(),
             leader.electionPort())) {
-      siege.garbage(port);
-      siege.idle(port, 300);
+      flood.garbage(port);
+      flood.idle(port, 300);
     }
-    siege.unfinished(worker.port());
-    siege.promises(leader.coordinationPort(), 0);
-    siege.promises(leader.quorumPort(), 12);
+    flood.unfinished(worker.port());
+    flood.promises(leader.coordinationPort(), 0);
+    flood.promises(leader.quorumPort(), 12);
   }
 
   /**
    * Restarted members must hear from the third, whose election port has a queue of idle
    * connections.
    */
-  private void electBehindIdlers(Siege siege, LocalCluster cluster, Caller member) {
+  private void electBehindIdleConnections(
+      ConnectionFlood flood, LocalCluster cluster, RawClient member) {
     assertThat(cluster.nodes()).allMatch(ChildProcess::isAlive);
     cluster.node("coordination2").kill();
     cluster.node("coordination3").kill();
-    siege.idle(config.member("coordination1").electionPort(), 45);
+    flood.idle(config.member("coordination1").electionPort(), 45);
     cluster.node("coordination2").restart();
     cluster.node("coordination3").restart();
     await()

@@ -28,7 +28,7 @@ class SourceFailoverTest {
   @ParameterizedTest
   @CsvSource({"true, NEW_TO_OLD", "false, NEW_TO_OLD_SHARDS"})
   void aFailoverToAStandbyThatHasTheSlot(boolean listsBothHosts, Pairing pairing) {
-    try (Pair pair = new Pair(pairing.from, Transfers.SCHEMA, "standby");
+    try (PrimaryAndStandby pair = new PrimaryAndStandby(pairing.from, Transfers.SCHEMA, "standby");
         Pairing.Running running =
             pairing.start(
                 pair.address(),
@@ -70,7 +70,7 @@ class SourceFailoverTest {
   @SideBySide
   @Test
   void aTimelineThatForkedBelowOurPositionStopsIt() throws IOException {
-    try (Pair pair = new Pair(Version.NEWEST, TABLE, "");
+    try (PrimaryAndStandby pair = new PrimaryAndStandby(Version.NEWEST, TABLE, "");
         Pairing.Running running = Pairing.NEW_TO_OLD_SHARDS.start(pair.address())) {
       Replication replication = running.replication();
       failOverWithoutRowTwo(pair, replication);
@@ -84,7 +84,7 @@ class SourceFailoverTest {
   @SideBySide
   @Test
   void aLostReplicaIsNotFilledFromAForkedSource() {
-    try (Pair pair = new Pair(Version.NEWEST, TABLE, "");
+    try (PrimaryAndStandby pair = new PrimaryAndStandby(Version.NEWEST, TABLE, "");
         Postgres replica = Postgres.start(Version.V15, Map.of());
         Replication replication =
             Replication.between(pair.address(), replica.createDatabase("replica"))) {
@@ -101,7 +101,7 @@ class SourceFailoverTest {
   }
 
   /** The replica has a row that the new primary never got. */
-  private static void failOverWithoutRowTwo(Pair pair, Replication replication) {
+  private static void failOverWithoutRowTwo(PrimaryAndStandby pair, Replication replication) {
     replication.catchUp();
     pair.awaitSlotOnStandby();
     pair.standby.stop();
@@ -115,7 +115,7 @@ class SourceFailoverTest {
   @SideBySide
   @Test
   void aFailoverToAStandbyWithoutTheSlotStopsIt() {
-    try (Pair pair = new Pair(Version.V15, TABLE, "");
+    try (PrimaryAndStandby pair = new PrimaryAndStandby(Version.V15, TABLE, "");
         Replication replication = Pairing.OLD_TO_NEW.start(pair.address()).replication()) {
       replication.catchUp();
       pair.primary.stop();

@@ -46,14 +46,14 @@ class BankTest {
     Database source = server.createDatabase("history");
     try (Bank bank = Bank.open(source, LOAD)) {
       Lsn early = bank.buildBacklog(450);
-      List<Answered> earlyReads = everyKind(source, bank.truth(), early);
-      List<Answered> earlyTables = ask(source, bank.truth().everything());
+      List<Answered> earlyReads = everyKind(source, bank.oracle(), early);
+      List<Answered> earlyTables = ask(source, bank.oracle().everything());
       source.execute("CREATE TABLE elsewhere ()");
       Lsn between = Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()"));
       assertThat(earlyTables).allMatch(each -> each.verdictAt(between).isEmpty());
       Lsn late = bank.buildBacklog(450);
 
-      assertThat(everyKind(source, bank.truth(), late)).allMatch(r -> r.verdictAt(late).isEmpty());
+      assertThat(everyKind(source, bank.oracle(), late)).allMatch(r -> r.verdictAt(late).isEmpty());
       assertThat(earlyReads).allMatch(each -> each.verdictAt(early).isEmpty());
       assertThat(earlyTables).allMatch(each -> each.verdictAt(late).isPresent());
       Lsn oneByteShort = new Lsn(early.bits() - 1);
@@ -71,7 +71,7 @@ class BankTest {
 
       source.execute("DELETE FROM holds WHERE transfer_id > 80");
 
-      for (ReadOracle oracle : List.of(bank.truth(), bank.truthWithoutLsn())) {
+      for (ReadOracle oracle : List.of(bank.oracle(), bank.truthWithoutLsn())) {
         for (ReadKind kind : List.of(ReadKind.CROSS_TABLE, ReadKind.WHOLE_TABLE)) {
           assertThat(ask(source, reads(oracle, kind, end)))
               .anyMatch(each -> each.verdictAt(end).isPresent());
@@ -96,7 +96,7 @@ class BankTest {
       assertThat(announced).hasValue(offered);
       assertThat(LedgerTotals.parse(source.value(LedgerTotals.QUERY)).postings())
           .isEqualTo(2 * offered);
-      assertThat(ask(source, bank.truth().everything())).allMatch(r -> r.verdictAt(end).isEmpty());
+      assertThat(ask(source, bank.oracle().everything())).allMatch(r -> r.verdictAt(end).isEmpty());
     }
   }
 

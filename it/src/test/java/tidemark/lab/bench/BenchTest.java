@@ -61,7 +61,7 @@ class BenchTest {
   }
 
   @Test
-  void timesTheFirstCopyOfBoth() throws IOException {
+  void timesTheInitialSyncOfBoth() throws IOException {
     try (LabRun bench =
         LabRun.of("bench --json --source postgres --phases copy --rows 5000 --cluster run")) {
       JsonNode results = bench.json().get("results");

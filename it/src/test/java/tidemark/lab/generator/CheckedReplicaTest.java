@@ -37,7 +37,7 @@ class CheckedReplicaTest {
   private static int databases;
 
   @TempDir Path folder;
-  private Served served;
+  private InProcessGenerator served;
   private FakeReplica replica;
   private Checker checker;
 
@@ -222,12 +222,13 @@ class CheckedReplicaTest {
 
   private void prepare(String workload) throws Exception {
     served =
-        Served.start(folder, Workload.load(workload).withRate(1000).withSize(0.002).withTime(0.01));
+        InProcessGenerator.start(
+            folder, Workload.load(workload).withRate(1000).withSize(0.002).withTime(0.01));
     replica = FakeReplica.create(postgres.createDatabase("replica" + databases++), served.uri());
   }
 
   private void check(Readers readers) {
-    checker = Checker.start(replica.database().uri(), served.source().truth(), readers);
+    checker = Checker.start(replica.database().uri(), served.source().oracle(), readers);
   }
 
   private Lsn commit(long transactions) {

@@ -43,7 +43,7 @@ final class Client implements AutoCloseable {
   int abortedRows;
 
   private Client(String uri, char request) throws IOException {
-    socket.connect(Control.address(uri));
+    socket.connect(LoadControl.address(uri));
     socket.setSoTimeout(60_000);
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     out = new DataOutputStream(socket.getOutputStream());

@@ -40,8 +40,9 @@ class GeneratorTest {
   void theSeedDecidesTheLog() throws IOException {
     List<List<?>> logs = new ArrayList<>();
     for (long seed : new long[] {7, 7, 8}) {
-      try (Served served =
-          Served.start(folder.resolve("" + logs.size()), small("churn").withSeed(seed))) {
+      try (InProcessGenerator served =
+          InProcessGenerator.start(
+              folder.resolve("" + logs.size()), small("churn").withSeed(seed))) {
         logs.add(
             served.commit(300).stream().map(each -> List.of(each.end(), each.changes())).toList());
       }
@@ -51,8 +52,8 @@ class GeneratorTest {
 
   @ParameterizedTest
   @FieldSource("tidemark.lab.workload.Workload#BUILT_IN")
-  void aCopyAtAnyLsnIsTheFirstCopyWithTheStreamApplied(String name) throws IOException {
-    try (Served served = Served.start(folder, small(name))) {
+  void aSnapshotAtAnyLsnIsTheFirstSnapshotWithTheStreamApplied(String name) throws IOException {
+    try (InProcessGenerator served = InProcessGenerator.start(folder, small(name))) {
       List<Committed> log = served.commit(4000);
       assertThat(log.stream().mapToLong(each -> each.changes().size()).sum())
           .isEqualTo(served.source().counts().rows());
@@ -69,7 +70,7 @@ class GeneratorTest {
 
   @Test
   void replaysFromAnyLsnAndSendsOpenBatchesFromTheirBeginning() throws IOException {
-    try (Served served = Served.start(folder, small("batch-trials"))) {
+    try (InProcessGenerator served = InProcessGenerator.start(folder, small("batch-trials"))) {
       List<Committed> log = served.commit(500);
       for (int seen = 25; seen < 500; seen += 50) {
         try (Client client = Client.stream(served.uri(), log.get(seen).end() - 1)) {
@@ -81,7 +82,7 @@ class GeneratorTest {
 
   @Test
   void batchesOverlapRollBackAndAbort() throws IOException {
-    try (Served served = Served.start(folder, small("batch-trials"));
+    try (InProcessGenerator served = InProcessGenerator.start(folder, small("batch-trials"));
         Client client = Client.stream(served.uri(), START)) {
       List<Committed> log = client.readThrough(served.source().buildBacklog(500).bits());
 
@@ -133,7 +134,7 @@ class GeneratorTest {
 
   @Test
   void refusesWhatIsReleasedOrNotYetWritten() throws IOException {
-    try (Served served = Served.start(folder, small("bank"));
+    try (InProcessGenerator served = InProcessGenerator.start(folder, small("bank"));
         Client client = Client.stream(served.uri(), START)) {
       long end = served.source().buildBacklog(10).bits();
       client.release(end);
@@ -141,7 +142,7 @@ class GeneratorTest {
 
       assertThatThrownBy(() -> Client.stream(served.uri(), end - 1))
           .hasMessageContaining("released");
-      assertThatThrownBy(() -> Client.copy(served.uri(), end + 1, Rows.FIRST_TABLE_ID))
+      assertThatThrownBy(() -> Client.copy(served.uri(), end + 1, RowValues.FIRST_TABLE_ID))
           .hasMessageContaining("beyond");
       assertThatThrownBy(() -> Client.stream(served.uri(), end + 1)).hasMessageContaining("beyond");
       assertThatThrownBy(() -> Client.copy(served.uri(), end, 1)).hasMessageContaining("table 1");
@@ -150,7 +151,7 @@ class GeneratorTest {
 
   @Test
   void aNewStreamEndsThePreviousOne() throws IOException {
-    try (Served served = Served.start(folder, small("bank"));
+    try (InProcessGenerator served = InProcessGenerator.start(folder, small("bank"));
         Client first = Client.stream(served.uri(), START);
         Client second = Client.stream(served.uri(), START)) {
       long end = served.source().buildBacklog(10).bits();
@@ -162,7 +163,7 @@ class GeneratorTest {
 
   @Test
   void commitsCarryTheirScheduledTimeHoweverLateTheyAreRead() throws IOException {
-    try (Served served = Served.start(folder, small("bank"))) {
+    try (InProcessGenerator served = InProcessGenerator.start(folder, small("bank"))) {
       Map<Long, Long> reported = new HashMap<>();
       served.source().onCommit(reported::put);
       for (int run = 1; run <= 2; run++) {
@@ -189,7 +190,8 @@ class GeneratorTest {
   @Test
   void keepalivesMoveTheEndWhenNothingCommits() throws IOException {
     String toml = "transactions.aborts = 1\n[[table]]\nname = 't'";
-    try (Served served = Served.start(folder, Workload.parse("test", toml));
+    try (InProcessGenerator served =
+            InProcessGenerator.start(folder, Workload.parse("test", toml));
         Client client = Client.stream(served.uri(), START)) {
       served.source().startLoad();
 
@@ -199,11 +201,11 @@ class GeneratorTest {
 
   @Test
   void aFolderServesOneWorkloadAndOneProcess() {
-    try (Served served = Served.start(folder, small("bank"))) {
-      assertThatThrownBy(() -> Served.start(folder, small("bank")))
+    try (InProcessGenerator served = InProcessGenerator.start(folder, small("bank"))) {
+      assertThatThrownBy(() -> InProcessGenerator.start(folder, small("bank")))
           .hasMessageContaining("another generator");
     }
-    assertThatThrownBy(() -> Served.start(folder, small("quiet")))
+    assertThatThrownBy(() -> InProcessGenerator.start(folder, small("quiet")))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("another workload");
   }

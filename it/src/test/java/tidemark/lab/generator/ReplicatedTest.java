@@ -57,7 +57,7 @@ class ReplicatedTest {
                   .channels(8)
                   .plan(source.plan(8))
                   .start();
-          Checker checker = Checker.start(replica.uri(), source.truth(), workload.readers())) {
+          Checker checker = Checker.start(replica.uri(), source.oracle(), workload.readers())) {
         cluster.awaitReadable(TIMEOUT);
         CheckReport report = checker.finish(load.apply(generator, checker), TIMEOUT);
 

@@ -48,9 +48,9 @@ class ScenarioTest {
     // The longest come last in the list, and should start first.
     for (Scenario scenario :
         Stream.of(Scenario.values()).sorted(Comparator.reverseOrder()).toList()) {
-      for (Variant variant : scenario.tours()) {
-        List<Source.Kind> sources = variant.sources().stream().sorted().toList();
-        for (Source.Kind source :
+      for (Variant variant : scenario.combinedRuns()) {
+        List<ScenarioSource.Kind> sources = variant.sources().stream().sorted().toList();
+        for (ScenarioSource.Kind source :
             CORES >= 16 && scenario != Scenario.FAILOVER
                 ? sources
                 : List.of(sources.get(turn++ % sources.size()))) {
@@ -84,7 +84,7 @@ class ScenarioTest {
               run.expectWaiting("no fault", before);
             });
 
-    ScenarioReport report = play(Scenario.STALL, sabotage, Source.Kind.GENERATOR).report();
+    ScenarioReport report = play(Scenario.STALL, sabotage, ScenarioSource.Kind.GENERATOR).report();
 
     assertThat(report.passed()).isFalse();
     assertThat(report.findings())
@@ -95,7 +95,7 @@ class ScenarioTest {
             "P1-P3, every read is whole, exact and never goes back");
   }
 
-  private static Played playInTurn(Scenario scenario, Variant variant, Source.Kind source) {
+  private static Played playInTurn(Scenario scenario, Variant variant, ScenarioSource.Kind source) {
     int share = scenario == Scenario.FAILOVER && CORES < 4 ? 2 : 1;
     ROOM.acquireUninterruptibly(share);
     try {
@@ -111,7 +111,7 @@ class ScenarioTest {
     }
   }
 
-  private static Played play(Scenario scenario, Variant variant, Source.Kind source) {
+  private static Played play(Scenario scenario, Variant variant, ScenarioSource.Kind source) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     Scenario.Choices choices = new Scenario.Choices(source, Scale.of(Scale.Size.SMALL), SEED);
     ScenarioReport report = scenario.play(variant, choices, new PrintStream(output, true, UTF_8));

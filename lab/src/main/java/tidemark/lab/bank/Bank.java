@@ -38,9 +38,9 @@ public final class Bank implements LoadedSource {
 
   private final Database source;
   private final BankLoad load;
-  private final BankReadOracle truth;
+  private final BankReadOracle oracle;
   private final CommitStream commits;
-  private final List<BatchRunner> clerks;
+  private final List<BatchRunner> tellerThreads;
   private final Map<Integer, Lsn> batchCommits = new ConcurrentHashMap<>();
   private final List<CommitListener> listeners = new CopyOnWriteArrayList<>();
   private final NavigableMap<Integer, LoadPeriod> periodsByFirstNumber =
@@ -54,8 +54,8 @@ public final class Bank implements LoadedSource {
   private Bank(Database source, BankLoad load, List<BankBatch> batches) {
     this.source = source;
     this.load = load;
-    truth = new BankReadOracle(load, batches);
-    clerks = batches.stream().map(batch -> new BatchRunner(source, load, batch)).toList();
+    oracle = new BankReadOracle(load, batches);
+    tellerThreads = batches.stream().map(batch -> new BatchRunner(source, load, batch)).toList();
     periodsByFirstNumber.put(1, LoadPeriod.allAtOnce(1, 0));
     commits = CommitStream.start(source, !batches.isEmpty(), new Announcer());
   }
@@ -83,7 +83,10 @@ public final class Bank implements LoadedSource {
 
   /** Once a batch has ended: its commit LSN, or if it aborted, a place in the WAL after that. */
   public Optional<Lsn> batchEnd(int batch) {
-    return clerks.get(batch).abortedAt().or(() -> Optional.ofNullable(batchCommits.get(batch)));
+    return tellerThreads
+        .get(batch)
+        .abortedAt()
+        .or(() -> Optional.ofNullable(batchCommits.get(batch)));
   }
 
   /**
@@ -91,11 +94,11 @@ public final class Bank implements LoadedSource {
    * decoding.
    */
   public boolean isBatchPending(int batch) {
-    return clerks.get(batch).isPending();
+    return tellerThreads.get(batch).isPending();
   }
 
   public boolean isAnyBatchPending() {
-    return clerks.stream().anyMatch(BatchRunner::isPending);
+    return tellerThreads.stream().anyMatch(BatchRunner::isPending);
   }
 
   /** The tables of a replica that is to begin where the bank does, without copying. */
@@ -135,22 +138,22 @@ public final class Bank implements LoadedSource {
   public void startLoad() {
     int first = lastPeriod().firstNotDue();
     begin(first, LoadPeriod.atRate(first, load.rate()), load.tellers(), Teller::work);
-    clerks.forEach(BatchRunner::start);
+    tellerThreads.forEach(BatchRunner::start);
   }
 
   /** Transfers that are overdue are committed first, so their lateness counts as lag. */
   @Override
   public Lsn stopLoad() {
-    clerks.forEach(BatchRunner::hold);
+    tellerThreads.forEach(BatchRunner::hold);
     lastPeriod().end();
     awaitWhileMoving(
         "committing transfers", () -> threads.stream().noneMatch(Thread::isAlive), committed::sum);
     stopTellers();
     awaitWhileMoving(
         "sending its WAL",
-        () -> truth.commits() - batchCommits.size() >= committed.sum(),
-        truth::commits);
-    return truth.lastCommit();
+        () -> oracle.commits() - batchCommits.size() >= committed.sum(),
+        oracle::commits);
+    return oracle.lastCommit();
   }
 
   @Override
@@ -199,20 +202,20 @@ public final class Bank implements LoadedSource {
   }
 
   @Override
-  public ReadOracle truth() {
-    return truth;
+  public ReadOracle oracle() {
+    return oracle;
   }
 
   /** For a replica whose LSN only roughly tells what a snapshot holds, as a subscriber's does. */
   public ReadOracle truthWithoutLsn() {
-    return new WholeTransfers(truth);
+    return new AtomicityOracle(oracle);
   }
 
   @Override
   public void close() {
     lastPeriod().end();
     stopTellers();
-    clerks.forEach(BatchRunner::close);
+    tellerThreads.forEach(BatchRunner::close);
     commits.close();
   }
 
@@ -270,18 +273,18 @@ public final class Bank implements LoadedSource {
     public void committed(long commitLsn, int number) {
       if (number < 0) {
         batchCommits.put(BankBatch.indexOf(number), new Lsn(commitLsn));
-        truth.committed(commitLsn, number);
+        oracle.committed(commitLsn, number);
         return;
       }
       Map.Entry<Integer, LoadPeriod> period = periodsByFirstNumber.floorEntry(number);
       long scheduled = period.getValue().scheduledMicros(number);
       listeners.forEach(listener -> listener.committed(commitLsn, scheduled));
-      truth.committed(commitLsn, number);
+      oracle.committed(commitLsn, number);
     }
 
     @Override
     public void readThrough(long lsn) {
-      truth.knownThrough(lsn);
+      oracle.knownThrough(lsn);
     }
   }
 }

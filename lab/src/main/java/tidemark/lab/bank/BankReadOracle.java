@@ -17,19 +17,19 @@ import tidemark.lab.checker.Read;
 import tidemark.lab.checker.ReadOracle;
 import tidemark.lab.workload.ReadKind;
 
-/** Verifies reads by the {@link Ledger}, as soon as the WAL has been read up to their LSN. */
+/** Verifies reads by the {@link BankModel}, as soon as the WAL has been read up to their LSN. */
 final class BankReadOracle implements ReadOracle {
   private static final int HOT_ACCOUNTS = 16;
   private static final int RANGE = 100;
 
-  private record Question(String query, Function<Ledger, String> answer) {}
+  private record Question(String query, Function<BankModel, String> answer) {}
 
-  private record Waiting(long lsn, Runnable judgement) {}
+  private record Waiting(long lsn, Runnable verification) {}
 
   private final BankLoad load;
   private final List<BankBatch> batches;
   private final List<BankTable> tables;
-  private final Ledger ledger;
+  private final BankModel model;
   private final PriorityQueue<Waiting> waiting =
       new PriorityQueue<>(Comparator.comparingLong(Waiting::lsn));
   private long knownThrough;
@@ -38,11 +38,11 @@ final class BankReadOracle implements ReadOracle {
     this.load = load;
     this.batches = batches;
     tables = batches.isEmpty() ? List.of(ACCOUNTS, POSTINGS, HOLDS) : List.of(BankTable.values());
-    ledger = new Ledger(load, batches);
+    model = new BankModel(load, batches);
   }
 
   synchronized void committed(long lsn, int number) {
-    ledger.committed(lsn, number);
+    model.committed(lsn, number);
     knownThrough(lsn);
   }
 
@@ -50,23 +50,23 @@ final class BankReadOracle implements ReadOracle {
   synchronized void knownThrough(long lsn) {
     knownThrough = Math.max(knownThrough, lsn);
     while (!waiting.isEmpty() && waiting.peek().lsn() <= knownThrough) {
-      waiting.poll().judgement().run();
+      waiting.poll().verification().run();
     }
   }
 
   synchronized int commits() {
-    return ledger.commits();
+    return model.commits();
   }
 
   synchronized Lsn lastCommit() {
-    return new Lsn(ledger.lastCommitLsn());
+    return new Lsn(model.lastCommitLsn());
   }
 
   /** A transfer that commits close to the LSN, on either side. */
   synchronized Transfer transferNear(Lsn lsn, RandomGenerator random) {
     // The replica moves on between the choice and the read, by about this many transfers.
     int spread = 10 + (int) (load.rate() / 200);
-    return load.transfer(Math.max(1, ledger.numberAt(lsn.bits()) + random.nextInt(-10, spread)));
+    return load.transfer(Math.max(1, model.numberAt(lsn.bits()) + random.nextInt(-10, spread)));
   }
 
   @Override
@@ -121,11 +121,11 @@ final class BankReadOracle implements ReadOracle {
   }
 
   private static Question rows(BankTable table, int first, int last) {
-    return new Question(table.rowsQuery(first, last), ledger -> ledger.rows(table, first, last));
+    return new Question(table.rowsQuery(first, last), model -> model.rows(table, first, last));
   }
 
   private static Question checksum(BankTable table) {
-    return new Question(table.checksumQuery(), ledger -> ledger.checksum(table));
+    return new Question(table.checksumQuery(), model -> model.checksum(table));
   }
 
   private Read read(List<Question> questions) {
@@ -143,9 +143,9 @@ final class BankReadOracle implements ReadOracle {
   }
 
   private Optional<String> compare(List<Question> questions, Lsn lsn, List<String> answers) {
-    ledger.moveTo(lsn.bits());
+    model.moveTo(lsn.bits());
     for (int i = 0; i < questions.size(); i++) {
-      String right = questions.get(i).answer().apply(ledger);
+      String right = questions.get(i).answer().apply(model);
       if (!right.equals(answers.get(i))) {
         return Optional.of(
             "%s gave [%s] where the source had [%s]"

@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 
 /**
  * How a table's rows are compared. Every column is turned into a whole number, in SQL here and in
- * Java by the {@link Ledger}; a row is then shown as a list of them, or hashed.
+ * Java by the {@link BankModel}; a row is then shown as a list of them, or hashed.
  */
 enum BankTable {
   ACCOUNTS(

@@ -49,7 +49,7 @@ final class BackgroundActivity implements AutoCloseable {
   /**
    * @param stall for how long one channel is stopped, two thirds of the way through
    */
-  record Plan(ReaderPool.Size crowd, Duration stall) {}
+  record Plan(ReaderPool.Size readers, Duration stall) {}
 
   /** Sizes are on disk, with indexes. Memory is the most that has been resident so far. */
   record Sample(long second, long undoMb, long dataMb, Map<String, Long> peakMb) {}
@@ -76,7 +76,7 @@ final class BackgroundActivity implements AutoCloseable {
     replica = servers.replica();
     readerPool =
         checker.admit(
-            plan.crowd(),
+            plan.readers(),
             new ReaderPool.Target(replica.uri(), onPlainTables()),
             ((GeneratorSource) servers.source()).questions());
     sampling = clock.scheduleAtFixedRate(this::sample, 0, SAMPLE_SECONDS, TimeUnit.SECONDS);

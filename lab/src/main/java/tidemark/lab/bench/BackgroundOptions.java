@@ -9,7 +9,7 @@ import tidemark.lab.checker.ReaderPool;
 /** The options that give the lag phase {@link BackgroundActivity}. */
 final class BackgroundOptions {
   private static final List<Integer> NOBODY = List.of(0, 0, 0);
-  private static final List<Integer> THE_BANKS = List.of(180, 18, 2);
+  private static final List<Integer> BANK_READERS = List.of(180, 18, 2);
 
   @Option(
       names = "--readers",
@@ -49,7 +49,7 @@ final class BackgroundOptions {
     if (readers.isEmpty() && stall.isEmpty() && !day) {
       return Optional.empty();
     }
-    List<Integer> counts = !readers.isEmpty() ? readers : day ? THE_BANKS : NOBODY;
+    List<Integer> counts = !readers.isEmpty() ? readers : day ? BANK_READERS : NOBODY;
     return Optional.of(
         new BackgroundActivity.Plan(
             new ReaderPool.Size(

@@ -66,7 +66,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Map<String, Result> copy() {
     Map<String, Result> results = new LinkedHashMap<>();
-    try (CopyTrial trial = new CopyTrial(options.version(), options.rows)) {
+    try (InitialSyncTrial trial = new InitialSyncTrial(options.version(), options.rows)) {
       trial.writeHistory();
       try (BenchServers servers = new BenchServers(options.version(), options.layout())) {
         LocalCluster.Builder cluster = cluster(trial.sourceUri(), servers);
@@ -115,7 +115,7 @@ public final class BenchCommand implements Callable<Integer> {
         cluster(source.uri(), servers).plan(source.plan(options.channels));
     options.settings.forEach(cluster::set);
     try (Replicator replicator = new TidemarkCluster(cluster.start());
-        Checker checker = Checker.start(servers.site().uri(), source.truth(), readers)) {
+        Checker checker = Checker.start(servers.site().uri(), source.oracle(), readers)) {
       return new Trial("tidemark", servers, replicator, checker).run(options.phases());
     }
   }

@@ -38,7 +38,7 @@ public final class Checker implements AutoCloseable {
   private final Findings findings;
   private final Set<CompletableFuture<?>> verdicts = ConcurrentHashMap.newKeySet();
   private final List<Thread> threads = new ArrayList<>();
-  private final List<SqlClient> outsiders = new ArrayList<>();
+  private final List<SqlClient> extraReaders = new ArrayList<>();
   private volatile boolean reading = true;
 
   private Checker(String replicaUri, ReadOracle oracle, Readers readers) {
@@ -272,14 +272,14 @@ public final class Checker implements AutoCloseable {
         };
     Thread thread = new Thread(task, name);
     thread.setDaemon(true);
-    outsiders.add(outsider);
+    extraReaders.add(outsider);
     threads.add(thread);
     thread.start();
   }
 
   private synchronized void stopReaders() {
     reading = false;
-    outsiders.forEach(SqlClient::close);
+    extraReaders.forEach(SqlClient::close);
     threads.forEach(LockSupport::unpark);
     joinThreads();
   }

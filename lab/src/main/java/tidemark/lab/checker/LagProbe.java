@@ -77,7 +77,7 @@ public final class LagProbe implements AutoCloseable {
   }
 
   private void probe() {
-    List<String> query = List.of(source.truth().probe());
+    List<String> query = List.of(source.oracle().probe());
     try (client) {
       while (probing) {
         long began = System.nanoTime();

@@ -14,7 +14,7 @@ final class LagTally {
   private static final long SECOND = 1_000_000;
 
   /** At one a millisecond, enough for a commit that is reported minutes late. */
-  private static final int SIGHTINGS_KEPT = 200_000;
+  private static final int READS_KEPT = 200_000;
 
   private record Commit(long lsn, long scheduled) {}
 
@@ -49,7 +49,7 @@ final class LagTally {
       return;
     }
     firstSeenAt.put(lsn, now);
-    if (firstSeenAt.size() > SIGHTINGS_KEPT) {
+    if (firstSeenAt.size() > READS_KEPT) {
       firstSeenAt.pollFirstEntry();
     }
     while (!waiting.isEmpty() && waiting.peek().lsn() <= lsn) {

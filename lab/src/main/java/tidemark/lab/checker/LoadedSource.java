@@ -33,7 +33,7 @@ public interface LoadedSource extends AutoCloseable {
   /** Reports every later commit to the listener: from any thread, in any order, maybe late. */
   void onCommit(CommitListener listener);
 
-  ReadOracle truth();
+  ReadOracle oracle();
 
   @Override
   void close();

@@ -29,7 +29,7 @@ final class PooledReader implements AutoCloseable {
     this.findings = findings;
     this.timings = timings;
     this.onPlainTables = onPlainTables;
-    connection = new Heads(uri).connect();
+    connection = new HeadRotation(uri).connect();
     execute("SET TimeZone = 'UTC'");
     connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
     connection.setAutoCommit(false);

@@ -49,7 +49,7 @@ public final class ReaderPool implements AutoCloseable {
   private final Timings timings = new Timings();
   private final List<Thread> threads = new ArrayList<>();
   private final CountDownLatch over = new CountDownLatch(1);
-  private final AtomicLong unjudged = new AtomicLong();
+  private final AtomicLong unverified = new AtomicLong();
 
   ReaderPool(Target target, TimedQuery.Source questions, Findings findings, Size size) {
     this.target = target;
@@ -67,10 +67,10 @@ public final class ReaderPool implements AutoCloseable {
       thread.join();
     }
     long deadline = System.nanoTime() + VERDICT_TIMEOUT.toNanos();
-    while (unjudged.get() > 0 && System.nanoTime() - deadline < 0) {
+    while (unverified.get() > 0 && System.nanoTime() - deadline < 0) {
       Thread.sleep(10);
     }
-    if (unjudged.get() > 0) {
+    if (unverified.get() > 0) {
       findings.violated(CheckReport.Kind.FAILED_READ, "some reads were never judged");
     }
     return timings.report();
@@ -116,7 +116,7 @@ public final class ReaderPool implements AutoCloseable {
   private void put(PooledReader pooledReader, String prefix, Asked asked) throws SQLException {
     String kind = prefix + asked.kind().name().toLowerCase(Locale.ROOT);
     String got = pooledReader.time(kind, asked.question());
-    unjudged.incrementAndGet();
+    unverified.incrementAndGet();
     var unused =
         asked
             .answer()
@@ -130,7 +130,7 @@ public final class ReaderPool implements AutoCloseable {
                             .formatted(got, right, asked.question().sql()));
                   }
                   findings.checked();
-                  unjudged.decrementAndGet();
+                  unverified.decrementAndGet();
                 });
   }
 

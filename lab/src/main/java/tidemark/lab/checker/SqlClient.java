@@ -24,7 +24,7 @@ final class SqlClient implements AutoCloseable {
   /** The state that a read saw. */
   record Answer(Lsn lsn, List<String> values) {}
 
-  private final Heads heads;
+  private final HeadRotation heads;
   private final Findings findings;
   private final boolean pinned;
   private final ReconnectingConnection session = new ReconnectingConnection(this::openConnection);
@@ -38,7 +38,7 @@ final class SqlClient implements AutoCloseable {
   }
 
   private SqlClient(String replicaUri, Findings findings, boolean pinned) {
-    this.heads = new Heads(replicaUri);
+    this.heads = new HeadRotation(replicaUri);
     this.findings = findings;
     this.pinned = pinned;
   }

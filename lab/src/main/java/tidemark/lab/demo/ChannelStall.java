@@ -43,12 +43,12 @@ final class ChannelStall implements AutoCloseable {
           replica.copies().stream()
               .map(copy -> ReplicaLock.onRow(copy.database(), "accounts", account))
               .toList();
-      screen.interject(
+      screen.printAbovePanel(
           "Someone on the replica locks account %d, and its channel stalls.".formatted(account));
     } else if (hasLasted(shown ? length : Duration.ofSeconds(LONGEST_SECONDS))) {
       since = Optional.empty();
       close();
-      screen.interject("The lock is released.");
+      screen.printAbovePanel("The lock is released.");
     }
   }
 

@@ -68,7 +68,7 @@ final class Demo {
         Site replica = starting.join();
         Bank bank = Bank.open(sourceServer.createDatabase("bank"), load)) {
       try (LocalCluster cluster = startCluster(bank, replica);
-          Checker checker = Checker.start(replica.uri(), bank.truth(), readers())) {
+          Checker checker = Checker.start(replica.uri(), bank.oracle(), readers())) {
         outcome = watch(bank, cluster, checker, replica, length);
       }
     }

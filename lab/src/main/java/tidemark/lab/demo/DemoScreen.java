@@ -70,7 +70,7 @@ final class DemoScreen {
   }
 
   /** A line that stays, above the panel. */
-  void interject(String line) {
+  void printAbovePanel(String line) {
     say((panelLines == 0 ? "" : ESCAPE + panelLines + "F" + ESCAPE + "J") + line);
     panelLines = 0;
   }

@@ -79,7 +79,7 @@ final class BatchRows {
   void shared(Changes changes) {
     long time = timeOf(ownRows());
     for (long index = 0; index < spec.sharedRows(); index++) {
-      long key = sharedKeys.favourite(index, time);
+      long key = sharedKeys.hottest(index, time);
       if (index % 10 == 8 && index + 1 < spec.sharedRows()) {
         changes.change(sharedTable, Operation.DELETE, key, stamp);
         changes.change(sharedTable, Operation.INSERT, key, stamp);

@@ -80,7 +80,7 @@ final class CheckCommand implements Callable<Integer> {
         Checker checker =
             Checker.start(
                 replica,
-                fanOut ? new ShardedAggregateOracle(source.truth()) : source.truth(),
+                fanOut ? new ShardedAggregateOracle(source.oracle()) : source.oracle(),
                 source.workload().readers())) {
       await(checker, source.buildBacklog(1));
       source.startLoad();
@@ -113,7 +113,7 @@ final class CheckCommand implements Callable<Integer> {
     long before = source.counts().rows();
     Lsn end = source.buildBacklog(backlog);
     await(checker, end);
-    long micros = LoadedSource.nowMicros() - source.steeredMicros();
+    long micros = LoadedSource.nowMicros() - source.lastCommandMicros();
     return (source.counts().rows() - before) * 1_000_000 / micros;
   }
 

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tidemark.core.log.Lsn;
-import tidemark.lab.generator.Control.Action;
+import tidemark.lab.generator.LoadControl.Action;
 import tidemark.lab.workload.Workload;
 import tidemark.node.Json;
 
@@ -60,7 +60,7 @@ public final class GeneratorCommand implements Callable<Integer> {
       GeneratorServer.prepare(dataDir, chosenWorkload());
     }
     try (GeneratorServer server =
-        GeneratorServer.start(dataDir, Control.address("generator://" + listen))) {
+        GeneratorServer.start(dataDir, LoadControl.address("generator://" + listen))) {
       print(server.uri());
       server.awaitClose();
     }
@@ -69,24 +69,24 @@ public final class GeneratorCommand implements Callable<Integer> {
 
   @Command(description = "Starts the load.")
   void start(@Parameters(paramLabel = "URI") String uri) {
-    steer(uri, Action.START, 0);
+    sendCommand(uri, Action.START, 0);
   }
 
   @Command(description = "Stops the load.")
   void stop(@Parameters(paramLabel = "URI") String uri) {
-    steer(uri, Action.STOP, 0);
+    sendCommand(uri, Action.STOP, 0);
   }
 
   @Command(description = "Stops the load, and commits this many transactions at once.")
   void backlog(
       @Parameters(paramLabel = "URI") String uri,
       @Parameters(paramLabel = "TRANSACTIONS") long transactions) {
-    steer(uri, Action.BACKLOG, transactions);
+    sendCommand(uri, Action.BACKLOG, transactions);
   }
 
   @Command(description = "Prints where the log ends and how much of it is released.")
   void status(@Parameters(paramLabel = "URI") String uri) {
-    steer(uri, Action.STATUS, 0);
+    sendCommand(uri, Action.STATUS, 0);
   }
 
   private Workload chosenWorkload() {
@@ -98,8 +98,8 @@ public final class GeneratorCommand implements Callable<Integer> {
         .withSeed(seed.orElse(loaded.seed()));
   }
 
-  private void steer(String uri, Action action, long amount) {
-    Control.Status status = Control.send(uri, action, amount);
+  private void sendCommand(String uri, Action action, long amount) {
+    LoadControl.Status status = LoadControl.send(uri, action, amount);
     String end = new Lsn(status.end()).toString();
     String released = new Lsn(status.released()).toString();
     boolean running = status.timeline().running();

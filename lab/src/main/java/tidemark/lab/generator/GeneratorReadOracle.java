@@ -68,7 +68,7 @@ final class GeneratorReadOracle implements ReadOracle {
   /**
    * Works an answer out along with the short reads, however long the replica takes over its own.
    */
-  CompletableFuture<String> answerAt(Lsn lsn, Function<Model, String> question) {
+  CompletableFuture<String> answerAt(Lsn lsn, Function<DataModel, String> question) {
     CompletableFuture<Optional<String>> answer = new CompletableFuture<>();
     long due = System.nanoTime() + HOLD_NANOS;
     held.add(new Held(lsn, due, () -> Optional.of(forShortReads.at(lsn.bits(), question)), answer));

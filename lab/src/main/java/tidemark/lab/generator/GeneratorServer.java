@@ -39,7 +39,7 @@ public final class GeneratorServer implements AutoCloseable {
   private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Socket> streaming = new ConcurrentHashMap<>();
   private final CountDownLatch closed = new CountDownLatch(1);
-  private Optional<Model> copied = Optional.empty();
+  private Optional<DataModel> copied = Optional.empty();
 
   private GeneratorServer(SourceLog log, ServerSocket listener, String host) {
     this.log = log;
@@ -122,8 +122,8 @@ public final class GeneratorServer implements AutoCloseable {
       try {
         answer(socket, in, socket.getOutputStream());
       } catch (ProblemException refusal) {
-        Blocks.send(
-            Blocks.put(new ByteWriter(256).int8('E'), refusal.getMessage()),
+        BlockFraming.send(
+            BlockFraming.put(new ByteWriter(256).int8('E'), refusal.getMessage()),
             socket.getOutputStream());
       }
     } catch (IOException e) {
@@ -138,17 +138,17 @@ public final class GeneratorServer implements AutoCloseable {
     int request = in.readUnsignedByte();
     switch (request) {
       case 'D' -> {
-        Blocks.put(answer, log.identity()).int64(log.released());
-        Blocks.send(Blocks.put(answer, Json.write(log.layout().catalog())), out);
+        BlockFraming.put(answer, log.identity()).int64(log.released());
+        BlockFraming.send(BlockFraming.put(answer, Json.write(log.layout().catalog())), out);
       }
-      case 'N' -> Blocks.send(answer.int64(log.end()), out);
-      case 'P' -> Blocks.send(answer.int64(log.present()), out);
+      case 'N' -> BlockFraming.send(answer.int64(log.end()), out);
+      case 'P' -> BlockFraming.send(answer.int64(log.present()), out);
       case 'C' -> copy(in.readLong(), in.readInt(), in.readInt(), in.readInt(), out);
       case 'S' -> stream(in.readLong(), 0, Optional.empty(), socket, in);
-      case 'H' -> streamShare(in.readLong(), socket, in);
-      case Control.REQUEST -> {
-        Control.Command command = Json.read(Blocks.text(in), Control.Command.class);
-        Blocks.send(Blocks.put(answer, Json.write(log.obey(command))), out);
+      case 'H' -> streamPartition(in.readLong(), socket, in);
+      case LoadControl.REQUEST -> {
+        LoadControl.Command command = Json.read(BlockFraming.text(in), LoadControl.Command.class);
+        BlockFraming.send(BlockFraming.put(answer, Json.write(log.execute(command))), out);
       }
       default -> throw new ProblemException("unknown request " + request, "", "");
     }
@@ -157,49 +157,49 @@ public final class GeneratorServer implements AutoCloseable {
   private void copy(long lsn, int tableId, int piece, int pieces, OutputStream socket)
       throws IOException {
     log.requireWritten(lsn);
-    int index = tableId - Rows.FIRST_TABLE_ID;
+    int index = tableId - RowValues.FIRST_TABLE_ID;
     if (index < 0 || index >= log.layout().tables() || piece < 0 || piece >= pieces) {
       throw new ProblemException(
           "there is no piece %d of %d of table %d".formatted(piece, pieces, tableId), "", "");
     }
     socket.write('K');
     TableModel table = modelAt(lsn).table(index);
-    Rows rows = log.layout().rows().get(index);
+    RowValues rows = log.layout().rows().get(index);
     ByteWriter out = new ByteWriter(256);
     long end = table.extent() * (piece + 1) / pieces;
-    int block = Blocks.begin(out);
+    int block = BlockFraming.begin(out);
     for (long key = table.extent() * piece / pieces; key < end; key++) {
       if (table.stamp(key) != TableModel.ABSENT) {
         rows.writeRow(out, key, table.stamp(key), '\t');
         out.int8('\n');
       }
       if (out.size() >= COPY_BLOCK_BYTES) {
-        Blocks.end(out, block);
-        Blocks.send(out, socket);
-        block = Blocks.begin(out);
+        BlockFraming.end(out, block);
+        BlockFraming.send(out, socket);
+        block = BlockFraming.begin(out);
       }
     }
-    Blocks.end(out, block);
-    Blocks.send(out.size() > block ? out.int32(0) : out, socket);
+    BlockFraming.end(out, block);
+    BlockFraming.send(out.size() > block ? out.int32(0) : out, socket);
   }
 
   /**
    * All pieces of an initial sync share one model. It is never advanced, since they may be reading
    * it.
    */
-  private synchronized Model modelAt(long lsn) {
+  private synchronized DataModel modelAt(long lsn) {
     if (copied.filter(model -> model.standsAt(lsn)).isEmpty()) {
-      Model model = new Model(log.layout());
+      DataModel model = new DataModel(log.layout());
       model.advanceTo(lsn);
       copied = Optional.of(model);
     }
     return copied.orElseThrow();
   }
 
-  private void streamShare(long lsn, Socket socket, DataInputStream in) throws IOException {
+  private void streamPartition(long lsn, Socket socket, DataInputStream in) throws IOException {
     int number = in.readInt();
     int count = in.readInt();
-    RoutingPlan plan = Json.read(Blocks.text(in), RoutingPlan.class);
+    RoutingPlan plan = Json.read(BlockFraming.text(in), RoutingPlan.class);
     if (number < 0 || number >= count) {
       throw new ProblemException(
           "there is no capture partition %d of %d".formatted(number, count), "", "");
@@ -217,7 +217,7 @@ public final class GeneratorServer implements AutoCloseable {
       Socket socket,
       DataInputStream in)
       throws IOException {
-    Cursor cursor = log.seek(lsn);
+    LogCursor cursor = log.seek(lsn);
     Optional.ofNullable(streaming.put(share, socket)).ifPresent(GeneratorServer::end);
     socket.getOutputStream().write('K');
     threads.execute(() -> takeReleases(socket, in));

@@ -12,7 +12,7 @@ import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.checker.LoadedSource.Counts;
 import tidemark.lab.checker.ReadOracle;
 import tidemark.lab.checker.TimedQuery;
-import tidemark.lab.generator.Control.Action;
+import tidemark.lab.generator.LoadControl.Action;
 import tidemark.lab.workload.TableSpec;
 import tidemark.lab.workload.Workload;
 
@@ -27,28 +27,28 @@ public final class GeneratorSource implements LoadedSource {
   private final String uri;
   private final Workload workload;
   private final Schedule schedule;
-  private final GeneratorReadOracle truth;
+  private final GeneratorReadOracle oracle;
   private final List<CommitListener> listeners = new ArrayList<>();
   private final Map<Integer, Lsn> batchEnds = new HashMap<>();
   private Timeline timeline;
   private long horizon;
-  private long steeredMicros;
+  private long lastCommandMicros;
   private volatile boolean open = true;
 
-  private GeneratorSource(String uri, Control.Status status) {
+  private GeneratorSource(String uri, LoadControl.Status status) {
     this.uri = uri;
     this.workload = status.workload();
     this.timeline = status.timeline();
     WorkloadLayout layout = WorkloadLayout.of(workload);
     this.schedule = Schedule.atStart(layout);
-    this.truth = new GeneratorReadOracle(layout, () -> end().bits());
+    this.oracle = new GeneratorReadOracle(layout, () -> end().bits());
   }
 
   /** Waits for the generator at {@code generator://host:port}, and learns its workload from it. */
   public static GeneratorSource connect(String uri) {
     GeneratorSource source = new GeneratorSource(uri, sendWithRetry(uri, Action.STATUS, 0));
     source.repeat("generator-commits", source::end);
-    source.repeat("generator-judge", source.truth::verifyDue);
+    source.repeat("generator-judge", source.oracle::verifyDue);
     return source;
   }
 
@@ -57,7 +57,7 @@ public final class GeneratorSource implements LoadedSource {
   }
 
   public TimedQuery.Source questions() {
-    return new WorkloadQueries(WorkloadLayout.of(workload), truth::answerAt);
+    return new WorkloadQueries(WorkloadLayout.of(workload), oracle::answerAt);
   }
 
   /** How far the generator has been told that it may forget its log. */
@@ -85,14 +85,14 @@ public final class GeneratorSource implements LoadedSource {
   /**
    * When the generator confirmed the last backlog, which is before {@link #buildBacklog} returned.
    */
-  synchronized long steeredMicros() {
-    return steeredMicros;
+  synchronized long lastCommandMicros() {
+    return lastCommandMicros;
   }
 
   /** The key of a table that ordinary transactions favour most when the load begins. */
-  public long favouriteKey(String table) {
+  public long hottestKey(String table) {
     int index = workload.tables().stream().map(TableSpec::name).toList().indexOf(table);
-    return WorkloadLayout.of(workload).keys().get(index).favourite(0, 0);
+    return WorkloadLayout.of(workload).keys().get(index).hottest(0, 0);
   }
 
   /** Where one of the workload's batches committed or aborted, once it has. */
@@ -126,8 +126,8 @@ public final class GeneratorSource implements LoadedSource {
   @Override
   public synchronized Lsn buildBacklog(long transactions) {
     stopLoad();
-    timeline = Control.send(uri, Action.BACKLOG, transactions).timeline();
-    steeredMicros = LoadedSource.nowMicros();
+    timeline = LoadControl.send(uri, Action.BACKLOG, transactions).timeline();
+    lastCommandMicros = LoadedSource.nowMicros();
     return end();
   }
 
@@ -145,8 +145,8 @@ public final class GeneratorSource implements LoadedSource {
   }
 
   @Override
-  public ReadOracle truth() {
-    return truth;
+  public ReadOracle oracle() {
+    return oracle;
   }
 
   /** Leaves the generator itself running. Stop the checker first, or it lacks its last verdicts. */
@@ -169,12 +169,12 @@ public final class GeneratorSource implements LoadedSource {
   }
 
   /** Only for actions that do no harm when repeated. */
-  private static Control.Status sendWithRetry(String uri, Action action, long amount) {
+  private static LoadControl.Status sendWithRetry(String uri, Action action, long amount) {
     long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
     while (true) {
       try {
-        return Control.send(uri, action, amount);
-      } catch (Control.Unreachable e) {
+        return LoadControl.send(uri, action, amount);
+      } catch (LoadControl.Unreachable e) {
         if (System.nanoTime() - deadline > 0) {
           throw e;
         }

@@ -42,11 +42,11 @@ final class Keyspace {
       int below = (int) place;
       rank = (long) (ranks[below] + (place - below) * (ranks[below + 1] - ranks[below]));
     }
-    return favourite(rank, time);
+    return hottest(rank, time);
   }
 
   /** Rank zero is the most written. The favourites are scattered, as real accounts would be. */
-  long favourite(long rank, long time) {
+  long hottest(long rank, long time) {
     long drifted = rank + (long) (spec.drift() * (time / 1e9));
     return drifted % spec.preloaded() * stride % spec.preloaded();
   }

@@ -17,19 +17,20 @@ final class Oracle {
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
   /** The leading one first. */
-  private final List<Model> models = new ArrayList<>();
+  private final List<DataModel> models = new ArrayList<>();
 
   Oracle(WorkloadLayout layout) {
     this.layout = layout;
   }
 
   /** Questions about the same state are answered in parallel. */
-  <T> T at(long lsn, Function<Model, T> question) {
+  <T> T at(long lsn, Function<DataModel, T> question) {
     Lock reading = lock.readLock();
     while (true) {
       reading.lock();
       try {
-        Optional<Model> ready = models.stream().filter(model -> model.standsAt(lsn)).findFirst();
+        Optional<DataModel> ready =
+            models.stream().filter(model -> model.standsAt(lsn)).findFirst();
         if (ready.isPresent()) {
           return question.apply(ready.get());
         }
@@ -47,7 +48,7 @@ final class Oracle {
         if (models.size() == 2) {
           models.remove(1);
         }
-        models.add(new Model(layout));
+        models.add(new DataModel(layout));
       }
       models.stream().filter(model -> model.canReach(lsn)).findFirst().orElseThrow().advanceTo(lsn);
     } finally {

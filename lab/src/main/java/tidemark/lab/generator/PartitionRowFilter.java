@@ -16,7 +16,7 @@ final class PartitionRowFilter {
     wanted = new boolean[layout.tables()][];
     keys = new long[layout.tables()][];
     for (int table = 0; table < layout.tables(); table++) {
-      Rows rows = layout.rows().get(table);
+      RowValues rows = layout.rows().get(table);
       List<Integer> slices = plan.slicesOf(rows.definition());
       wanted[table] = new boolean[slices.size()];
       keys[table] = new long[rows.keyColumns()];

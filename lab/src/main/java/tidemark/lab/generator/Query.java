@@ -10,11 +10,11 @@ import java.util.stream.Collectors;
 import tidemark.core.log.ByteWriter;
 
 /** One question, put both ways: as SQL for the replica, and as a computation on the model. */
-record Query(String sql, Function<Model, String> expected) {
+record Query(String sql, Function<DataModel, String> expected) {
 
   /** Every column of one row. Aggregated, so that a doubled row shows twice. */
   static Query row(WorkloadLayout layout, int table, long key) {
-    Rows rows = layout.rows().get(table);
+    RowValues rows = layout.rows().get(table);
     List<String> columns = rows.spec().key();
     String filter = quote(columns.get(0)) + " = " + key / rows.keysPerId();
     if (columns.size() == 2) {
@@ -35,7 +35,7 @@ record Query(String sql, Function<Model, String> expected) {
 
   /** The count, and a digest of every column, where the key's first column is in a range. */
   static Query range(WorkloadLayout layout, int table, long firstId, long lastId) {
-    Rows rows = layout.rows().get(table);
+    RowValues rows = layout.rows().get(table);
     String sql =
         "SELECT count(*) || ':' || coalesce(sum(('x' || left(md5(%s), 8))::bit(32)::bigint), 0)"
             + " FROM %s WHERE %s BETWEEN %d AND %d";
@@ -47,14 +47,14 @@ record Query(String sql, Function<Model, String> expected) {
 
   /** The count and a checksum that the model keeps up to date, and so never has to scan for. */
   static Query wholeTable(WorkloadLayout layout, int table) {
-    Rows rows = layout.rows().get(table);
+    RowValues rows = layout.rows().get(table);
     String sql = "SELECT count(*) || ':' || coalesce(sum(%s # %s), 0) FROM %s";
     return new Query(
         sql.formatted(quote(rows.spec().key().get(0)), quote(rows.summedColumn()), name(rows)),
         model -> model.table(table).count() + ":" + model.table(table).checksum());
   }
 
-  private static String digest(Rows rows, TableModel table, long firstId, long lastId) {
+  private static String digest(RowValues rows, TableModel table, long firstId, long lastId) {
     MessageDigest md5 = md5();
     ByteWriter text = new ByteWriter(256);
     long end = (Math.min(lastId, table.extent()) + 1) * rows.keysPerId();
@@ -80,13 +80,13 @@ record Query(String sql, Function<Model, String> expected) {
     }
   }
 
-  static String rowText(Rows rows) {
+  static String rowText(RowValues rows) {
     return rows.definition().columns().stream()
         .map(column -> quote(column.name()))
         .collect(Collectors.joining(", ", "concat_ws('|', ", ")"));
   }
 
-  static String name(Rows rows) {
+  static String name(RowValues rows) {
     return "public." + quote(rows.spec().name());
   }
 

@@ -20,15 +20,15 @@ final class ReadTargetPicker {
   private record Row(int table, long key) {}
 
   private final WorkloadLayout layout;
-  private final Cursor cursor;
+  private final LogCursor cursor;
 
   ReadTargetPicker(WorkloadLayout layout) {
     this.layout = layout;
-    this.cursor = Cursor.atStart(layout);
+    this.cursor = LogCursor.atStart(layout);
   }
 
   List<Query> aim(ReadKind kind, long near, SeededRandom random) {
-    Cursor.Checkpoint here = checkpointAt(near);
+    LogCursor.Checkpoint here = checkpointAt(near);
     return switch (kind) {
       case HOT -> List.of(lookUp(hot(here, random)));
       case RECENT -> {
@@ -48,7 +48,7 @@ final class ReadTargetPicker {
 
   /** The outer pieces have no bound, so that a row under a key that never existed is found too. */
   List<Query> everything(long end) {
-    Cursor.Checkpoint here = checkpointAt(end);
+    LogCursor.Checkpoint here = checkpointAt(end);
     List<Query> pieces = new ArrayList<>();
     for (int table = 0; table < layout.tables(); table++) {
       long ids = extent(here, table) / layout.rows().get(table).keysPerId();
@@ -65,16 +65,16 @@ final class ReadTargetPicker {
   Query probe() {
     int table = anyTable(this::preloaded, new SeededRandom(0, 0));
     Keyspace keys = layout.keys().get(table);
-    long key = preloaded(table) ? keys.favourite(keys.spec().preloaded() - 1, 0) : keys.keyOf(0);
+    long key = preloaded(table) ? keys.hottest(keys.spec().preloaded() - 1, 0) : keys.keyOf(0);
     return Query.row(layout, table, key);
   }
 
-  private synchronized Cursor.Checkpoint checkpointAt(long lsn) {
+  private synchronized LogCursor.Checkpoint checkpointAt(long lsn) {
     cursor.advanceTo(lsn, Changes.IGNORED);
     return cursor.checkpoint();
   }
 
-  private Row hot(Cursor.Checkpoint here, SeededRandom random) {
+  private Row hot(LogCursor.Checkpoint here, SeededRandom random) {
     int table = anyTable(t -> preloaded(t) && layout.rows().get(t).spec().weight() > 0, random);
     long time = Math.max(0, here.schedule().time());
     return preloaded(table)
@@ -82,7 +82,7 @@ final class ReadTargetPicker {
         : upcoming(here, random).get(0);
   }
 
-  private Row absent(Cursor.Checkpoint here, SeededRandom random) {
+  private Row absent(LogCursor.Checkpoint here, SeededRandom random) {
     int table = (int) random.below(layout.tables());
     long deleted = here.traffic().oldest()[table];
     long serial =
@@ -93,7 +93,7 @@ final class ReadTargetPicker {
   }
 
   /** One transaction's rows, and from a batch a row of each half and any one. */
-  private List<Row> crossTable(Cursor.Checkpoint here, SeededRandom random) {
+  private List<Row> crossTable(LogCursor.Checkpoint here, SeededRandom random) {
     List<Row> rows = new ArrayList<>(upcoming(here, random));
     if (!layout.batches().isEmpty()) {
       BatchRows batch = layout.batches().get((int) random.below(layout.batches().size()));
@@ -115,8 +115,8 @@ final class ReadTargetPicker {
   }
 
   /** Some rows of a transaction shortly after the checkpoint. */
-  private List<Row> upcoming(Cursor.Checkpoint here, SeededRandom random) {
-    Cursor ahead = new Cursor(layout, here);
+  private List<Row> upcoming(LogCursor.Checkpoint here, SeededRandom random) {
+    LogCursor ahead = new LogCursor(layout, here);
     double reach = Math.min(MOST_STEPS_AHEAD, layout.workload().rate().perSecond() * SECONDS_AHEAD);
     for (long skip = (long) (reach * random.fraction() * random.fraction()); skip > 0; skip--) {
       ahead.take(Changes.IGNORED);
@@ -147,7 +147,7 @@ final class ReadTargetPicker {
     return Query.range(layout, row.table(), id - RANGE_IDS / 2, id + RANGE_IDS / 2);
   }
 
-  private long extent(Cursor.Checkpoint here, int table) {
+  private long extent(LogCursor.Checkpoint here, int table) {
     return layout.keys().get(table).extent(here.traffic().next()[table]);
   }
 

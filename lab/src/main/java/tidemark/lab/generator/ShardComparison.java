@@ -32,7 +32,7 @@ final class ShardComparison {
 
   ShardComparison(GeneratorSource source) {
     tables = WorkloadLayout.of(source.workload()).catalog().tables();
-    reads = source.truth().everything();
+    reads = source.oracle().everything();
     end = source.end();
   }
 

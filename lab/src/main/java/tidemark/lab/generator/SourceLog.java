@@ -24,7 +24,7 @@ final class SourceLog implements AutoCloseable {
   private long released;
 
   /** At or below the released LSN, so that every stream can start from it. */
-  private Cursor.Checkpoint checkpoint;
+  private LogCursor.Checkpoint checkpoint;
 
   private SourceLog(DataFolder folder, Origin origin) {
     this.folder = folder;
@@ -33,8 +33,8 @@ final class SourceLog implements AutoCloseable {
     timeline = folder.read("timeline", Timeline.class).orElse(Timeline.NOT_STARTED);
     checkpoint =
         folder
-            .read("checkpoint", Cursor.Checkpoint.class)
-            .orElseGet(() -> Cursor.atStart(layout).checkpoint());
+            .read("checkpoint", LogCursor.Checkpoint.class)
+            .orElseGet(() -> LogCursor.atStart(layout).checkpoint());
     head = new Schedule(layout, checkpoint.schedule());
     released = Math.max(folder.readReleased(), head.lsn());
   }
@@ -117,11 +117,11 @@ final class SourceLog implements AutoCloseable {
   }
 
   /** A cursor before the first step that ends above the LSN. */
-  Cursor seek(long lsn) {
-    Cursor cursor;
+  LogCursor seek(long lsn) {
+    LogCursor cursor;
     synchronized (this) {
       requireAvailable(lsn);
-      cursor = new Cursor(layout, checkpoint);
+      cursor = new LogCursor(layout, checkpoint);
     }
     cursor.advanceTo(lsn, Changes.IGNORED);
     return cursor;
@@ -129,9 +129,9 @@ final class SourceLog implements AutoCloseable {
 
   /** Moves the checkpoint up to the released LSN, which keeps seeking and restarting quick. */
   void saveCheckpoint() {
-    Cursor cursor;
+    LogCursor cursor;
     synchronized (this) {
-      cursor = new Cursor(layout, checkpoint);
+      cursor = new LogCursor(layout, checkpoint);
     }
     long before = cursor.lsn();
     cursor.advanceTo(released(), Changes.IGNORED);
@@ -143,7 +143,7 @@ final class SourceLog implements AutoCloseable {
     }
   }
 
-  synchronized Control.Status obey(Control.Command command) {
+  synchronized LoadControl.Status execute(LoadControl.Command command) {
     switch (command.action()) {
       case STATUS -> {}
       case START -> change(timeline.started(LoadedSource.nowMicros()));
@@ -151,7 +151,7 @@ final class SourceLog implements AutoCloseable {
       case BACKLOG -> buildBacklog(command.amount());
     }
     long end = end();
-    return new Control.Status(
+    return new LoadControl.Status(
         layout.workload(), timeline, released, end, head.commits(), head.rows());
   }
 

@@ -16,7 +16,7 @@ final class TableModel {
   private static final int[] UNTOUCHED = new int[PAGE];
   private static final int[] EMPTY = emptyPage();
 
-  private final Rows rows;
+  private final RowValues rows;
   private int[][] pages = new int[0][];
   private int[] present = new int[0];
   private int[] untouched = new int[0];
@@ -24,7 +24,7 @@ final class TableModel {
   private long count;
   private long checksum;
 
-  TableModel(Rows rows) {
+  TableModel(RowValues rows) {
     this.rows = rows;
   }
 

@@ -20,9 +20,9 @@ final class Walsender {
   private static final int FIRST_ORDINARY_XID = 1000;
 
   private final SourceLog log;
-  private final Cursor cursor;
+  private final LogCursor cursor;
   private final OutputStream socket;
-  private final Messages messages;
+  private final PgOutputMessages messages;
 
   /** The batches that this connection has begun, with the tables described within each. */
   private final Map<Integer, BitSet> begun = new HashMap<>();
@@ -30,11 +30,14 @@ final class Walsender {
   private long keepaliveDue;
 
   Walsender(
-      SourceLog log, Cursor cursor, OutputStream socket, Optional<PartitionRowFilter> rowFilter) {
+      SourceLog log,
+      LogCursor cursor,
+      OutputStream socket,
+      Optional<PartitionRowFilter> rowFilter) {
     this.log = log;
     this.cursor = cursor;
     this.socket = socket;
-    this.messages = new Messages(log.layout(), rowFilter);
+    this.messages = new PgOutputMessages(log.layout(), rowFilter);
   }
 
   void run(BooleanSupplier wanted) throws IOException {

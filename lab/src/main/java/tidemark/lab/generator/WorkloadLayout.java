@@ -10,7 +10,7 @@ import tidemark.lab.workload.Workload;
 
 /** A workload with everything worked out that does not change. Tables go by their index. */
 record WorkloadLayout(
-    Workload workload, List<Keyspace> keys, List<Rows> rows, List<BatchRows> batches) {
+    Workload workload, List<Keyspace> keys, List<RowValues> rows, List<BatchRows> batches) {
   /** Where the preloaded rows stand. */
   static final long FIRST_LSN = 0x100_0000;
 
@@ -25,10 +25,10 @@ record WorkloadLayout(
       taken[table] += BatchRows.ownRows(batch);
     }
     List<Keyspace> keys = new ArrayList<>();
-    List<Rows> rows = new ArrayList<>();
+    List<RowValues> rows = new ArrayList<>();
     for (int table = 0; table < tables.size(); table++) {
       keys.add(new Keyspace(tables.get(table).keys(), taken[table]));
-      rows.add(new Rows(tables.get(table), table, workload.seed()));
+      rows.add(new RowValues(tables.get(table), table, workload.seed()));
     }
     List<BatchRows> batches =
         IntStream.range(0, firstKeys.size())
@@ -43,14 +43,14 @@ record WorkloadLayout(
   }
 
   Catalog catalog() {
-    return Catalog.of(rows.stream().map(Rows::definition).toList());
+    return Catalog.of(rows.stream().map(RowValues::definition).toList());
   }
 
   /** About what PostgreSQL would log for an average row change. */
   long bytesPerRow() {
     double bytes = 0;
     double weights = 0;
-    for (Rows table : rows) {
+    for (RowValues table : rows) {
       bytes += table.spec().weight() * table.averageBytes();
       weights += table.spec().weight();
     }

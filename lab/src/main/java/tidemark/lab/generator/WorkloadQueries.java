@@ -26,24 +26,24 @@ final class WorkloadQueries implements TimedQuery.Source {
   private static final int NEWEST_ROWS = 100_000;
 
   private final WorkloadLayout layout;
-  private final BiFunction<Lsn, Function<Model, String>, CompletableFuture<String>> oracle;
-  private final Cursor cursor;
+  private final BiFunction<Lsn, Function<DataModel, String>, CompletableFuture<String>> oracle;
+  private final LogCursor cursor;
   private final int updated;
   private final int growing;
 
   WorkloadQueries(
       WorkloadLayout layout,
-      BiFunction<Lsn, Function<Model, String>, CompletableFuture<String>> oracle) {
+      BiFunction<Lsn, Function<DataModel, String>, CompletableFuture<String>> oracle) {
     this.layout = layout;
     this.oracle = oracle;
-    cursor = Cursor.atStart(layout);
+    cursor = LogCursor.atStart(layout);
     updated = busiest(table -> table.keys().preloaded() > 0 ? table.weight() : 0);
     growing = busiest(table -> table.keys().preloaded() > 0 ? 0 : table.weight());
   }
 
   @Override
   public TimedQuery ask(TimedQuery.Kind kind, Lsn near, RandomGenerator random) {
-    Cursor.Checkpoint here = checkpointAt(near);
+    LogCursor.Checkpoint here = checkpointAt(near);
     SeededRandom dice = new SeededRandom(random.nextLong(), 0);
     return switch (kind) {
       case LOOK_UP -> lookUp(here, dice, false);
@@ -55,11 +55,11 @@ final class WorkloadQueries implements TimedQuery.Source {
     };
   }
 
-  private TimedQuery lookUp(Cursor.Checkpoint here, SeededRandom dice, boolean prepared) {
+  private TimedQuery lookUp(LogCursor.Checkpoint here, SeededRandom dice, boolean prepared) {
     Keyspace keys = layout.keys().get(updated);
     boolean busy = keys.spec().preloaded() > 0 && dice.chance(0.5);
     int table = busy ? updated : growing;
-    Rows rows = layout.rows().get(table);
+    RowValues rows = layout.rows().get(table);
     long key =
         busy
             ? keys.drawPreloaded(dice, Math.max(0, here.schedule().time()))
@@ -76,7 +76,7 @@ final class WorkloadQueries implements TimedQuery.Source {
                 rows.keysPerId() == 1
                     ? ""
                     : " AND " + Query.quote(rows.spec().key().get(1)) + " = " + leg);
-    Function<Model, String> expected = Query.row(layout, table, key).expected();
+    Function<DataModel, String> expected = Query.row(layout, table, key).expected();
     return new TimedQuery(
         sql,
         prepared ? OptionalLong.of(id) : OptionalLong.empty(),
@@ -84,7 +84,7 @@ final class WorkloadQueries implements TimedQuery.Source {
   }
 
   private TimedQuery groups(long firstId) {
-    Rows rows = layout.rows().get(updated);
+    RowValues rows = layout.rows().get(updated);
     String sql =
         "SELECT sum(%1$s) FROM %2$s WHERE %3$s BETWEEN %4$d AND %5$d GROUP BY %3$s %% %6$d ORDER BY 1"
             .formatted(
@@ -97,7 +97,7 @@ final class WorkloadQueries implements TimedQuery.Source {
     return of(new Query(sql, model -> sums(model.table(updated), rows, firstId)));
   }
 
-  private static String sums(TableModel table, Rows rows, long firstId) {
+  private static String sums(TableModel table, RowValues rows, long firstId) {
     Long[] sums = new Long[GROUPS];
     int width = rows.keysPerId();
     for (long key = firstId * width; key < (firstId + GROUPED_IDS) * width; key++) {
@@ -113,9 +113,9 @@ final class WorkloadQueries implements TimedQuery.Source {
   /**
    * The tables have no foreign key. A random value, modulo the other table's size, serves as one.
    */
-  private TimedQuery join(Cursor.Checkpoint here, int count) {
-    Rows outer = layout.rows().get(growing);
-    Rows inner = layout.rows().get(updated);
+  private TimedQuery join(LogCursor.Checkpoint here, int count) {
+    RowValues outer = layout.rows().get(growing);
+    RowValues inner = layout.rows().get(updated);
     long modulus = Math.max(1, inner.spec().keys().preloaded() / inner.keysPerId());
     long last = ids(here, growing);
     long first = Math.max(0, last - count / outer.keysPerId());
@@ -135,9 +135,9 @@ final class WorkloadQueries implements TimedQuery.Source {
     return of(new Query(sql, model -> joined(model, first, last, modulus)));
   }
 
-  private String joined(Model model, long firstId, long lastId, long modulus) {
-    Rows outer = layout.rows().get(growing);
-    Rows inner = layout.rows().get(updated);
+  private String joined(DataModel model, long firstId, long lastId, long modulus) {
+    RowValues outer = layout.rows().get(growing);
+    RowValues inner = layout.rows().get(updated);
     long count = 0;
     long sum = 0;
     for (long key = firstId * outer.keysPerId(); key < (lastId + 1) * outer.keysPerId(); key++) {
@@ -159,17 +159,17 @@ final class WorkloadQueries implements TimedQuery.Source {
         query.sql(), OptionalLong.empty(), lsn -> oracle.apply(lsn, query.expected()));
   }
 
-  private synchronized Cursor.Checkpoint checkpointAt(Lsn lsn) {
+  private synchronized LogCursor.Checkpoint checkpointAt(Lsn lsn) {
     cursor.advanceTo(lsn.bits(), Changes.IGNORED);
     return cursor.checkpoint();
   }
 
-  private long ids(Cursor.Checkpoint here, int table) {
+  private long ids(LogCursor.Checkpoint here, int table) {
     long keys = layout.keys().get(table).extent(here.traffic().next()[table]);
     return keys / layout.rows().get(table).keysPerId();
   }
 
-  private static String idOf(Rows rows) {
+  private static String idOf(RowValues rows) {
     return Query.quote(rows.spec().key().get(0));
   }
 

@@ -30,7 +30,7 @@ record PidFile(Path path) {
    * Removes a killed server's pid from the file. No server would start if another process had that
    * pid now.
    */
-  void disown() {
+  void removePid() {
     try {
       if (exists()) {
         Files.writeString(path, Files.readString(path).replaceFirst("^\\d+", NO_PID));

@@ -309,7 +309,7 @@ public final class Postgres implements AutoCloseable {
 
   private void startAgain() {
     server.kill();
-    pidFile().disown();
+    pidFile().removePid();
     server.restart();
   }
 

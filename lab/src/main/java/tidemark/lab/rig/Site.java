@@ -22,9 +22,9 @@ public final class Site implements AutoCloseable {
   /**
    * How many servers there are. Without heads, it is one.
    *
-   * @param wired whether Tidemark reaches each through a {@link CuttableProxy}; readers never do
+   * @param proxied whether Tidemark reaches each through a {@link CuttableProxy}; readers never do
    */
-  public record Layout(int shards, int copies, int heads, boolean wired) {
+  public record Layout(int shards, int copies, int heads, boolean proxied) {
     public static final Layout ONE_SERVER = new Layout(1, 1, 0, false);
 
     /** What {@code --shards} and {@code --copies} mean. Spare copies bring a spare head. */
@@ -37,7 +37,7 @@ public final class Site implements AutoCloseable {
           : new Layout(shards, copies, Math.min(2, copies), false);
     }
 
-    public Layout withWires() {
+    public Layout withProxies() {
       return new Layout(shards, copies, heads, true);
     }
 
@@ -47,7 +47,7 @@ public final class Site implements AutoCloseable {
   }
 
   /** A copy has the name that the status gives it, such as {@code main/0/1}. */
-  public record Server(String name, Postgres postgres, Optional<CuttableProxy> wire) {
+  public record Server(String name, Postgres postgres, Optional<CuttableProxy> proxy) {
     public Database database() {
       return postgres.database(DATABASE);
     }
@@ -58,7 +58,7 @@ public final class Site implements AutoCloseable {
     }
 
     private String uriForNodes() {
-      return new Database(wire.map(CuttableProxy::port).orElse(postgres.port()), DATABASE).uri();
+      return new Database(proxy.map(CuttableProxy::port).orElse(postgres.port()), DATABASE).uri();
     }
   }
 
@@ -103,9 +103,9 @@ public final class Site implements AutoCloseable {
     int copy = index - layout.heads();
     String place =
         copy < 0 ? "head/" + index : copy / layout.copies() + "/" + copy % layout.copies();
-    Optional<CuttableProxy> wire =
-        layout.wired() ? Optional.of(new CuttableProxy(postgres::port)) : Optional.empty();
-    return new Server(name + "/" + place, postgres, wire);
+    Optional<CuttableProxy> proxy =
+        layout.proxied() ? Optional.of(new CuttableProxy(postgres::port)) : Optional.empty();
+    return new Server(name + "/" + place, postgres, proxy);
   }
 
   public Layout layout() {
@@ -162,7 +162,7 @@ public final class Site implements AutoCloseable {
   }
 
   private static void close(Server server) {
-    server.wire().ifPresent(CuttableProxy::close);
+    server.proxy().ifPresent(CuttableProxy::close);
     server.postgres().close();
   }
 

@@ -64,7 +64,7 @@ public final class SmallDisk implements AutoCloseable {
   public void fill() {
     byte[] block = new byte[8 << 20];
     try (OutputStream out =
-        Files.newOutputStream(ballast(), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+        Files.newOutputStream(filler(), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       while (freeBytes() > reserveBytes - roomBytes / 4) {
         out.write(block);
       }
@@ -73,15 +73,15 @@ public final class SmallDisk implements AutoCloseable {
     }
   }
 
-  public void removeBallast() {
+  public void removeFiller() {
     try {
-      Files.delete(ballast());
+      Files.delete(filler());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private Path ballast() {
+  private Path filler() {
     return folder.resolve("ballast");
   }
 

@@ -12,7 +12,7 @@ import tidemark.lab.rig.Postgres;
  *
  * @param busy the bank that gets the load: the replicated one, or one in another database
  */
-record BankSource(Postgres server, Bank loaded, Bank busy) implements Source {
+record BankSource(Postgres server, Bank loaded, Bank busy) implements ScenarioSource {
   /** The rest of a {@code SELECT} from Tidemark's slot. */
   static final String SLOT = " FROM pg_replication_slots WHERE slot_name NOT LIKE 'bank_truth%'";
 

@@ -12,7 +12,7 @@ final class Blackout {
   private Blackout() {}
 
   static void play(ScenarioRun run) {
-    List<Machine> servers = new Nodes(run, NodeConfig.Role.COORDINATION).machines();
+    List<Machine> servers = new NodeMachines(run, NodeConfig.Role.COORDINATION).machines();
     FaultEpisode.measure(
         run,
         "coordination-pause",
@@ -37,7 +37,8 @@ final class Blackout {
   }
 
   private static void loseGateAndHead(ScenarioRun run) {
-    List<RoleMachines> roles = List.of(new Nodes(run, NodeConfig.Role.GATE), new SiteHeads(run));
+    List<RoleMachines> roles =
+        List.of(new NodeMachines(run, NodeConfig.Role.GATE), new SiteHeads(run));
     List<Machine> lost = new ArrayList<>();
     for (RoleMachines machines : roles) {
       run.await(
@@ -47,7 +48,7 @@ final class Blackout {
                   machines.machines().stream().filter(machines::isAtWork).limit(1).toList()));
     }
     // With a copy away too, the next head must wait for the old one's lease.
-    lost.add(new Copies(run, 0).machines().get(0));
+    lost.add(new CopyMachines(run, 0).machines().get(0));
     FaultEpisode.measure(
         run,
         "gate-and-head",

@@ -4,7 +4,7 @@ import java.util.Locale;
 import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Postgres;
 
-/** What happens to a machine in {@link Failover}, and how it returns. */
+/** What happens to a machine in {@link FailoverScenario}, and how it returns. */
 enum Fault {
   KILL,
   PAUSE,
@@ -32,7 +32,7 @@ enum Fault {
       case KILL, GIVEN_UP -> machine.victim().kill().run();
       case PAUSE -> machine.victim().freezer().pause().run();
       case CUT -> machine.proxies().set(CuttableProxy.Cut.EVERYONE);
-      case ONE_WAY -> machine.proxies().mute();
+      case ONE_WAY -> machine.proxies().dropOutbound();
       case HALF_CUT -> machine.proxies().set(CuttableProxy.Cut.NODES);
       case HEAD_CUT -> machine.proxies().set(CuttableProxy.Cut.HEADS);
       case SLOW_DISK ->

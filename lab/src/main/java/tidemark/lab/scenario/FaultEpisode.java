@@ -44,7 +44,7 @@ final class FaultEpisode {
         putBackToWork(machine);
       }
       measure(run, name, lagGoalSeconds, () -> loseHead(heads, machine));
-    } else if (roleMachines instanceof Copies copies) {
+    } else if (roleMachines instanceof CopyMachines copies) {
       measure(run, name, lagGoalSeconds, () -> loseCopy(copies, machine));
     } else {
       measure(run, name, lagGoalSeconds, () -> lose(machine));
@@ -125,7 +125,7 @@ final class FaultEpisode {
       long times = machine.proxies().withheld() - withheld;
       run.sheet().proof(name + ": the cut held up traffic", times > 0, times + " times");
     }
-    if (fault == Fault.GIVEN_UP && roleMachines instanceof Copies copies) {
+    if (fault == Fault.GIVEN_UP && roleMachines instanceof CopyMachines copies) {
       copies.awaitGivenUp(machine);
       run.sheet().shown(name + ": it is given up", "after %.1f s".formatted(run.now() - struck));
       run.hold(run.event(machine.name() + " is given up"), outage());
@@ -166,7 +166,7 @@ final class FaultEpisode {
     run.sheet().kept(name + ": the consistent LSN goes on without it", "");
   }
 
-  private void loseCopy(Copies copies, Machine copy) {
+  private void loseCopy(CopyMachines copies, Machine copy) {
     long before = copies.timesBuilt(copy);
     lose(copy);
     long rebuilds = copies.timesBuilt(copy) - before;

@@ -12,7 +12,7 @@ import tidemark.lab.workload.Workload;
  * The generator as a scenario's source. It has only one database, so it imitates load on another
  * database by aborting every transaction.
  */
-record GeneratedSource(GeneratorProcess generator) implements Source {
+record GeneratedSource(GeneratorProcess generator) implements ScenarioSource {
   static GeneratedSource open(ScenarioRequirements needs, long seed) {
     Workload bank =
         Workload.load(needs.hasStatements ? "batch" : "bank")
@@ -59,7 +59,7 @@ record GeneratedSource(GeneratorProcess generator) implements Source {
 
   @Override
   public long hottestAccount() {
-    return loaded().favouriteKey("accounts");
+    return loaded().hottestKey("accounts");
   }
 
   @Override

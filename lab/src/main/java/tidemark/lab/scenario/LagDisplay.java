@@ -20,7 +20,7 @@ final class LagDisplay implements AutoCloseable {
   record Event(double second, String what) {}
 
   private final LagProbe probe;
-  private final Memory memory;
+  private final MemoryPeaks memory;
   private final PrintStream out;
   private final long startNanos = System.nanoTime();
   private final List<Event> events = new CopyOnWriteArrayList<>();
@@ -28,7 +28,7 @@ final class LagDisplay implements AutoCloseable {
   private int looks;
   private double worstMs;
 
-  LagDisplay(LagProbe probe, Memory memory, PrintStream out) {
+  LagDisplay(LagProbe probe, MemoryPeaks memory, PrintStream out) {
     this.probe = probe;
     this.memory = memory;
     this.out = out;

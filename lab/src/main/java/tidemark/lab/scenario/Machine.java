@@ -35,7 +35,7 @@ record Machine(
     return new Machine(
         FaultTarget.of(server.name(), server.postgres()),
         new Disk(server.postgres().dataFolder()),
-        MachineProxies.of(server.wire()),
+        MachineProxies.of(server.proxy()),
         Optional.of(server.postgres()),
         server::wipe);
   }

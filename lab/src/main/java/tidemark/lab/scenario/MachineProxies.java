@@ -19,7 +19,7 @@ record MachineProxies(List<CuttableProxy> inbound, List<CuttableProxy> outbound)
   }
 
   /** Drops all that the machine sends, while it still receives from the others. */
-  void mute() {
+  void dropOutbound() {
     inbound.forEach(proxy -> proxy.set(CuttableProxy.Cut.ANSWERS));
     outbound.forEach(proxy -> proxy.set(CuttableProxy.Cut.REQUESTS));
   }

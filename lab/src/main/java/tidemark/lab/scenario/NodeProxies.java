@@ -14,14 +14,14 @@ import tidemark.node.base.config.NodeConfig;
  * can still do harm.
  */
 final class NodeProxies implements AutoCloseable {
-  private record Way(String from, String to, CuttableProxy wire) {}
+  private record Route(String from, String to, CuttableProxy proxy) {}
 
-  private final List<Way> ways = new ArrayList<>();
+  private final List<Route> routes = new ArrayList<>();
 
   /** Puts a proxy in front of a node's queue. */
   void queue(LocalCluster.Builder cluster, String node, Function<String, NodeConfig> members) {
     CuttableProxy proxy = new CuttableProxy(() -> members.apply(node).queuePort());
-    ways.add(new Way("", node, proxy));
+    routes.add(new Route("", node, proxy));
     cluster.set("nodes." + node + ".queue-address", "127.0.0.1:" + proxy.port());
   }
 
@@ -39,7 +39,7 @@ final class NodeProxies implements AutoCloseable {
         if (!from.equals(to) && (from.roles().contains(role) || to.roles().contains(role))) {
           CuttableProxy proxy =
               new CuttableProxy(() -> members.apply(to.name()).port(), NodeConfig.PORTS);
-          ways.add(new Way(from.name(), to.name(), proxy));
+          routes.add(new Route(from.name(), to.name(), proxy));
           cluster.setFor(from.name(), "nodes." + to.name() + ".port", "" + proxy.port());
         }
       }
@@ -48,12 +48,12 @@ final class NodeProxies implements AutoCloseable {
 
   MachineProxies of(String node) {
     return new MachineProxies(
-        ways.stream().filter(way -> way.to().equals(node)).map(Way::wire).toList(),
-        ways.stream().filter(way -> way.from().equals(node)).map(Way::wire).toList());
+        routes.stream().filter(way -> way.to().equals(node)).map(Route::proxy).toList(),
+        routes.stream().filter(way -> way.from().equals(node)).map(Route::proxy).toList());
   }
 
   @Override
   public void close() {
-    ways.forEach(way -> way.wire().close());
+    routes.forEach(way -> way.proxy().close());
   }
 }

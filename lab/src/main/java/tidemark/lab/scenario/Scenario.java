@@ -15,23 +15,23 @@ enum Scenario {
   FAILOVER;
 
   /** What the user chooses, besides the scenario and its variant. */
-  record Choices(Source.Kind source, Scale scale, long seed) {}
+  record Choices(ScenarioSource.Kind source, Scale scale, long seed) {}
 
   List<Variant> variants() {
     return switch (this) {
-      case STALL -> Stall.variants();
-      case QUIET -> Quiet.variants();
-      case BATCH -> Batches.variants();
-      case IN_STEP -> InStep.variants();
-      case THROTTLE -> Throttle.variants();
-      case CRASH -> Crash.variants();
-      case FAILOVER -> Failover.variants();
+      case STALL -> StallScenario.variants();
+      case QUIET -> QuietScenario.variants();
+      case BATCH -> BatchScenario.variants();
+      case IN_STEP -> InStepScenario.variants();
+      case THROTTLE -> ThrottleScenario.variants();
+      case CRASH -> CrashScenario.variants();
+      case FAILOVER -> FailoverScenario.variants();
     };
   }
 
   /** Runs that cover the faults of all variants on as few clusters as possible. */
-  List<Variant> tours() {
-    return this == FAILOVER ? Failover.tours() : variants();
+  List<Variant> combinedRuns() {
+    return this == FAILOVER ? FailoverScenario.combinedRuns() : variants();
   }
 
   ScenarioReport play(Variant variant, Choices choices, PrintStream out) {

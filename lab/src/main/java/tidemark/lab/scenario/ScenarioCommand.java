@@ -33,7 +33,7 @@ public final class ScenarioCommand implements Callable<Integer> {
   private Optional<String> variant = Optional.empty();
 
   @Option(names = "--source", paramLabel = "KIND", description = "generator (default) or postgres.")
-  private Source.Kind source = Source.Kind.GENERATOR;
+  private ScenarioSource.Kind source = ScenarioSource.Kind.GENERATOR;
 
   @Option(
       names = "--size",
@@ -80,7 +80,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         possible.stream().filter(each -> variant.orElse(each.name()).equals(each.name())).toList();
     if (chosen.isEmpty()) {
       chosen =
-          scenario.tours().stream()
+          scenario.combinedRuns().stream()
               .filter(
                   each ->
                       each.sources().contains(source) && variant.equals(Optional.of(each.name())))

@@ -11,7 +11,7 @@ record ScenarioReport(
     boolean passed,
     List<Finding> findings,
     List<LagDisplay.Event> events,
-    List<Memory.Peak> memory,
+    List<MemoryPeaks.Peak> memory,
     CheckReport checks,
     LagReport lag) {
 
@@ -27,7 +27,7 @@ record ScenarioReport(
             lag.p99Ms(),
             lag.maxMs(),
             lag.secondsAbove1s()));
-    for (Memory.Peak peak : memory) {
+    for (MemoryPeaks.Peak peak : memory) {
       text.append(
           "%10s  at most %d MB resident, %d MB of heap after a collection%n"
               .formatted(peak.node(), peak.residentMb(), peak.heapMb()));

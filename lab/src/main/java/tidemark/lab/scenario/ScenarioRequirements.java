@@ -22,8 +22,8 @@ final class ScenarioRequirements {
   Site.Layout site = Site.Layout.ONE_SERVER;
   Optional<Site.Layout> secondSite = Optional.empty();
   boolean proxied;
-  boolean queueWires;
-  Optional<String> wiredRole = Optional.empty();
+  boolean queueProxies;
+  Optional<String> proxiedRole = Optional.empty();
   long diskRoomBytes;
   boolean busyElsewhere;
 
@@ -62,14 +62,14 @@ final class ScenarioRequirements {
   }
 
   /** Puts a proxy in front of each node's queue. */
-  ScenarioRequirements queueWires() {
-    queueWires = true;
+  ScenarioRequirements queueProxies() {
+    queueProxies = true;
     return this;
   }
 
   /** Puts proxies between the nodes of this role and all others. */
-  ScenarioRequirements wires(String role) {
-    wiredRole = Optional.of(role);
+  ScenarioRequirements proxies(String role) {
+    proxiedRole = Optional.of(role);
     return this;
   }
 

@@ -42,7 +42,7 @@ final class ScenarioRun implements AutoCloseable {
   private final FindingSheet findings = new FindingSheet();
   private final Set<String> down = new HashSet<>();
   private final Map<String, Integer> logLengthAtStart = new HashMap<>();
-  private final Memory memory;
+  private final MemoryPeaks memory;
   private final Checker checker;
   private final LagProbe probe;
   private final LagDisplay display;
@@ -55,13 +55,13 @@ final class ScenarioRun implements AutoCloseable {
     servers.cluster().awaitReadable(INITIAL_SYNC_TIMEOUT);
     servers.replica().execute("CHECKPOINT");
     checker =
-        Checker.start(servers.site().uri(), source.truth(), scale().pick(Readers.DEFAULT, FEW));
+        Checker.start(servers.site().uri(), source.oracle(), scale().pick(Readers.DEFAULT, FEW));
     servers
         .status(); // The first status query is slow, which must not count as time taken to name a
     // cause.
     servers.source().startLoad();
     Wait.sleep(scale().warmUp());
-    memory = new Memory(servers.cluster());
+    memory = new MemoryPeaks(servers.cluster());
     probe = checker.probeLag(source);
     display = new LagDisplay(probe, memory, out);
   }
@@ -82,8 +82,8 @@ final class ScenarioRun implements AutoCloseable {
         "P1-P3, every read is whole, exact and never goes back",
         checks.violations() == 0 && checks.readsChecked() > 0,
         checks.readsChecked() + " checked" + (checks.violations() == 0 ? "" : checks.details()));
-    List<Memory.Peak> peaks = memory.peaks();
-    long resident = peaks.stream().mapToLong(Memory.Peak::residentMb).max().orElseThrow();
+    List<MemoryPeaks.Peak> peaks = memory.peaks();
+    long resident = peaks.stream().mapToLong(MemoryPeaks.Peak::residentMb).max().orElseThrow();
     findings.atMost("largest resident size of a node", (double) resident, 1024, "MB");
     boolean passed = findings.findings().stream().noneMatch(Finding::failsTheRun);
     return new ScenarioReport(
@@ -106,7 +106,7 @@ final class ScenarioRun implements AutoCloseable {
     return servers;
   }
 
-  Source source() {
+  ScenarioSource source() {
     return servers.source();
   }
 

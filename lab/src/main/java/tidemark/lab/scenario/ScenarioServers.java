@@ -31,13 +31,13 @@ final class ScenarioServers implements AutoCloseable {
   private final Optional<Site> secondSite;
   private final NodeProxies nodeProxies = new NodeProxies();
   private final CompletableFuture<Config> started = new CompletableFuture<>();
-  private final Source source;
+  private final ScenarioSource source;
   private final QueueProxy proxy = new QueueProxy();
   private final Optional<SmallDisk> disk;
   private final LocalCluster cluster;
   private final Config config;
 
-  ScenarioServers(ScenarioRequirements needs, Source.Kind kind, long seed) {
+  ScenarioServers(ScenarioRequirements needs, ScenarioSource.Kind kind, long seed) {
     try {
       closers.push(proxy::close);
       closers.push(nodeProxies::close);
@@ -48,7 +48,7 @@ final class ScenarioServers implements AutoCloseable {
               layout -> Site.start(SECOND_SITE, layout, servers(needs.scale, layout)));
       secondSite.ifPresent(second -> closers.push(second::close));
       source =
-          kind == Source.Kind.GENERATOR
+          kind == ScenarioSource.Kind.GENERATOR
               ? GeneratedSource.open(needs, seed)
               : BankSource.open(startServer(needs.scale, needs.sourceSettings), needs, seed);
       closers.push(source::close);
@@ -86,12 +86,12 @@ final class ScenarioServers implements AutoCloseable {
         LocalCluster.between(source.loaded().uri(), site)
             .shape(needs.shape)
             .channels(needs.scale.channels())
-            .jvmOption(Memory.JVM_OPTION);
+            .jvmOption(MemoryPeaks.JVM_OPTION);
     if (needs.scale.size() == Scale.Size.SMALL) {
       // In so short a life, the optimizing compiler would take half of a node's processor time.
       builder.jvmOption("-XX:TieredStopAtLevel=1");
     }
-    needs.wiredRole.ifPresent(role -> nodeProxies.role(builder, needs.shape, role, this::member));
+    needs.proxiedRole.ifPresent(role -> nodeProxies.role(builder, needs.shape, role, this::member));
     secondSite.ifPresent(builder::site);
     needs.settings.forEach(builder::set);
     if (needs.hasStatements && source.database().isPresent()) {
@@ -104,7 +104,7 @@ final class ScenarioServers implements AutoCloseable {
         if (needs.proxied) {
           builder.set(prefix + "queue-address", proxy.listen(node.name()));
         }
-        if (needs.queueWires) {
+        if (needs.queueProxies) {
           nodeProxies.queue(builder, node.name(), this::member);
         }
         disk.map(small -> small.folder().resolve(node.name()).toString())
@@ -114,7 +114,7 @@ final class ScenarioServers implements AutoCloseable {
     return builder;
   }
 
-  Source source() {
+  ScenarioSource source() {
     return source;
   }
 

@@ -7,10 +7,10 @@ import java.util.function.UnaryOperator;
 /** One way to run a scenario: what it needs, and what then happens. */
 record Variant(
     String name,
-    Set<Source.Kind> sources,
+    Set<ScenarioSource.Kind> sources,
     UnaryOperator<ScenarioRequirements> needs,
     Consumer<ScenarioRun> script) {
   Variant(String name, UnaryOperator<ScenarioRequirements> needs, Consumer<ScenarioRun> script) {
-    this(name, Set.of(Source.Kind.values()), needs, script);
+    this(name, Set.of(ScenarioSource.Kind.values()), needs, script);
   }
 }

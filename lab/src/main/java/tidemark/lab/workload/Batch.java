@@ -17,7 +17,7 @@ public record Batch(
     long rows,
     long sharedRows,
     long rolledBackRows,
-    Mix mix,
+    OperationMix mix,
     int channels,
     double at,
     double open,

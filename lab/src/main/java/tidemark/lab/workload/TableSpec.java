@@ -15,7 +15,7 @@ public record TableSpec(
     List<String> key,
     List<Column> columns,
     List<String> indexes,
-    Mix mix,
+    OperationMix mix,
     Keys keys) {
 
   /** The types that a column can have. */
@@ -27,7 +27,7 @@ public record TableSpec(
   }
 
   /** A column outside the key. The width, in bytes, matters only for text. */
-  public record Column(String name, ColumnType type, Span width) {}
+  public record Column(String name, ColumnType type, NumberRange width) {}
 
   /**
    * Which keys exist, and which of them updates go to.

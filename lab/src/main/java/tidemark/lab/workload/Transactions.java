@@ -9,4 +9,5 @@ package tidemark.lab.workload;
  * @param repeatedKeys the chance that a row change hits the same key as the one before it
  * @param aborts the share of transactions that move the log's end and commit nothing
  */
-public record Transactions(Span rows, Span tables, double repeatedKeys, double aborts) {}
+public record Transactions(
+    NumberRange rows, NumberRange tables, double repeatedKeys, double aborts) {}

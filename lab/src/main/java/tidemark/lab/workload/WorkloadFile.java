@@ -26,7 +26,7 @@ final class WorkloadFile {
   private WorkloadFile() {}
 
   static Workload parse(String origin, String toml) {
-    Knobs file = new Knobs(TomlSection.parse(origin, toml, "docs/workloads.md"));
+    WorkloadValues file = new WorkloadValues(TomlSection.parse(origin, toml, "docs/workloads.md"));
     List<TableSpec> tables = tables(file);
     Workload workload =
         new Workload(
@@ -41,7 +41,7 @@ final class WorkloadFile {
     return workload;
   }
 
-  private static Rate rate(Knobs rate) {
+  private static Rate rate(WorkloadValues rate) {
     List<Phase> phases = rate.sections("phase").stream().map(WorkloadFile::phase).toList();
     boolean repeat = rate.flag("repeat", false);
     boolean busy = phases.stream().anyMatch(phase -> phase.level() + phase.peak() > 0);
@@ -49,7 +49,7 @@ final class WorkloadFile {
     return new Rate(rate.positive("per-second", 1000), rate.flag("even", false), phases, repeat);
   }
 
-  private static Phase phase(Knobs phase) {
+  private static Phase phase(WorkloadValues phase) {
     Shape shape = phase.choice("shape", Shape.STEADY);
     double seconds = phase.positive("seconds", 0);
     double level = shape == Shape.SILENCE ? 0 : phase.number("level", 1);
@@ -67,19 +67,19 @@ final class WorkloadFile {
     };
   }
 
-  private static Transactions transactions(Knobs shape) {
-    Span rows = shape.span("rows", new Span(1, 1));
+  private static Transactions transactions(WorkloadValues shape) {
+    NumberRange rows = shape.span("rows", new NumberRange(1, 1));
     shape.require("rows", rows.min() >= 1 && rows.max() <= 100_000, "from 1 to 100,000");
-    Span tables = shape.span("tables", new Span(0, 0));
+    NumberRange tables = shape.span("tables", new NumberRange(0, 0));
     shape.require("tables", tables.min() >= 1 || tables.max() == 0, "at least 1");
     double aborts = shape.share("aborts", 0);
     return new Transactions(rows, tables, shape.share("repeated-keys", 0), aborts);
   }
 
-  private static List<TableSpec> tables(Knobs file) {
+  private static List<TableSpec> tables(WorkloadValues file) {
     List<TableSpec> tables = new ArrayList<>();
     Set<String> names = new HashSet<>();
-    for (Knobs table : file.sections("table")) {
+    for (WorkloadValues table : file.sections("table")) {
       String name = table.text("name", "");
       table.require("name", name.matches(NAME), "a short name in lower case");
       double weight = table.number("weight", 1);
@@ -88,7 +88,7 @@ final class WorkloadFile {
       table.require("key", named && key.size() <= 2, "one or two column names");
       List<Column> columns = columns(table, key);
       List<String> indexes = table.texts("indexes", List.of());
-      Mix mix = mix(table, new Mix(1, 0, 0));
+      OperationMix mix = mix(table, new OperationMix(1, 0, 0));
       Keys keys = keys(table);
       long copies = table.count("copies", 1);
       table.require("copies", copies >= 1 && copies <= 10_000, "from 1 to 10,000");
@@ -103,8 +103,8 @@ final class WorkloadFile {
     return List.copyOf(tables);
   }
 
-  private static List<Column> columns(Knobs table, List<String> key) {
-    Span width = table.span("width", new Span(32, 32));
+  private static List<Column> columns(WorkloadValues table, List<String> key) {
+    NumberRange width = table.span("width", new NumberRange(32, 32));
     table.require("width", width.max() < 1_000_000, "under a million");
     List<Column> columns = new ArrayList<>();
     Set<String> names = new HashSet<>(key);
@@ -115,7 +115,7 @@ final class WorkloadFile {
         table.require("columns", names.add(column.group(1)), "named differently");
         ColumnType type = ColumnType.valueOf(column.group(2).toUpperCase(Locale.ROOT));
         int own = column.group(3) == null ? -1 : Integer.parseInt(column.group(3));
-        columns.add(new Column(column.group(1), type, own < 0 ? width : new Span(own, own)));
+        columns.add(new Column(column.group(1), type, own < 0 ? width : new NumberRange(own, own)));
       }
     }
     boolean summable = columns.stream().anyMatch(column -> column.type() == ColumnType.BIGINT);
@@ -123,7 +123,7 @@ final class WorkloadFile {
     return List.copyOf(columns);
   }
 
-  private static Keys keys(Knobs table) {
+  private static Keys keys(WorkloadValues table) {
     long expiring = table.count("expiring", 0);
     long reuseAfter = table.count("reuse-after", 0);
     table.require(
@@ -142,18 +142,18 @@ final class WorkloadFile {
         Math.max(1, table.count("recent-keys", 1000)));
   }
 
-  private static Mix mix(Knobs owner, Mix otherwise) {
-    Knobs mix = owner.section("mix");
+  private static OperationMix mix(WorkloadValues owner, OperationMix otherwise) {
+    WorkloadValues mix = owner.section("mix");
     double insert = mix.number("insert", 0);
     double update = mix.number("update", 0);
     double delete = mix.number("delete", 0);
     double all = insert + update + delete;
     return mix.empty() || !owner.require("mix", all > 0, "above zero for something")
         ? otherwise
-        : new Mix(insert / all, update / all, delete / all);
+        : new OperationMix(insert / all, update / all, delete / all);
   }
 
-  private static Batch batch(Knobs batch, List<TableSpec> tables) {
+  private static Batch batch(WorkloadValues batch, List<TableSpec> tables) {
     String table = batch.text("table", "");
     batch.require("table", tables.stream().anyMatch(t -> t.name().equals(table)), "a table's name");
     long rows = batch.count("rows", 0);
@@ -172,16 +172,16 @@ final class WorkloadFile {
         rows,
         sharedRows,
         batch.count("rolled-back-rows", 0),
-        mix(batch, new Mix(0.4, 0.5, 0.1)),
+        mix(batch, new OperationMix(0.4, 0.5, 0.1)),
         (int) batch.count("channels", 0),
         batch.number("at", 0),
         batch.number("open", 0),
         batch.choice("outcome", Batch.Outcome.COMMIT));
   }
 
-  private static Readers readers(Knobs readers) {
+  private static Readers readers(WorkloadValues readers) {
     Readers usual = Readers.DEFAULT;
-    Knobs mix = readers.section("mix");
+    WorkloadValues mix = readers.section("mix");
     Map<ReadKind, Double> weights = new EnumMap<>(ReadKind.class);
     for (ReadKind kind : ReadKind.values()) {
       String key = kind.name().toLowerCase(Locale.ROOT).replace('_', '-');

@@ -14,7 +14,7 @@ class OracleTest {
     SeededRandom random = new SeededRandom(1, 1);
     for (int i = 0; i < 50; i++) {
       long lsn = WorkloadLayout.FIRST_LSN + random.below(5_000_000);
-      Model fresh = new Model(layout);
+      DataModel fresh = new DataModel(layout);
       fresh.advanceTo(lsn);
 
       assertThat(oracle.at(lsn, query.expected())).isEqualTo(query.expected().apply(fresh));

@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.Optional;
 import tidemark.core.handover.DecoderStatus;
 import tidemark.core.log.Lsn;
-import tidemark.node.io.cluster.CopyProgress;
+import tidemark.node.io.cluster.SyncProgress;
 import tidemark.node.io.source.WalPositionProbe;
 
 /**
@@ -32,7 +32,7 @@ public record Status(
     Long lagBytes,
     Wait waitingFor,
     ClosedTables closed,
-    CopyProgress copying,
+    SyncProgress copying,
     String throttled,
     List<String> warnings,
     Source source,
@@ -236,7 +236,7 @@ public record Status(
 
   /** The status before there are queues. */
   public static Status preparing(
-      Wait wait, Optional<CopyProgress> copying, Source source, List<Node> nodes) {
+      Wait wait, Optional<SyncProgress> copying, Source source, List<Node> nodes) {
     return new Status(
         null,
         null,

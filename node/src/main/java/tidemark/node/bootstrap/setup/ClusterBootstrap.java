@@ -28,7 +28,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.load.CopyLoader;
 import tidemark.node.bootstrap.load.FinishedPieces;
-import tidemark.node.bootstrap.load.InitialCopy;
+import tidemark.node.bootstrap.load.InitialSync;
 import tidemark.node.io.cluster.CaptureWarnings;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.LeadershipLostException;
@@ -165,11 +165,11 @@ public final class ClusterBootstrap {
             .map(old -> new RoutingPlan(snapshot.lsn(), old.channels(), old.shards(), old.slices()))
             .orElseGet(() -> planner(config).plan(snapshot.catalog().tables(), snapshot.lsn()));
     Catalog catalog =
-        new InitialCopy(snapshot, new Router(snapshot.catalog(), plan), loaders, notes::copying)
+        new InitialSync(snapshot, new Router(snapshot.catalog(), plan), loaders, notes::copying)
             .run(
                 scope,
                 resync.isPresent() ? snapshot.lsn() : Lsn.ZERO,
-                InitialCopy.connections(config));
+                InitialSync.connections(config));
     Setup setup = Setup.first(id, snapshot.slot(), catalog, plan, config);
     for (Target target : targets) {
       target.attach(setup);

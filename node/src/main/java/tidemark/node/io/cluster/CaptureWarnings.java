@@ -27,7 +27,7 @@ public final class CaptureWarnings {
       String obstacle,
       String warning,
       String resync,
-      CopyProgress copying,
+      SyncProgress copying,
       DecoderStatus decoding) {
     public static final Page BLANK = new Page("", "", "", null, DecoderStatus.NOT_ENABLED);
 
@@ -63,7 +63,7 @@ public final class CaptureWarnings {
     changed.raise();
   }
 
-  public void copying(CopyProgress progress) {
+  public void copying(SyncProgress progress) {
     page.updateAndGet(
         now ->
             new Page(progress.toString(), now.warning(), now.resync(), progress, now.decoding()));

@@ -66,7 +66,7 @@ final class LedgerRepair {
     for (Versioned<LedgerMetadata> found : ledgers.all()) {
       LedgerMetadata ledger = found.getValue();
       if (LedgerRepairAssignment.lists(ledger, self)) {
-        new LedgerCopy(bookie, self, ledger).markSuspect();
+        new LedgerReplica(bookie, self, ledger).markSuspect();
         if (!ledger.isClosed()) {
           inLimbo.add(ledger.getLedgerId());
         }
@@ -148,7 +148,7 @@ final class LedgerRepair {
       return !unchecked; // Its disk is full.
     }
     if (inLimbo.contains(id) || inherits || unchecked) {
-      fetched += new LedgerCopy(bookie, self, ledger).complete(ledgers.bookies());
+      fetched += new LedgerReplica(bookie, self, ledger).complete(ledgers.bookies());
       inLimbo.remove(id);
       if (ledger.isClosed()) {
         whole.add(id);

@@ -28,13 +28,13 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.load.CopyLoader;
-import tidemark.node.bootstrap.load.CopyProgressMeter;
-import tidemark.node.bootstrap.load.InitialCopy;
+import tidemark.node.bootstrap.load.InitialSync;
+import tidemark.node.bootstrap.load.SyncProgressMeter;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
-import tidemark.node.io.cluster.CopyProgress;
 import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.SyncProgress;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
@@ -114,7 +114,7 @@ final class CopyRebuild {
   }
 
   /** The peer holds the same shard, and goes on applying. The copy gets its cursors too. */
-  void fromPeer(Scope scope, Copy copy, Copy peer, Consumer<CopyProgress> progress)
+  void fromPeer(Scope scope, Copy copy, Copy peer, Consumer<SyncProgress> progress)
       throws Exception {
     PeerSnapshot snapshot = new PeerSnapshot(scope, new Replica(config, peer, setup.queues()));
     LOG.info("building copy {} from {}", copy.name(), peer.name());
@@ -123,8 +123,8 @@ final class CopyRebuild {
     Lsn since = snapshot.revision().since();
     loader.create(snapshot.catalog(), since, List.of());
     loader.forgetCatalog(); // The peer's come with its rows.
-    int connections = InitialCopy.connections(config);
-    try (CopyProgressMeter meter = new CopyProgressMeter("copy " + copy.name(), progress)) {
+    int connections = InitialSync.connections(config);
+    try (SyncProgressMeter meter = new SyncProgressMeter("copy " + copy.name(), progress)) {
       List<Task> loads = new ArrayList<>();
       for (PeerSnapshot.Piece piece : snapshot.pieces(loader::accepts)) {
         meter.expect(piece.bytes());
@@ -145,7 +145,7 @@ final class CopyRebuild {
    * LSN. No chunk before the cursors is missed either: the snapshot is taken after they were
    * chosen, and lies beyond the end of every transaction that was open by then.
    */
-  void fromSource(Scope scope, List<Copy> copies, Queues queues, Consumer<CopyProgress> progress)
+  void fromSource(Scope scope, List<Copy> copies, Queues queues, Consumer<SyncProgress> progress)
       throws Exception {
     LOG.info("building {} from the source", copies.stream().map(Copy::name).toList());
     Source source = Source.of(config);
@@ -155,11 +155,11 @@ final class CopyRebuild {
       Lsn present = present(scope, source);
       checkAdmitted(scope, queues.hold());
       // Capture will have to read up to the snapshot, and its backlog may not fit into the queues.
-      progress.accept(CopyProgress.before("waiting for capture to catch up"));
+      progress.accept(SyncProgress.before("waiting for capture to catch up"));
       queues.skipTo(present);
     }
     Start start = queues.hold();
-    progress.accept(CopyProgress.before("waiting for the source's open transactions to end"));
+    progress.accept(SyncProgress.before("waiting for the source's open transactions to end"));
     // Before anything is emptied: if the source is gone, an old state is better than none.
     Source.Snapshot snapshot = source.snapshot(scope, setup.slot());
     checkAdmitted(scope, start);
@@ -174,8 +174,8 @@ final class CopyRebuild {
       loaders.put(copy.shard(), new CopyLoader(scope, copy, target.attempt().attempt()));
     }
     Catalog built =
-        new InitialCopy(snapshot, new Router(catalog, setup.plan()), loaders, progress)
-            .run(scope, snapshot.lsn(), InitialCopy.connections(config));
+        new InitialSync(snapshot, new Router(catalog, setup.plan()), loaders, progress)
+            .run(scope, snapshot.lsn(), InitialSync.connections(config));
     Lsn floor = snapshot.lsn();
     if (!built.closed().equals(catalog.closed())) {
       // The other copies must close those tables too, and until then this one shows nothing.

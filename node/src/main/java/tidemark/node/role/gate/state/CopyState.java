@@ -26,7 +26,7 @@ import tidemark.core.publish.Publisher;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.task.Signal;
-import tidemark.node.io.cluster.CopyProgress;
+import tidemark.node.io.cluster.SyncProgress;
 import tidemark.node.io.replica.head.SchemaMarker;
 
 /** What the gate knows of one copy. */
@@ -67,7 +67,7 @@ public final class CopyState {
    */
   private int builds;
 
-  private Optional<CopyProgress> progress = Optional.empty();
+  private Optional<SyncProgress> progress = Optional.empty();
   private String whyNotBuilt = "";
   private long awayNanos = System.nanoTime();
   private volatile Lsn floor = Lsn.ZERO;
@@ -170,14 +170,14 @@ public final class CopyState {
     consistent = start.consistent();
   }
 
-  public synchronized void building(String from, CopyProgress now) {
+  public synchronized void building(String from, SyncProgress now) {
     if (claimed) {
       failure = "it is being built from " + from + ": " + now;
       progress = Optional.of(now);
     }
   }
 
-  public synchronized Optional<CopyProgress> progress() {
+  public synchronized Optional<SyncProgress> progress() {
     return progress;
   }
 

@@ -20,7 +20,7 @@ class SequenceMoveTest {
   }
 
   @Test
-  void withoutRowsToGoByItPassesAllThatTheUnreadLogCouldHold() {
+  void withoutRowsToGoByItPassesAllThatTheUnreadWalCouldHold() {
     SequenceMove move = new SequenceMove(USUAL, reading(100, 0), 99_000, Optional.empty(), false);
 
     assertThat(move.last()).isGreaterThan(100 + 1000 * 33);

@@ -47,7 +47,7 @@ class LagEstimatorTest {
   }
 
   @Test
-  void aLogThatMovesForOtherDatabasesIsChasedWithoutEverBeingReached() {
+  void walThatGrowsForOtherDatabasesIsTrackedWithoutEverBeingReached() {
     for (long i = 0; i <= 100; i++) {
       look(HOUR + i * 200, commit(100 + i, 1), 101 + i);
     }

@@ -1,4 +1,0 @@
-package tidemark.lab.workload;
-
-/** The shares of inserts, updates and deletes. They add up to one. */
-public record Mix(double insert, double update, double delete) {}

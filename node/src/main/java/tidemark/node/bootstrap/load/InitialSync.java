@@ -1,0 +1,178 @@
+package tidemark.node.bootstrap.load;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.routing.Router;
+import tidemark.core.routing.Shard;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.io.cluster.SyncProgress;
+import tidemark.node.io.definitions.DefinitionReading;
+import tidemark.node.io.source.Source;
+
+/**
+ * Loads the rows of a snapshot into copies that are empty, or that an earlier attempt began to
+ * fill.
+ */
+public final class InitialSync {
+  private static final Logger LOG = LoggerFactory.getLogger(InitialSync.class);
+
+  /** Each connection keeps one core of the source busy. */
+  private static final int MOST_CONNECTIONS = 8;
+
+  private final Source.Snapshot snapshot;
+  private final Router router;
+  private final Map<Shard, CopyLoader> loaders;
+  private final Consumer<SyncProgress> progress;
+
+  public InitialSync(
+      Source.Snapshot snapshot,
+      Router router,
+      Map<Shard, CopyLoader> loaders,
+      Consumer<SyncProgress> progress) {
+    this.snapshot = snapshot;
+    this.loaders = loaders;
+    this.progress = progress;
+    this.router = router;
+  }
+
+  public static int connections(Config config) {
+    return Math.min(MOST_CONNECTIONS, config.apply().connections());
+  }
+
+  /**
+   * Runs the load; the copies will refuse readers below {@code since}. Returns their catalog, in
+   * which any table that was altered after the snapshot was taken is closed.
+   */
+  public Catalog run(Scope scope, Lsn since, int connections) throws Exception {
+    long started = System.nanoTime();
+    Catalog catalog = router.catalog();
+    LOG.info("copying {} tables as of {}", catalog.tables().size(), snapshot.lsn());
+    try (SyncProgressMeter meter = new SyncProgressMeter("the initial sync", progress)) {
+      List<TableSync> tables =
+          catalog.tables().stream()
+              .filter(table -> !catalog.closed().containsKey(table.id()))
+              .map(table -> new TableSync(snapshot, router.route(table.id()).orElseThrow(), meter))
+              .toList();
+      for (Map.Entry<Shard, CopyLoader> shard : loaders.entrySet()) {
+        create(shard.getKey(), shard.getValue(), tables, since);
+      }
+      load(scope, tables, meter, connections);
+      snapshot.release();
+      Catalog built = closeLeftOut(tables, since);
+      index(scope, since, meter, connections);
+      storeDefinitions();
+      LOG.info(
+          "copied {} rows in {} ms, and kept {} from an earlier attempt",
+          meter.copiedRows(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started),
+          meter.keptRows());
+      return built;
+    }
+  }
+
+  /**
+   * A table that is truncated or rewritten before it has been read has to be copied again. Tables
+   * to which that often happens tend to be small, so small tables that start from scratch go first.
+   */
+  private static void load(
+      Scope scope, List<TableSync> tables, SyncProgressMeter meter, int connections)
+      throws Exception {
+    tables.forEach(TableSync::count);
+    Map<Boolean, List<TableSync>> begun =
+        tables.stream()
+            .sorted(Comparator.comparingLong(TableSync::size))
+            .collect(Collectors.partitioningBy(TableSync::isBegun));
+    List<TableSync> resumed = begun.get(true);
+    meter.copy(scope, connections, tasks(begun.get(false), TableSync::loads));
+    meter.step(
+        scope,
+        "finding the rows that have changed",
+        connections,
+        tasks(resumed, TableSync::checks));
+    meter.step(
+        scope,
+        "removing the rows that have changed",
+        connections,
+        tasks(resumed, TableSync::removals));
+    meter.copy(scope, connections, tasks(resumed, TableSync::loads));
+  }
+
+  private void index(Scope scope, Lsn since, SyncProgressMeter meter, int connections)
+      throws Exception {
+    List<Task> indexes = new ArrayList<>();
+    for (CopyLoader loader : loaders.values()) {
+      indexes.addAll(loader.indexTasks());
+    }
+    meter.step(scope, "building the indexes", connections, indexes);
+    for (CopyLoader loader : loaders.values()) {
+      loader.quarantineRejected(since);
+    }
+    meter.step(scope, "analyzing", connections, tasks(loaders.values(), CopyLoader::analyzeTasks));
+  }
+
+  private Catalog closeLeftOut(List<TableSync> tables, Lsn since) throws SQLException {
+    List<Integer> leftOut = new ArrayList<>();
+    Catalog closed = router.catalog();
+    for (SchemaChange.Close close :
+        tables.stream().flatMap(copy -> copy.leftOut().stream()).toList()) {
+      leftOut.addAll(close.tables());
+      closed = close.applyTo(closed).catalog();
+    }
+    if (leftOut.isEmpty()) {
+      return router.catalog();
+    }
+    Catalog catalog =
+        closed.committedAt(new TimedLsn(snapshot.lsn(), System.currentTimeMillis() * 1000));
+    LOG.info(
+        "these tables could not be read, and are closed until they are resynced: {}",
+        leftOut.stream().map(catalog::nameOf).toList());
+    List<Table> rest = catalog.tables().stream().filter(t -> !leftOut.contains(t.id())).toList();
+    for (CopyLoader loader : loaders.values()) {
+      loader.create(catalog, since, rest);
+    }
+    return catalog;
+  }
+
+  private void create(Shard shard, CopyLoader loader, List<TableSync> tables, Lsn since)
+      throws SQLException {
+    Map<Integer, Map<Integer, FinishedPieces.Done>> done = loader.pieces().all();
+    List<Table> kept = new ArrayList<>();
+    for (TableSync copy : tables) {
+      if (copy.addTarget(shard, loader, done.getOrDefault(copy.table().id(), Map.of()))) {
+        kept.add(copy.table());
+      }
+    }
+    loader.create(router.catalog(), since, kept);
+  }
+
+  private void storeDefinitions() throws SQLException {
+    Optional<DefinitionReading> reading = snapshot.definitions();
+    if (reading.isPresent()) {
+      for (CopyLoader loader : loaders.values()) {
+        loader.define(reading.get());
+      }
+    }
+  }
+
+  private static <T> List<Task> tasks(Collection<T> owners, Function<T, List<Task>> tasks) {
+    return owners.stream().flatMap(owner -> tasks.apply(owner).stream()).toList();
+  }
+}
