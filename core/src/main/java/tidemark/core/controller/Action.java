@@ -15,8 +15,7 @@ public sealed interface Action
         Action.IssueAssignmentEpoch,
         Action.ConfirmLeadership,
         Action.ReadCaptureEpochs,
-        Action.StorePause,
-        Action.RefusePause,
+        Action.PauseOutcome,
         Action.Log {
   /**
    * Send every apply node its {@link Controller#applyLimits}. They are computed when a link is
@@ -46,11 +45,16 @@ public sealed interface Action
    */
   record ReadCaptureEpochs(long request) implements Action {}
 
+  /** Answers the {@link Event.PauseRequested} with this time. */
+  sealed interface PauseOutcome extends Action {
+    long requestedMillis();
+  }
+
   /** The gate now stands still. Store that for later terms, and then tell the operator. */
-  record StorePause(Pause pause) implements Action {}
+  record StorePause(long requestedMillis, Pause pause) implements PauseOutcome {}
 
   /** The gate has not learned in time where the queues end, and has not been paused. */
-  record RefusePause() implements Action {}
+  record RefusePause(long requestedMillis) implements PauseOutcome {}
 
   /** A line for the node's log. */
   record Log(String message) implements Action {}

@@ -40,6 +40,7 @@ public record ClusterSnapshot(
       Optional<Pause> pause,
       List<DurableWatermark> tails,
       int laggard,
+      int captures,
       List<CaptureReport> reports,
       Optional<CaptureReport> laggardsReport,
       Optional<CaptureReport> lastThrottled) {}

@@ -145,10 +145,10 @@ final class CopyPublisher {
     } else if (answer instanceof CopyEvent.FoundPromoted) {
       promoted = true;
       site.promoted();
-      sessionEnded("it has been promoted", step);
+      sessionEnded("the database has been promoted", step);
       step.retentionChanged();
     } else if (answer instanceof CopyEvent.Disconnected) {
-      sessionEnded("it is being built", step);
+      sessionEnded("being rebuilt", step);
     } else if (!outdated) {
       copy.watchdog().answered(step.now());
       succeeded(answer, step);

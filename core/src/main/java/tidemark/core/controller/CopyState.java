@@ -318,7 +318,7 @@ final class CopyState {
     beingRebuilt = true;
     empty = false;
     phase = CopyPhase.BUILDING;
-    failure = "it is being built";
+    failure = "being rebuilt";
     watchdog.recordProgress(nowNanos);
   }
 
@@ -342,7 +342,7 @@ final class CopyState {
   }
 
   void rebuildFailed(String reason) {
-    rebuildFailure = "it cannot be built: " + reason;
+    rebuildFailure = "the rebuild has failed: " + reason;
   }
 
   /** What {@link tidemark.core.gate.RecoveryPolicy} needs to know. */

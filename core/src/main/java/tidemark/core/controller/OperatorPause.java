@@ -38,10 +38,10 @@ final class OperatorPause {
       Pause pause =
           watermarks.pause().orElse(new Pause(watermarks.gate(), request.wallClockMillis()));
       watermarks.setPause(Optional.of(pause));
-      step.add(new Action.StorePause(pause));
+      step.add(new Action.StorePause(request.wallClockMillis(), pause));
       waiting = Optional.empty();
     } else if (step.since(request.nanos()) > TIMEOUT_NANOS) {
-      step.add(new Action.RefusePause());
+      step.add(new Action.RefusePause(request.wallClockMillis()));
       waiting = Optional.empty();
     }
   }

@@ -134,6 +134,7 @@ final class WatermarkTracker {
         pause,
         IntStream.range(0, segments.length).mapToObj(gate::tail).toList(),
         gate.laggard(),
+        captures,
         List.copyOf(reports.values()),
         Optional.ofNullable(reports.get(gate.laggard() % captures)),
         lastThrottled);

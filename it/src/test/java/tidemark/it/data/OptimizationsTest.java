@@ -1,6 +1,7 @@
 package tidemark.it.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -89,6 +90,14 @@ class OptimizationsTest {
               List.of(0, 1),
               catalog -> {});
       Lsn consistent = session.publish(PublishProposal.NONE).lsn();
+
+      int term = Integer.parseInt(replica.value("SELECT gate_term FROM tidemark.consistent"));
+      session.setGateTerm(term + 1);
+      session.publish(PublishProposal.NONE);
+      session.setGateTerm(term);
+      assertThatThrownBy(() -> session.publish(proposal(consistent, applied)))
+          .hasMessageContaining("another gate");
+      session.setGateTerm(term + 1);
 
       assertThat(session.publish(proposal(consistent, next(applied))).lsn()).isEqualTo(consistent);
       assertThat(session.publish(proposal(next(consistent), applied)).lsn()).isEqualTo(consistent);

@@ -140,7 +140,7 @@ public final class Installation {
         DELETE FROM tidemark.consistent; DELETE FROM tidemark.serving; DELETE FROM tidemark_data.channel;
         DELETE FROM tidemark_data.stage; DELETE FROM tidemark_data.handover; DELETE FROM tidemark_data.inserted;
         DELETE FROM tidemark_data.fragment; DELETE FROM tidemark_data.arrival; DELETE FROM tidemark_data.quarantine;
-        DELETE FROM tidemark_data.view_deferral; DELETE FROM tidemark.definitions; COMMIT
+        DELETE FROM tidemark_data.view_deferral; DELETE FROM tidemark_data.current_shard; DELETE FROM tidemark.definitions; COMMIT
         """);
     if (found.isPresent()) {
       // An older snapshot would still see the consistent LSN, and the new tables empty.
@@ -181,6 +181,7 @@ public final class Installation {
         """
         INSERT INTO tidemark.consistent SELECT %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark.consistent);
         UPDATE tidemark_data.shard SET collected = greatest(collected, %1$d), fence = 0;
+        UPDATE tidemark.consistent SET gate_term = 0;
         INSERT INTO tidemark_data.channel (channel, commits, applied_lsn, applied_micros, ordinal, resolved_lsn, resolved_micros)
           SELECT unnest(ARRAY%2$s), 0, %1$d, 0, 0, %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark_data.channel);
         UPDATE tidemark_data.channel SET epoch = 0, commits = commits + 1,

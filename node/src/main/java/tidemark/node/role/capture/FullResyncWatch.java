@@ -12,7 +12,7 @@ import tidemark.node.bootstrap.setup.FullResync;
 import tidemark.node.bootstrap.setup.FullResyncRequest;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
-import tidemark.node.role.gate.state.OperatorPause;
+import tidemark.node.role.gate.term.PauseRequests;
 
 /**
  * Lets the capture leader detect {@code tidemark resync --all}, whatever state its attempt is in.
@@ -39,7 +39,7 @@ final class FullResyncWatch {
               Database.replica(config.replica()).open(scope, "resync").withNetworkTimeout(TIMEOUT);
           for (; ; Thread.sleep(POLL_MILLIS)) {
             // Not while paused: a pause guarantees readers one fixed LSN until it ends.
-            if (FullResyncRequest.on(first).isPresent() && !OperatorPause.isStored(zooKeeper)) {
+            if (FullResyncRequest.on(first).isPresent() && !PauseRequests.isStored(zooKeeper)) {
               new FullResync(config.withSelection(selection.get()))
                   .discardSetup(first, zooKeeper, leadership);
             }

@@ -3,11 +3,15 @@ package tidemark.node.role.gate;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import tidemark.core.ProblemException;
+import tidemark.core.controller.Action;
+import tidemark.core.controller.Controller;
+import tidemark.core.controller.Event;
 import tidemark.core.publish.PublishProposal;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
@@ -30,23 +34,24 @@ import tidemark.node.io.replica.Replica;
 import tidemark.node.role.gate.diagnosis.StatusBuilder;
 import tidemark.node.role.gate.diagnosis.StatusPoster;
 import tidemark.node.role.gate.diagnosis.UpstreamPoller;
-import tidemark.node.role.gate.publish.CopyPublisher;
-import tidemark.node.role.gate.publish.HeadPublisher;
+import tidemark.node.role.gate.publish.CopyConnection;
+import tidemark.node.role.gate.publish.HeadConnection;
 import tidemark.node.role.gate.publish.PublishSession;
-import tidemark.node.role.gate.rebuild.CopyBuilder;
 import tidemark.node.role.gate.rebuild.QuarantineRecovery;
-import tidemark.node.role.gate.state.ChannelAssigner;
-import tidemark.node.role.gate.state.ControllerState;
-import tidemark.node.role.gate.state.GateLinkHandler;
-import tidemark.node.role.gate.state.LeaderTerm;
-import tidemark.node.role.gate.state.OperatorPause;
-import tidemark.node.role.gate.state.SiteState;
+import tidemark.node.role.gate.rebuild.RebuildProgress;
+import tidemark.node.role.gate.rebuild.RebuildRunner;
+import tidemark.node.role.gate.term.ClusterSpecs;
+import tidemark.node.role.gate.term.ControllerDriver;
+import tidemark.node.role.gate.term.GateLinkHandler;
+import tidemark.node.role.gate.term.LeaderTerm;
+import tidemark.node.role.gate.term.LeadershipRequests;
+import tidemark.node.role.gate.term.PauseRequests;
 import tidemark.node.status.StatusReport;
 
 /** Waits to lead the gate, and then serves its links. Until then it keeps them waiting. */
 public final class GateRole {
   /** Less than the caller's timeout, and more than it takes a rival to take over. */
-  private static final Duration PROOF_TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration CONFIRM_TIMEOUT = Duration.ofMillis(1500);
 
   private static final int MOST_TRIALS = 1000;
 
@@ -54,7 +59,7 @@ public final class GateRole {
   private record Leading(Leadership leadership, UpstreamPoller poller) {}
 
   /** A term from the time when it can serve links. They end with its scope. */
-  private record Open(Scope scope, LeaderTerm term, StatusBuilder diagnosis, OperatorPause pause) {}
+  private record Open(Scope scope, LeaderTerm term, StatusBuilder diagnosis, PauseRequests pause) {}
 
   private final Config config;
   private final NodeConfig self;
@@ -82,7 +87,7 @@ public final class GateRole {
         Message.StatusRequest.class::isInstance, (scope, link, hello) -> tellStatus(link));
     linkServer.route(
         Message.PauseRequest.class::isInstance,
-        (scope, link, hello) -> pause(scope, link, (Message.PauseRequest) hello));
+        (scope, link, hello) -> pause(link, (Message.PauseRequest) hello));
     linkServer.route(
         hello -> hello instanceof Message.CaptureHello || hello instanceof Message.ApplyHello,
         this::serve);
@@ -102,13 +107,16 @@ public final class GateRole {
     try {
       poller.start(scope, zooKeeper);
       StatusPoster.startAll(scope, config, this::news);
-      ControllerState controller =
-          new ControllerState(Setup.await(zooKeeper).inForceFor(scope, zooKeeper), config);
-      LeaderTerm term = new LeaderTerm(config, zooKeeper, ledgers, leadership, controller);
-      poller.identify(controller.setup().id());
-      StatusBuilder statusBuilder = new StatusBuilder(config, controller, poller);
-      OperatorPause pause = new OperatorPause(term);
-      startPublishers(scope, term);
+      Setup setup = Setup.await(zooKeeper).inForceFor(scope, zooKeeper);
+      ControllerDriver controller =
+          new ControllerDriver(scope, ClusterSpecs.of(config, setup), leadership);
+      LeaderTerm term = new LeaderTerm(config, setup, zooKeeper, ledgers, leadership, controller);
+      poller.identify(setup.id());
+      RebuildProgress rebuilds = new RebuildProgress();
+      StatusBuilder statusBuilder =
+          new StatusBuilder(config, setup, controller::snapshot, rebuilds, poller);
+      PauseRequests pause = new PauseRequests(term);
+      startConnections(scope, term, rebuilds);
       synchronized (this) {
         open = Optional.of(new Open(scope, term, statusBuilder, pause));
         notifyAll();
@@ -120,10 +128,10 @@ public final class GateRole {
               watch ->
                   scope.spawnQuietlyWithRetry("watching types", unused -> watch.keepWatching()));
       if (config.sites().stream().anyMatch(Site::waitsForClosedTables)) {
-        SchemaHistory schemaHistory = new SchemaHistory(zooKeeper, controller.setup());
+        SchemaHistory schemaHistory = new SchemaHistory(zooKeeper, setup);
         scope.spawnWithRetry(
             new Retry("reading capture's catalog"),
-            unused -> poller.keepReadingCatalog(schemaHistory, controller.watermarks()));
+            unused -> poller.keepReadingCatalog(schemaHistory, controller::snapshot));
       }
       scope.join();
     } finally {
@@ -133,21 +141,20 @@ public final class GateRole {
   }
 
   /**
-   * Starting a thread waits until that thread has had a CPU. So the copies' publishers begin
+   * Starting a thread waits until that thread has had a CPU. So the copies' connections begin
    * together, once all threads exist: otherwise the first ones at work would delay the last by a
    * second.
    */
-  private static void startPublishers(Scope scope, LeaderTerm term) {
-    ChannelAssigner assigner = term.controller().assigner();
-    scope.spawnWithRetry(
-        new Retry("placing channels"), unused -> assigner.run(term.leadership()::nextEpoch));
+  private void startConnections(Scope scope, LeaderTerm term, RebuildProgress rebuilds) {
+    new LeadershipRequests(term).start(scope);
     CountDownLatch together = new CountDownLatch(1);
-    for (SiteState site : term.controller().sites()) {
-      if (!site.site().heads().isEmpty()) {
-        new HeadPublisher(term, site).start(scope); // At once, since it has the most steps to take.
+    for (Site site : config.sites()) {
+      if (!site.heads().isEmpty()) {
+        new HeadConnection(term, site)
+            .start(scope); // At once, since it has the most steps to take.
       }
-      site.copies().forEach(copy -> new CopyPublisher(term, site, copy).start(scope, together));
-      site.copies().forEach(copy -> new CopyBuilder(term, site, copy).start(scope));
+      site.copies().forEach(copy -> new CopyConnection(term, site, copy).start(scope, together));
+      site.copies().forEach(copy -> new RebuildRunner(term, copy, rebuilds).start(scope));
     }
     together.countDown();
     new QuarantineRecovery(term).start(scope);
@@ -162,9 +169,18 @@ public final class GateRole {
     zooKeeper.awaitConnection();
     Setup setup = Setup.await(zooKeeper);
     Json.write(setup);
+    Controller idle =
+        new Controller(ClusterSpecs.of(config, setup), System.nanoTime(), System.nanoTime());
+    idle.handle(new Event.Tick(System.nanoTime()), System.nanoTime());
+    loadSubclasses(Event.class);
+    loadSubclasses(Action.class);
     Json.write(
         new StatusBuilder(
-                config, new ControllerState(setup, config), new UpstreamPoller(config, self))
+                config,
+                setup,
+                () -> idle.snapshot(System.nanoTime()),
+                new RebuildProgress(),
+                new UpstreamPoller(config, self))
             .report());
     List<Copy> copies = config.copies();
     int trials = Math.min(MOST_TRIALS, copies.size() * (1 + copies.size() / 4));
@@ -185,33 +201,39 @@ public final class GateRole {
     }
   }
 
+  private static void loadSubclasses(Class<?> type) {
+    if (type.isSealed()) {
+      Arrays.stream(type.getPermittedSubclasses()).forEach(GateRole::loadSubclasses);
+    }
+  }
+
   /**
-   * This node's term, if it can prove that it still leads. A gate that is cut off, or was frozen,
+   * This node's term, if it can confirm that it still leads. A gate that is cut off, or was frozen,
    * does not know that it has been replaced, and would show a lower LSN than its successor has.
    */
-  private Optional<Leading> provenLead() throws InterruptedException {
+  private Optional<Leading> confirmedLead() throws InterruptedException {
     Optional<Leading> now = leading;
-    return now.isPresent() && now.get().leadership().awaitProof(PROOF_TIMEOUT)
+    return now.isPresent() && now.get().leadership().awaitProof(CONFIRM_TIMEOUT)
         ? now
         : Optional.empty();
   }
 
   private void tellStatus(NodeLink link) throws IOException, InterruptedException {
-    Optional<Leading> proven = provenLead();
-    if (proven.isPresent()) {
+    Optional<Leading> confirmed = confirmedLead();
+    if (confirmed.isPresent()) {
       StatusReport report =
           open.map(ready -> ready.diagnosis().report())
-              .orElseGet(() -> StatusReport.of(proven.get().poller().preparing()));
+              .orElseGet(() -> StatusReport.of(confirmed.get().poller().preparing()));
       link.send(new Message.StatusAnswer(Json.write(report)));
     }
   }
 
-  private void pause(Scope scope, NodeLink link, Message.PauseRequest request) throws Exception {
-    if (provenLead().isPresent()) {
+  private void pause(NodeLink link, Message.PauseRequest request) throws Exception {
+    if (confirmedLead().isPresent()) {
       Optional<Open> ready = open;
       link.send(
           ready.isPresent()
-              ? ready.get().pause().answer(scope, request)
+              ? ready.get().pause().answer(request)
               : Message.PauseAnswer.refused(
                   "The gate is still starting, or the initial sync is under way."));
     }
@@ -219,12 +241,12 @@ public final class GateRole {
 
   private Optional<StatusPoster.StatusUpdate> news(int site, boolean withChannels)
       throws InterruptedException {
-    Optional<Leading> proven = provenLead();
+    Optional<Leading> confirmed = confirmedLead();
     Optional<Open> ready = open;
-    if (proven.isEmpty() || ready.isEmpty()) {
-      return proven.map(now -> new StatusPoster.StatusUpdate(0, now.poller().preparing()));
+    if (confirmed.isEmpty() || ready.isEmpty()) {
+      return confirmed.map(now -> new StatusPoster.StatusUpdate(0, now.poller().preparing()));
     }
-    long queues = ready.get().term().controller().setup().queues();
+    long queues = ready.get().term().setup().queues();
     return Optional.of(
         new StatusPoster.StatusUpdate(queues, ready.get().diagnosis().status(site, withChannels)));
   }

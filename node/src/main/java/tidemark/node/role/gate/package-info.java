@@ -1,8 +1,7 @@
 /**
- * Puts together what runs in the gate's leader, for one term: the gate itself, publishing,
- * rebuilding and the diagnosis.
- *
- * <p>Those three read what {@code tidemark.node.role.gate.state} knows, and it knows nothing of
- * them. Only this package sees them all.
+ * Puts together what runs in the gate's leader, for one term. All decisions are made by {@link
+ * tidemark.core.controller.Controller}, which {@code term} runs. {@code publish} and {@code
+ * rebuild} carry out its actions on the servers, and {@code diagnosis} makes the status from its
+ * snapshots.
  */
 package tidemark.node.role.gate;

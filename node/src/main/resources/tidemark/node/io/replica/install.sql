@@ -19,7 +19,8 @@ CREATE TABLE tidemark_data.shard AS SELECT 0::int8 AS collected, 0::int8 AS fenc
 -- channels at once. If the site "waits" for closed tables, all channels may be durably applied beyond it, up to
 -- "durable_lsn".
 CREATE TABLE tidemark.consistent (lsn int8 NOT NULL, micros int8 NOT NULL, writer xid8 NOT NULL DEFAULT pg_current_xact_id(),
-  durable_lsn int8 NOT NULL DEFAULT 0, durable_micros int8 NOT NULL DEFAULT 0, waits bool NOT NULL DEFAULT false)
+  durable_lsn int8 NOT NULL DEFAULT 0, durable_micros int8 NOT NULL DEFAULT 0, waits bool NOT NULL DEFAULT false,
+  gate_term int4 NOT NULL DEFAULT 0)
   WITH (vacuum_truncate = off);
 CREATE INDEX ON tidemark.consistent (writer);
 
@@ -37,6 +38,10 @@ END $$;
 -- Holds the server's start time once it has proved that it has all that was ever published.
 -- A crash empties an unlogged table, and any other restart changes the start time.
 CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL);
+
+-- The same for a copy behind a head, which has no readers of its own. While all copies of a shard have this row, the
+-- highest of their LSNs bounds what the site has published, and a head that restarts need reach no more than that.
+CREATE UNLOGGED TABLE tidemark_data.current_shard (since timestamptz NOT NULL);
 
 -- Each channel's ChannelProgress. "epoch" and "commits" are the expected values of a worker's compare-and-set; see
 -- advance(). The key grows with every update, so the newest version is found at once, however many an old snapshot

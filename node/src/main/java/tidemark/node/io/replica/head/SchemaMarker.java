@@ -49,11 +49,8 @@ public record SchemaMarker(String name, String fingerprint) {
         fingerprint);
   }
 
-  public boolean isFor(Catalog catalog) {
-    return fingerprint.equals(fingerprint(catalog));
-  }
-
-  private static String fingerprint(Catalog catalog) {
+  /** That of a copy whose views are made for this catalog. */
+  public static String fingerprint(Catalog catalog) {
     Hasher hasher = Hashing.sha256().newHasher();
     catalog.tables().stream()
         .map(table -> new ShardView(table).name())

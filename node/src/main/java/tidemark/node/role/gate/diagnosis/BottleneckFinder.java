@@ -12,16 +12,14 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import tidemark.core.capture.Capture;
 import tidemark.core.controller.ChannelProblem;
+import tidemark.core.controller.ClusterSnapshot;
+import tidemark.core.controller.Pause;
 import tidemark.core.gate.CopyPhase;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Quantity;
-import tidemark.node.role.gate.state.ControllerState;
-import tidemark.node.role.gate.state.CopyState;
-import tidemark.node.role.gate.state.OperatorPause;
-import tidemark.node.role.gate.state.SiteState;
+import tidemark.node.role.gate.rebuild.RebuildProgress;
 import tidemark.node.status.ClosedTables;
 import tidemark.node.status.Status;
 import tidemark.node.status.Status.Wait;
@@ -34,8 +32,9 @@ import tidemark.node.status.Status.Wait;
  * @param tables those of each channel
  */
 record BottleneckFinder(
-    ControllerState controller,
-    SiteState site,
+    ClusterSnapshot.Watermarks watermarks,
+    ClusterSnapshot.Site site,
+    RebuildProgress rebuilds,
     UpstreamState upstream,
     PipelineDelays delays,
     List<List<String>> tables) {
@@ -70,8 +69,7 @@ record BottleneckFinder(
 
   /** Also reports whatever else is broken, since it would still be so after a resume. */
   private Optional<Wait> paused() {
-    Optional<OperatorPause.Hold> held =
-        controller.watermarks().held().filter(hold -> !site.isPromoted());
+    Optional<Pause> held = watermarks.pause().filter(unused -> !site.promoted());
     if (held.isEmpty()) {
       return Optional.empty();
     }
@@ -89,10 +87,10 @@ record BottleneckFinder(
 
   /** Whatever keeps the tables from opening is told too. */
   private Optional<Wait> waitingForClosedTables(ClosedTables closed) {
-    if (!site.site().waitsForClosedTables()) {
+    if (!site.spec().waitsForClosedTables()) {
       return Optional.empty();
     }
-    boolean hasProblem = slowestCopy().trouble(slowestCopy().laggard()).isPresent();
+    boolean hasProblem = slowestCopy().laggard().problem().isPresent();
     String besides =
         (hasProblem ? apply(BACKLOG) : brokenCapture())
             .map(wait -> "; also waiting for " + wait.cause() + ": " + wait.reason())
@@ -102,23 +100,23 @@ record BottleneckFinder(
   }
 
   private Optional<Wait> brokenReplica() {
-    CopyState copy = slowestCopy();
-    if (site.isPromoted()) {
+    ClusterSnapshot.Copy copy = slowestCopy();
+    if (site.promoted()) {
       return waitFor(PROMOTED, "the replica has been promoted");
-    } else if (!site.headFailure().isEmpty()) {
-      return waitFor(REPLICA, "the head: " + site.headFailure());
+    } else if (!site.heads().failure().isEmpty()) {
+      return waitFor(REPLICA, "the head: " + site.heads().failure());
     } else if (copy.failure().isEmpty()) {
       return Optional.empty();
     } else if (copy.phase() == CopyPhase.BUILDING) {
-      return waitFor(SYNC, "copy " + copy.copy().name() + ": " + copy.failure());
+      return waitFor(SYNC, "copy " + copy.spec().name() + ": " + rebuilds.describe(copy));
     }
     return waitFor(REPLICA, on(copy, copy.failure()));
   }
 
   /** The gate has let through more than the site shows. */
   private Optional<Wait> notApplied(LagEstimator lag) {
-    CopyState copy = slowestCopy();
-    if (copy.isPublishDue() || !lag.consistent().covers(copy.consistent())) {
+    ClusterSnapshot.Copy copy = slowestCopy();
+    if (copy.publishDue() || !lag.consistent().covers(copy.consistent())) {
       return waitFor(REPLICA, on(copy, "committing the consistent LSN is slow"));
     }
     // A worker reports any slow batch, so by now the lack of a report means many quick ones.
@@ -129,10 +127,10 @@ record BottleneckFinder(
   }
 
   private Optional<Wait> apply(String usual) {
-    CopyState copy = slowestCopy();
-    int channel = copy.laggard();
-    boolean placed = controller.assigner().nodesOf(copy.copy()).containsKey(channel);
-    Optional<ChannelProblem> problem = copy.trouble(channel).filter(unused -> placed);
+    ClusterSnapshot.Copy copy = slowestCopy();
+    int channel = copy.laggard().number();
+    boolean placed = copy.laggard().node().isPresent();
+    Optional<ChannelProblem> problem = copy.laggard().problem().filter(unused -> placed);
     String reason =
         problem.map(ChannelProblem::reason).orElse(placed ? usual : "no apply node is connected");
     return problem.filter(it -> it.kind() == ChannelProblem.Kind.SCHEMA_CHANGE).isPresent()
@@ -155,7 +153,7 @@ record BottleneckFinder(
       Status.Cause cause = upstream.heard().isPresent() ? SOURCE : CAPTURE;
       return waitFor(upstream.notes().copying() == null ? cause : SYNC, obstacle);
     }
-    int all = controller.watermarks().captures();
+    int all = watermarks.captures();
     int silent = all - upstream.reports().size();
     String who =
         all == 1 ? "the capture node is" : "%d of %d capture partitions are".formatted(silent, all);
@@ -185,8 +183,7 @@ record BottleneckFinder(
     boolean full = why == Capture.Throttle.QUEUES_FULL;
     Optional<Integer> blocked =
         full
-            ? Optional.of(slowestCopy().laggard())
-                .filter(channel -> slowestCopy().trouble(channel).isPresent())
+            ? slowestCopy().laggard().problem().map(ChannelProblem::channel)
             : upstream.queueProblems().keySet().stream().sorted().findFirst();
     if (blocked.isEmpty()) {
       return waitFor(QUEUE, "capture is throttled, because " + why.description());
@@ -217,7 +214,7 @@ record BottleneckFinder(
   }
 
   private Optional<Wait> queue(String usual) {
-    int channel = controller.watermarks().laggard();
+    int channel = watermarks.laggard();
     return waitFor(QUEUE, channel, upstream.queueProblems().getOrDefault(channel, usual));
   }
 
@@ -230,22 +227,21 @@ record BottleneckFinder(
   }
 
   private Optional<Wait> closed() {
-    return site.isOpen()
+    return site.open()
         ? Optional.empty()
         : waitFor(REPLICA, "the server has not yet proved that it holds all that was published");
   }
 
-  private CopyState slowestCopy() {
-    return IntStream.range(0, site.site().shards())
-        .mapToObj(site::read)
+  private ClusterSnapshot.Copy slowestCopy() {
+    return site.read().stream()
         .min(
-            Comparator.comparing((CopyState copy) -> copy.failure().isEmpty())
+            Comparator.comparing((ClusterSnapshot.Copy copy) -> copy.failure().isEmpty())
                 .thenComparing(copy -> copy.consistent().lsn()))
         .orElseThrow();
   }
 
-  private static String on(CopyState copy, String reason) {
-    return copy.copy().behindHead() ? "copy " + copy.copy().name() + ": " + reason : reason;
+  private String on(ClusterSnapshot.Copy copy, String reason) {
+    return site.spec().heads() > 0 ? "copy " + copy.spec().name() + ": " + reason : reason;
   }
 
   private static Optional<Wait> waitFor(Status.Cause cause, String reason) {

@@ -2,26 +2,24 @@ package tidemark.node.role.gate.diagnosis;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import tidemark.core.capture.Capture;
 import tidemark.core.controller.ChannelProblem;
-import tidemark.core.gate.RecoveryPolicy;
+import tidemark.core.controller.ClusterSnapshot;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.node.base.config.Config;
-import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.io.cluster.Message;
-import tidemark.node.role.gate.state.ControllerState;
-import tidemark.node.role.gate.state.CopyState;
-import tidemark.node.role.gate.state.SiteState;
-import tidemark.node.role.gate.state.WatermarkTracker;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.role.gate.rebuild.RebuildProgress;
 import tidemark.node.status.ClosedTables;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusReport;
@@ -34,23 +32,41 @@ public final class StatusBuilder {
   private static final long OBSERVE_MILLIS = 200;
 
   private final Config config;
-  private final ControllerState controller;
+  private final Setup setup;
+  private final Supplier<ClusterSnapshot> controller;
+  private final RebuildProgress rebuilds;
   private final UpstreamPoller poller;
-  private final Map<SiteState, LagEstimator> lags = new LinkedHashMap<>();
-  private final Map<SiteState, PipelineDelays> delays = new HashMap<>();
+
+  /** By the site's name. */
+  private final Map<String, LagEstimator> lags = new HashMap<>();
+
+  private final Map<String, PipelineDelays> delays = new HashMap<>();
   private final LagHistory history = new LagHistory();
   private final LagEpisodeLog lagLog = new LagEpisodeLog();
   private final List<TextColumnWatch> textColumns;
   private Catalog catalog = Catalog.EMPTY;
   private List<List<String>> tables = List.of();
 
-  public StatusBuilder(Config config, ControllerState controller, UpstreamPoller poller) {
+  public StatusBuilder(
+      Config config,
+      Setup setup,
+      Supplier<ClusterSnapshot> controller,
+      RebuildProgress rebuilds,
+      UpstreamPoller poller) {
     this.config = config;
+    this.setup = setup;
     this.controller = controller;
+    this.rebuilds = rebuilds;
     this.poller = poller;
-    controller.sites().forEach(site -> lags.put(site, new LagEstimator(System.nanoTime())));
-    controller.sites().forEach(site -> delays.put(site, new PipelineDelays()));
-    textColumns = controller.sites().stream().map(TextColumnWatch::new).toList();
+    config.sites().forEach(site -> lags.put(site.name(), new LagEstimator(System.nanoTime())));
+    config.sites().forEach(site -> delays.put(site.name(), new PipelineDelays()));
+    textColumns =
+        IntStream.range(0, config.sites().size())
+            .mapToObj(
+                i ->
+                    new TextColumnWatch(
+                        config.sites().get(i), () -> controller.get().sites().get(i)))
+            .toList();
   }
 
   /** Each has to be run, beside {@link #keepObserving}. */
@@ -60,35 +76,35 @@ public final class StatusBuilder {
 
   public void keepObserving() throws InterruptedException {
     for (; ; Thread.sleep(OBSERVE_MILLIS)) {
-      observe();
       recordHistory();
     }
   }
 
   private synchronized void recordHistory() {
-    long now = System.nanoTime();
-    lags.forEach(
-        (site, lag) ->
-            lagLog.note(
-                site.site().name(),
-                lag.millis(now, System.currentTimeMillis()),
-                () -> site(site, observe())));
+    ClusterSnapshot cluster = controller.get();
+    UpstreamState upstream = observe(cluster);
+    for (ClusterSnapshot.Site site : cluster.sites()) {
+      lagLog.note(
+          site.spec().name(), lagMillis(site, upstream), () -> site(cluster, site, upstream));
+    }
   }
 
-  private synchronized UpstreamState observe() {
-    UpstreamState upstream = UpstreamState.look(controller.watermarks(), poller);
+  private UpstreamState observe(ClusterSnapshot cluster) {
+    UpstreamState upstream = UpstreamState.look(cluster, poller);
     long now = upstream.nowNanos();
-    lags.forEach((site, lag) -> lag.look(now, site.consistent(), upstream.end()));
-    delays.forEach(
-        (site, stages) ->
-            stages.observe(
-                now,
-                upstream.sendable(),
-                upstream.read().lsn(),
-                upstream.gate().lsn(),
-                passedOn(site, upstream)));
+    for (ClusterSnapshot.Site site : cluster.sites()) {
+      lag(site).look(now, site.consistent(), upstream.end());
+      delays
+          .get(site.spec().name())
+          .observe(
+              now,
+              upstream.sendable(),
+              upstream.read().lsn(),
+              upstream.gate().lsn(),
+              passedOn(site, upstream));
+    }
 
-    SiteState first = controller.sites().get(0);
+    ClusterSnapshot.Site first = cluster.sites().get(0);
     Lsn consistent = first.consistent().lsn();
     if (history.isDue(now)
         && !consistent.equals(Lsn.ZERO)
@@ -100,18 +116,15 @@ public final class StatusBuilder {
               .orElse(new LagHistory.Point(now, upstream.read().lsn())),
           new LagHistory.Point(now, consistent),
           lagMillis(first, upstream),
-          queuedBytes());
+          cluster.queuedBytes());
     }
     return upstream;
   }
 
   /** A site that has all that it may apply is not slow, even if it waits short of the gate. */
-  private Lsn passedOn(SiteState site, UpstreamState upstream) {
-    TimedLsn frontier = site.frontier();
-    return (frontier.covers(controller.watermarks().gateOf(site.site()))
-            ? upstream.gate()
-            : frontier)
-        .lsn();
+  private Lsn passedOn(ClusterSnapshot.Site site, UpstreamState upstream) {
+    TimedLsn frontier = site.frontier().lsn();
+    return (frontier.covers(site.gate()) ? upstream.gate() : frontier).lsn();
   }
 
   public synchronized StatusReport report() {
@@ -120,12 +133,13 @@ public final class StatusBuilder {
 
   /** As seen from the site with this number. */
   public synchronized Status status(int number, boolean withChannels) {
-    UpstreamState upstream = observe();
-    SiteState site = controller.sites().get(number);
+    ClusterSnapshot cluster = controller.get();
+    UpstreamState upstream = observe(cluster);
+    ClusterSnapshot.Site site = cluster.sites().get(number);
     List<Status.Site> sites =
-        controller.sites().stream().map(each -> site(each, upstream)).toList();
+        cluster.sites().stream().map(each -> site(cluster, each, upstream)).toList();
     Status.Site own = sites.get(number);
-    Lsn consistent = lags.get(site).consistent().lsn();
+    Lsn consistent = lag(site).consistent().lsn();
     return new Status(
         own.consistentLsn(),
         upstream.gate().toString(),
@@ -135,38 +149,40 @@ public final class StatusBuilder {
             : Math.max(0, upstream.sourceLsn().bits() - consistent.bits()),
         own.waitingFor(),
         own.closed(),
-        controller.sites().stream()
+        cluster.sites().stream()
             .flatMap(each -> each.copies().stream())
-            .flatMap(copy -> copy.progress().stream())
+            .flatMap(copy -> rebuilds.of(copy.spec().name()).stream())
+            .map(RebuildProgress.Entry::progress)
             .findFirst()
             .orElse(null),
         upstream.throttle().map(Capture.Throttle::description).orElse(null),
-        warnings(),
+        warnings(cluster),
         poller.source(upstream.heard().map(heard -> upstream.read().lsn())),
-        new Status.Queues(queuedBytes(), config.queue().capBytes()),
-        controller.watermarks().heard().map(WatermarkTracker.Heard::node).orElse(""),
+        new Status.Queues(cluster.queuedBytes(), config.queue().capBytes()),
+        cluster.watermarks().laggardsReport().map(latest -> latest.report().node()).orElse(""),
         poller.notes().decoding(),
-        withChannels ? channels(site, upstream) : List.of(),
-        poller.nodes(upstream.captureNodes(), Optional.of(controller.assigner().loads())),
+        withChannels ? channels(cluster, site, upstream) : List.of(),
+        poller.nodes(upstream.captureNodes(), Optional.of(cluster.loads())),
         sites,
-        controller.sites().stream().flatMap(each -> copies(each, upstream).stream()).toList());
+        cluster.sites().stream().flatMap(each -> copies(each, upstream).stream()).toList());
   }
 
   /** Which tables each channel carries, by their present names. */
   @SuppressWarnings("ReferenceEquality") // Comparing a large catalog costs more than the status.
-  private List<List<String>> tables() {
-    SiteState first = controller.sites().get(0);
-    Catalog now = first.catalogs().at(first.consistent().lsn()).catalog();
+  private List<List<String>> tables(ClusterSnapshot cluster) {
+    Catalog now = cluster.sites().get(0).publishedCatalog();
     if (tables.isEmpty() || now != catalog) {
       catalog = now;
-      tables = controller.setup().plan().tablesByChannel(now);
+      tables = setup.plan().tablesByChannel(now);
     }
     return tables;
   }
 
-  private List<String> warnings() {
+  private List<String> warnings(ClusterSnapshot cluster) {
     List<String> warnings = new ArrayList<>(poller.warnings());
-    controller.sites().forEach(site -> warnings.addAll(site.warnings()));
+    cluster
+        .sites()
+        .forEach(site -> warnings.addAll(SpareWarnings.of(config.site(site.spec().name()), site)));
     textColumns.stream()
         .flatMap(each -> each.warnings().stream())
         .distinct()
@@ -174,99 +190,100 @@ public final class StatusBuilder {
     return warnings;
   }
 
-  private long lagMillis(SiteState site, UpstreamState upstream) {
-    return lags.get(site).millis(upstream.nowNanos(), System.currentTimeMillis());
+  private long lagMillis(ClusterSnapshot.Site site, UpstreamState upstream) {
+    return lag(site).millis(upstream.nowNanos(), System.currentTimeMillis());
   }
 
-  private long queuedBytes() {
-    Message.Durable durable = controller.durable();
-    return durable.equals(Message.Durable.UNKNOWN)
-        ? 0
-        : controller.watermarks().queuedBytes(durable.bytes());
+  private LagEstimator lag(ClusterSnapshot.Site site) {
+    return lags.get(site.spec().name());
   }
 
-  private Status.Site site(SiteState site, UpstreamState upstream) {
-    LagEstimator lag = lags.get(site);
+  private Status.Site site(
+      ClusterSnapshot cluster, ClusterSnapshot.Site site, UpstreamState upstream) {
+    LagEstimator lag = lag(site);
     long millis = lagMillis(site, upstream);
     Optional<ClosedTables> closed = closedTables(site);
+    OptionalInt active = site.heads().active();
     return new Status.Site(
-        site.site().name(),
-        site.provenConsistent().map(Lsn::toString).orElse(null),
-        controller.watermarks().gateOf(site.site()).toString(),
-        site.head().map(DatabaseUri::toString).orElse(null),
-        site.isOpen(),
+        site.spec().name(),
+        site.reportable().map(Lsn::toString).orElse(null),
+        site.gate().toString(),
+        active.isPresent()
+            ? config.site(site.spec().name()).heads().get(active.getAsInt()).toString()
+            : null,
+        site.open(),
         lag.isKnown(System.currentTimeMillis()) ? millis : null,
-        new BottleneckFinder(controller, site, upstream, delays.get(site), tables())
+        new BottleneckFinder(
+                cluster.watermarks(),
+                site,
+                rebuilds,
+                upstream,
+                delays.get(site.spec().name()),
+                tables(cluster))
             .find(lag, millis, closed)
             .orElse(null),
         closed.orElse(null));
   }
 
   /** Those that refuse the site's readers, or that it waits for. */
-  private Optional<ClosedTables> closedTables(SiteState site) {
-    TimedLsn frontier = site.frontier();
+  private Optional<ClosedTables> closedTables(ClusterSnapshot.Site site) {
+    TimedLsn frontier = site.frontier().lsn();
     if (frontier.lsn().equals(Lsn.ZERO)) {
       return Optional.empty();
     }
-    Map<String, ClosureReason> closures = site.closures(frontier);
-    Lsn whole = site.lastWhole(frontier).lsn();
-    Optional<TimedLsn> held = controller.watermarks().heldAt(site.site()).filter(frontier::covers);
+    Map<String, ClosureReason> closures = site.frontier().catalog().closuresByName();
+    Lsn whole = site.frontier().lastWhole().lsn();
+    Optional<TimedLsn> held = site.heldAt().filter(frontier::covers);
     if (closures.isEmpty() && held.isPresent()) {
       closures = poller.captured().closuresByName();
       whole = held.get().lsn();
     }
     // A table that is closed in the initial sync has never been complete on the replica.
-    boolean fromTheStart =
-        whole.equals(Lsn.ZERO) || whole.bits() + 1 == controller.setup().start().bits();
+    boolean fromTheStart = whole.equals(Lsn.ZERO) || whole.bits() + 1 == setup.start().bits();
     return ClosedTables.of(closures, Optional.of(whole).filter(unused -> !fromTheStart));
   }
 
-  private List<Status.Channel> channels(SiteState site, UpstreamState upstream) {
+  private List<Status.Channel> channels(
+      ClusterSnapshot cluster, ClusterSnapshot.Site site, UpstreamState upstream) {
     long lagMillis = lagMillis(site, upstream);
-    List<List<String>> names = tables();
+    List<List<String>> names = tables(cluster);
     Map<Integer, String> queueProblems = upstream.queueProblems();
-    Map<CopyState, Map<Integer, String>> nodes = new HashMap<>();
     List<Status.Channel> channels = new ArrayList<>();
     for (int channel = 0; channel < names.size(); channel++) {
-      CopyState copy = site.read(channel % site.site().shards());
-      DurableWatermark watermark = controller.watermarks().tail(channel);
-      int index = copy.copy().shard().indexOf(channel);
-      long finished = copy.checkpoint().map(known -> known.bytes().get(index)).orElse(0L);
-      TimedLsn resolved = copy.reach(channel).max(lags.get(site).consistent());
+      ClusterSnapshot.Channel applied =
+          site.read().get(channel % site.spec().shards()).channel(channel);
+      DurableWatermark watermark = cluster.watermarks().tails().get(channel);
+      TimedLsn resolved = applied.resolved().max(lag(site).consistent());
       channels.add(
           new Status.Channel(
               channel,
               names.get(channel),
               watermark.watermark().toString(),
               resolved.toString(),
-              lags.get(site).millisAt(resolved, lagMillis),
-              Math.max(0, watermark.bytes() - finished),
-              nodes
-                  .computeIfAbsent(copy, read -> controller.assigner().nodesOf(read.copy()))
-                  .get(channel),
+              lag(site).millisAt(resolved, lagMillis),
+              Math.max(0, watermark.bytes() - applied.finishedBytes()),
+              applied.node().orElse(null),
               queueProblems.getOrDefault(
-                  channel, copy.trouble(channel).map(ChannelProblem::reason).orElse(null))));
+                  channel, applied.problem().map(ChannelProblem::reason).orElse(null))));
     }
     return channels;
   }
 
-  private List<Status.Copy> copies(SiteState site, UpstreamState upstream) {
+  private List<Status.Copy> copies(ClusterSnapshot.Site site, UpstreamState upstream) {
     long lagMillis = lagMillis(site, upstream);
-    RecoveryPolicy policy = controller.recoveryPolicy();
+
     List<Status.Copy> copies = new ArrayList<>();
-    for (CopyState copy : site.copies()) {
+    for (ClusterSnapshot.Copy copy : site.copies()) {
       copies.add(
           new Status.Copy(
-              copy.copy().name(),
-              policy.isGivenUp(policy.copy(copy.copy().name()))
-                  ? "given up"
-                  : copy.phase().name().toLowerCase(Locale.ROOT),
+              copy.spec().name(),
+              copy.givenUp() ? "given up" : copy.phase().name().toLowerCase(Locale.ROOT),
               copy.consistent().toString(),
-              lags.get(site).millisAt(copy.consistent(), lagMillis),
-              site.read(copy.copy().shard().number()).equals(copy),
+              lag(site).millisAt(copy.consistent(), lagMillis),
+              site.reads(copy),
               copy.failure().isEmpty()
-                  ? copy.trouble(copy.laggard()).map(ChannelProblem::reason).orElse(null)
-                  : copy.failure()));
+                  ? copy.laggard().problem().map(ChannelProblem::reason).orElse(null)
+                  : rebuilds.describe(copy)));
     }
     return copies;
   }

@@ -4,13 +4,15 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import tidemark.core.controller.ClusterSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.TextColumns;
 import tidemark.core.schema.UserType;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.layout.StandInTypes;
-import tidemark.node.role.gate.state.SiteState;
 
 /**
  * Keeps the status's warnings about the columns that a site holds as text. Whether an extension's
@@ -20,14 +22,16 @@ public final class TextColumnWatch {
   private static final long POLL_MILLIS = 1000;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private final SiteState site;
+  private final Site configured;
+  private final Supplier<ClusterSnapshot.Site> state;
   private Catalog catalog = Catalog.EMPTY;
   private Map<String, String> standIns = Map.of();
   private List<UserType> askedAbout = List.of();
   private volatile List<String> warnings = List.of();
 
-  TextColumnWatch(SiteState site) {
-    this.site = site;
+  TextColumnWatch(Site configured, Supplier<ClusterSnapshot.Site> state) {
+    this.configured = configured;
+    this.state = state;
   }
 
   List<String> warnings() {
@@ -37,10 +41,11 @@ public final class TextColumnWatch {
   @SuppressWarnings("ReferenceEquality") // Comparing a large catalog costs more than the rest.
   public void keepWatching() throws SQLException, InterruptedException {
     for (; ; Thread.sleep(POLL_MILLIS)) {
-      Catalog now = site.catalogs().at(site.consistent().lsn()).catalog();
-      if (now != catalog && site.isOpen()) {
+      ClusterSnapshot.Site site = state.get();
+      Catalog now = site.publishedCatalog();
+      if (now != catalog && site.open()) {
         if (!now.types().equals(askedAbout)) {
-          standIns = askEntrance();
+          standIns = askReaderEndpoint(site.heads().active().orElse(0));
           askedAbout = now.types();
         }
         warnings =
@@ -53,10 +58,10 @@ public final class TextColumnWatch {
   }
 
   /** What readers see of a type is decided on the server that they connect to. */
-  private Map<String, String> askEntrance() throws SQLException {
-    Database entrance = Database.replica(site.head().orElse(site.site().readerEndpoints().get(0)));
+  private Map<String, String> askReaderEndpoint(int number) throws SQLException {
+    Database endpoint = Database.replica(configured.readerEndpoints().get(number));
     try (Scope scope = new Scope()) {
-      return StandInTypes.on(entrance.open(scope, "types").withNetworkTimeout(TIMEOUT));
+      return StandInTypes.on(endpoint.open(scope, "types").withNetworkTimeout(TIMEOUT));
     }
   }
 }

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import tidemark.core.controller.ClusterSnapshot;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.base.config.Config;
@@ -23,7 +25,6 @@ import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.BookieRegistrations;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.WalPositionProbe;
-import tidemark.node.role.gate.state.WatermarkTracker;
 import tidemark.node.status.Status;
 
 /**
@@ -75,10 +76,10 @@ public final class UpstreamPoller {
   }
 
   /** A site that stops short of a closed table does not know which it is, so capture is asked. */
-  public void keepReadingCatalog(SchemaHistory schemaHistory, WatermarkTracker watermarks)
+  public void keepReadingCatalog(SchemaHistory schemaHistory, Supplier<ClusterSnapshot> controller)
       throws Exception {
     for (; ; Thread.sleep(NOTES_MILLIS)) {
-      boolean held = config.sites().stream().anyMatch(site -> watermarks.heldAt(site).isPresent());
+      boolean held = controller.get().sites().stream().anyMatch(site -> site.heldAt().isPresent());
       captured = held ? schemaHistory.at(Lsn.MAX) : Catalog.EMPTY;
     }
   }

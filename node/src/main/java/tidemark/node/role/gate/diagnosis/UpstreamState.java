@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.capture.Capture;
 import tidemark.core.controller.ChannelProblem;
+import tidemark.core.controller.ClusterSnapshot;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.io.cluster.CaptureWarnings;
-import tidemark.node.role.gate.state.WatermarkTracker;
 
 /**
  * One observation of everything upstream of the gate, which every site depends on.
@@ -22,8 +22,8 @@ import tidemark.node.role.gate.state.WatermarkTracker;
 record UpstreamState(
     long nowNanos,
     TimedLsn gate,
-    List<WatermarkTracker.Heard> reports,
-    Optional<WatermarkTracker.Heard> heard,
+    List<ClusterSnapshot.CaptureReport> reports,
+    Optional<ClusterSnapshot.CaptureReport> heard,
     Optional<Capture.Throttle> throttle,
     CaptureWarnings.Page notes,
     Optional<UpstreamPoller.SourceReading> sourceReading,
@@ -33,21 +33,20 @@ record UpstreamState(
   /** The source is asked once a second. */
   private static final long RECENT_NANOS = Duration.ofSeconds(2).toNanos();
 
-  static UpstreamState look(WatermarkTracker watermarks, UpstreamPoller poller) {
-    long now = System.nanoTime();
-    List<WatermarkTracker.Heard> reports =
-        watermarks.allHeard().stream()
-            .filter(heard -> now - heard.atNanos() < OVERDUE_NANOS)
-            .toList();
+  static UpstreamState look(ClusterSnapshot cluster, UpstreamPoller poller) {
+    ClusterSnapshot.Watermarks watermarks = cluster.watermarks();
+    long now = cluster.nanos();
+    List<ClusterSnapshot.CaptureReport> reports =
+        watermarks.reports().stream().filter(heard -> now - heard.nanos() < OVERDUE_NANOS).toList();
     return new UpstreamState(
         now,
         watermarks.gate(),
         reports,
-        watermarks.heard().filter(unused -> reports.size() == watermarks.captures()),
+        watermarks.laggardsReport().filter(unused -> reports.size() == watermarks.captures()),
         watermarks
             .lastThrottled()
-            .filter(heard -> now - heard.atNanos() < OVERDUE_NANOS)
-            .flatMap(heard -> heard.marks().throttle()),
+            .filter(heard -> now - heard.nanos() < OVERDUE_NANOS)
+            .flatMap(heard -> heard.report().throttle()),
         poller.notes(),
         poller.sourceReading(),
         poller.sourceSilence());
@@ -55,7 +54,7 @@ record UpstreamState(
 
   /** How far capture has read. */
   TimedLsn read() {
-    return heard.map(report -> report.marks().read()).orElse(gate).max(gate);
+    return heard.map(latest -> latest.report().read()).orElse(gate).max(gate);
   }
 
   /** Where the source's WAL ends, as far as is known. */
@@ -98,8 +97,8 @@ record UpstreamState(
   /** Why each channel's queue takes no frames, if it does not. */
   Map<Integer, String> queueProblems() {
     Map<Integer, String> problems = new HashMap<>();
-    for (WatermarkTracker.Heard report : reports) {
-      for (ChannelProblem problem : report.marks().problems()) {
+    for (ClusterSnapshot.CaptureReport latest : reports) {
+      for (ChannelProblem problem : latest.report().problems()) {
         problems.put(problem.channel(), problem.reason());
       }
     }
@@ -107,6 +106,6 @@ record UpstreamState(
   }
 
   List<String> captureNodes() {
-    return reports.stream().map(WatermarkTracker.Heard::node).toList();
+    return reports.stream().map(each -> each.report().node()).toList();
   }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tidemark.core.controller.QueueCursors;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.publish.PublishProposal;
@@ -24,7 +25,6 @@ import tidemark.node.io.replica.ddl.CopyMigrator;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
-import tidemark.node.role.gate.state.Checkpoint;
 
 /** The connection that moves the consistent LSN. Each of its commits waits for the disk. */
 public final class PublishSession {
@@ -36,12 +36,16 @@ public final class PublishSession {
 
   private static final String REVEAL = Sql.load(PublishSession.class, "reveal.sql");
 
+  /** The consistent LSN, and how far each channel has durably got in its queue. */
+  public record Checkpoint(TimedLsn consistent, QueueCursors cursors) {}
+
   private final Session session;
 
   private final Consumer<CatalogVersions.Entry> catalogs;
   private final long queues;
   private final int[] channels;
   private final Site site;
+  private int gateTerm;
   private long catalogNumber = -1;
   private Lsn lastWhole = Lsn.ZERO;
   private long quarantineFingerprint = Long.MIN_VALUE;
@@ -67,9 +71,17 @@ public final class PublishSession {
   }
 
   /**
+   * From the next proposal on, the copy takes none from gates of earlier terms. A session without a
+   * term only reads, once any gate has published.
+   */
+  public void setGateTerm(int term) {
+    gateTerm = term;
+  }
+
+  /**
    * Whether readers see an LSN only after {@link #reveal}. Behind a head, the head decides that.
    */
-  public boolean withholds() {
+  private boolean withholds() {
     return site.waitsForClosedTables() && site.heads().isEmpty();
   }
 
@@ -99,7 +111,8 @@ public final class PublishSession {
     return session
         .first(
             CHECKPOINT,
-            row -> new Checkpoint(published(row), numbers(row, 5), numbers(row, 6)),
+            row ->
+                new Checkpoint(published(row), new QueueCursors(numbers(row, 6), numbers(row, 7))),
             parameters(proposal, channels, channels))
         .orElseThrow(PublishSession::unpublishable);
   }
@@ -117,20 +130,28 @@ public final class PublishSession {
     markerListener = Optional.of(listener);
   }
 
-  /** Whether it lets readers in, so that it has proved to have all that was published. */
-  public boolean isServing() throws SQLException {
+  /**
+   * Whether {@link #markCurrent} has been called since the server started, and the copy was last
+   * built.
+   */
+  public boolean isCurrent() throws SQLException {
     return session.queryBoolean(
-        "SELECT EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())");
+        "SELECT EXISTS (SELECT FROM %s WHERE since = pg_postmaster_start_time())"
+            .formatted(currentMark()));
   }
 
   public Lsn floor() throws SQLException {
     return new Installation(session).floor();
   }
 
-  /** Lets readers in, until the server next starts. */
-  public void serve() throws SQLException {
+  /**
+   * Records that the copy has all that its site has published. On a single server, that lets
+   * readers in.
+   */
+  public void markCurrent() throws SQLException {
     session.execute(
-        "DELETE FROM tidemark.serving; INSERT INTO tidemark.serving SELECT pg_postmaster_start_time()");
+        "DELETE FROM %1$s; INSERT INTO %1$s SELECT pg_postmaster_start_time()"
+            .formatted(currentMark()));
   }
 
   /**
@@ -156,6 +177,10 @@ public final class PublishSession {
     session.ping();
   }
 
+  private String currentMark() {
+    return site.heads().isEmpty() ? "tidemark.serving" : "tidemark_data.current_shard";
+  }
+
   private Object[] parameters(PublishProposal proposal, Object... more) {
     List<PublishProposal.Demand> demands = proposal.demands();
     return Stream.concat(
@@ -165,6 +190,7 @@ public final class PublishSession {
                 proposal.from().bits(),
                 site.waitsForClosedTables(),
                 withholds(),
+                gateTerm,
                 queues,
                 demands.stream().mapToInt(PublishProposal.Demand::channel).toArray(),
                 demands.stream().mapToLong(demand -> demand.applied().bits()).toArray()),
@@ -173,8 +199,14 @@ public final class PublishSession {
   }
 
   private TimedLsn published(ResultSet row) throws SQLException {
+    if (gateTerm > 0 && row.getInt("gate_term") > gateTerm) {
+      throw new SQLException(
+          "another gate has taken this copy over (its term is %d, and this gate's %d)"
+              .formatted(row.getInt("gate_term"), gateTerm),
+          "40001");
+    }
     TimedLsn consistent = Session.timedLsn(row);
-    boolean revised = row.getLong(3) != catalogNumber;
+    boolean catalogChanged = row.getLong(3) != catalogNumber;
     boolean quarantineChanged = row.getLong("quarantine") != quarantineFingerprint;
     catalogNumber = row.getLong(3);
     quarantineFingerprint = row.getLong("quarantine");
@@ -182,14 +214,14 @@ public final class PublishSession {
     if (quarantineChanged) {
       quarantineListener.accept(new QuarantineTable(session).all());
     }
-    if (site.waitsForClosedTables() && (revised || quarantineChanged)) {
+    if (site.waitsForClosedTables() && (catalogChanged || quarantineChanged)) {
       Lsn whole = catalogVersions.lastWhole(consistent).lsn();
       if (!whole.equals(consistent.lsn()) && !whole.equals(lastWhole)) {
         lastWhole = whole; // The site stops there, though this copy may have passed over it.
         catalogs.accept(catalogVersions.at(whole).ofSource());
       }
     }
-    if (revised) {
+    if (catalogChanged) {
       CatalogVersions.Entry latest = catalogVersions.at(consistent.lsn());
       if (site.waitsForClosedTables() && !site.heads().isEmpty() && latest.since().bits() > 0) {
         // If the head cannot create the latest, the site stops just before it.
@@ -197,7 +229,7 @@ public final class PublishSession {
       }
       catalogs.accept(latest.ofSource());
     }
-    if (markerListener.isPresent() && (revised || quarantineChanged)) {
+    if (markerListener.isPresent() && (catalogChanged || quarantineChanged)) {
       // A waiting site has no views after its last whole LSN, and a new copy none before its floor.
       TimedLsn shown =
           site.waitsForClosedTables() ? catalogVersions.lastWhole(consistent) : consistent;

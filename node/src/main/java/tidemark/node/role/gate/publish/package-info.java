@@ -1,10 +1,10 @@
 /**
- * Advances the consistent LSN, which reveals whole transactions on all channels at once.
+ * The gate's connections to the copies and heads. They carry out the controller's actions, which
+ * advance the consistent LSN and so reveal whole transactions on all channels at once.
  *
- * <p>When the workers' resolved LSNs have advanced, a {@code CopyPublisher} runs {@code
- * publish.sql} on their copy. That commit waits for the disk, and so makes the workers' commits
- * durable too (rule 4 in ARCHITECTURE.md). Where a site has heads, its {@code HeadPublisher} then
- * publishes the lowest consistent LSN of the copies that the head reads, one of each shard, which a
- * {@code CopyChooser} picks. All of this runs in the gate's leader.
+ * <p>A {@code CopyConnection} runs {@code publish.sql} on its copy. That commit waits for the disk,
+ * and so makes the workers' commits durable too (rule 4 in ARCHITECTURE.md). Where a site has
+ * heads, a {@code HeadConnection} then publishes on the active one, and a {@code
+ * SpareHeadConnection} keeps each of the others ready.
  */
 package tidemark.node.role.gate.publish;

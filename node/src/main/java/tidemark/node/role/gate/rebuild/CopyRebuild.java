@@ -93,7 +93,7 @@ final class CopyRebuild {
    * that an interrupted one left out. A shard gets empty tables, and refuses its head's connections
    * until it has them all.
    */
-  void holdPlace(Scope scope, Copy copy) throws Exception {
+  void createPlaceholders(Scope scope, Copy copy) throws Exception {
     Installation target = Installation.open(scope, copy.uri(), "setup");
     Optional<Installation.Stored> found = target.stored();
     if (found.isEmpty()
@@ -149,8 +149,8 @@ final class CopyRebuild {
       throws Exception {
     LOG.info("building {} from the source", copies.stream().map(Copy::name).toList());
     Source source = Source.of(config);
-    Optional<TableResyncSource> recopying = source.tableResyncSource(scope, setup.slot());
-    if (recopying.isPresent()) {
+    Optional<TableResyncSource> resyncSource = source.tableResyncSource(scope, setup.slot());
+    if (resyncSource.isPresent()) {
       // Asked first: if the source is gone, the queues have the only copy of their frames.
       Lsn present = present(scope, source);
       checkAdmitted(scope, queues.hold());
@@ -165,7 +165,9 @@ final class CopyRebuild {
     checkAdmitted(scope, start);
     check(snapshot, start);
     Catalog catalog =
-        recopying.isEmpty() ? setup.catalog() : catalogAt(snapshot.lsn(), queues, recopying.get());
+        resyncSource.isEmpty()
+            ? setup.catalog()
+            : catalogAt(snapshot.lsn(), queues, resyncSource.get());
     List<Target> targets = new ArrayList<>();
     Map<Shard, CopyLoader> loaders = new LinkedHashMap<>();
     for (Copy copy : copies) {
@@ -179,7 +181,7 @@ final class CopyRebuild {
     Lsn floor = snapshot.lsn();
     if (!built.closed().equals(catalog.closed())) {
       // The other copies must close those tables too, and until then this one shows nothing.
-      floor = recopying.orElseThrow().announce(closing(built));
+      floor = resyncSource.orElseThrow().announce(closing(built));
     }
     checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
     for (Target target : targets) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.controller.ClusterSnapshot;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.gate.CopyPhase;
 import tidemark.core.log.Lsn;
@@ -20,6 +21,7 @@ import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.StorageForm;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
+import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
@@ -28,9 +30,7 @@ import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.CopyMigrator;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.TableResyncSource;
-import tidemark.node.role.gate.state.CopyState;
-import tidemark.node.role.gate.state.LeaderTerm;
-import tidemark.node.role.gate.state.SiteState;
+import tidemark.node.role.gate.term.LeaderTerm;
 
 /**
  * Requests a resync of the tables that any copy has quarantined, that is, closed on that server
@@ -58,7 +58,7 @@ public final class QuarantineRecovery {
   /** By table. An entry is forgotten when its table has been out of quarantine for long. */
   private final Map<Integer, CopyHistory> histories = new HashMap<>();
 
-  private final Map<CopyState, ExponentialBackoff> trials = new HashMap<>();
+  private final Map<String, ExponentialBackoff> trials = new HashMap<>();
 
   /** Until a copy has got this far, its quarantine does not show what has been asked for. */
   private Lsn requested = Lsn.ZERO;
@@ -80,7 +80,9 @@ public final class QuarantineRecovery {
 
   public void start(Scope scope) {
     scope.spawnAfterWithRetry(
-        term.inTurn(0), new Retry("reopening closed tables"), unused -> watch());
+        term.controller().spec().startDelay(0),
+        new Retry("reopening closed tables"),
+        unused -> watch());
   }
 
   private void watch() throws Exception {
@@ -89,26 +91,26 @@ public final class QuarantineRecovery {
       histories
           .values()
           .removeIf(each -> now - each.troubledNanos > HISTORY_KEPT.toNanos() && !each.underWay);
-      for (SiteState site : term.controller().sites()) {
-        for (CopyState copy : site.copies()) {
+      for (ClusterSnapshot.Site site : term.controller().snapshot().sites()) {
+        for (ClusterSnapshot.Copy copy : site.copies()) {
           attendTo(site, copy);
         }
       }
     }
   }
 
-  private void attendTo(SiteState site, CopyState copy) throws Exception {
+  private void attendTo(ClusterSnapshot.Site site, ClusterSnapshot.Copy copy) throws Exception {
     Lsn applied = copy.consistent().lsn();
     if (copy.phase() != CopyPhase.FOLLOWING || !applied.covers(requested)) {
       return;
     }
-    Catalog source = site.catalogs().at(applied).source();
+    Catalog source = site.catalogs().at(applied).catalog();
     List<QuarantinedRelation> quarantined =
         copy.quarantined().stream()
             .filter(each -> each.isInForce() && each.closes(applied))
             .toList();
     if (quarantined.stream().allMatch(each -> each.form() == StorageForm.FULL)) {
-      trials.remove(copy);
+      trials.remove(copy.spec().name());
     }
     List<QuarantinedRelation> due = due(copy, quarantined, source);
     if (!due.isEmpty()) {
@@ -121,7 +123,7 @@ public final class QuarantineRecovery {
 
   /** Leaves the tables that capture has closed to capture. */
   private List<QuarantinedRelation> due(
-      CopyState copy, List<QuarantinedRelation> quarantined, Catalog source) {
+      ClusterSnapshot.Copy copy, List<QuarantinedRelation> quarantined, Catalog source) {
     histories.forEach(
         (id, history) -> {
           if (history.underWay && !source.closed().containsKey(id)) {
@@ -130,7 +132,9 @@ public final class QuarantineRecovery {
             history.backoff.tried(history.requestedNanos, System.nanoTime());
           }
         });
-    boolean trialDue = !trials.containsKey(copy) || trials.get(copy).isDue(System.nanoTime());
+    boolean trialDue =
+        !trials.containsKey(copy.spec().name())
+            || trials.get(copy.spec().name()).isDue(System.nanoTime());
     List<QuarantinedRelation> due = new ArrayList<>();
     for (QuarantinedRelation each : quarantined) {
       CopyHistory history = histories.computeIfAbsent(each.id(), id -> new CopyHistory());
@@ -145,7 +149,7 @@ public final class QuarantineRecovery {
   }
 
   private List<QuarantinedRelation> withoutUncreatable(
-      Scope scope, CopyState copy, List<QuarantinedRelation> due) {
+      Scope scope, ClusterSnapshot.Copy copy, List<QuarantinedRelation> due) {
     List<Integer> reduced =
         due.stream()
             .filter(each -> each.form() != StorageForm.FULL)
@@ -159,7 +163,7 @@ public final class QuarantineRecovery {
     if (!sample.isEmpty() && restorable.isEmpty()) {
       trials
           .computeIfAbsent(
-              copy,
+              copy.spec().name(),
               unused ->
                   new ExponentialBackoff(FIRST_TRIAL_PAUSE, LONGEST_TRIAL_PAUSE, System.nanoTime()))
           .tried(started, System.nanoTime());
@@ -170,13 +174,14 @@ public final class QuarantineRecovery {
   }
 
   /** A copy that is busy or down must not hold up the others, and its own publisher reports it. */
-  private Set<Integer> restorable(Scope scope, CopyState copy, Set<Integer> sample) {
-    Replica replica = new Replica(term.config(), copy.copy(), term.controller().setup().queues());
+  private Set<Integer> restorable(Scope scope, ClusterSnapshot.Copy copy, Set<Integer> sample) {
+    Copy configured = term.config().copy(copy.spec().name());
+    Replica replica = new Replica(term.config(), configured, term.setup().queues());
     try {
       Session session = replica.open(scope, "reopen").withNetworkTimeout(TRIAL_TIMEOUT);
-      return CopyMigrator.restorable(session, copy.copy().behindHead(), sample);
+      return CopyMigrator.restorable(session, configured.behindHead(), sample);
     } catch (SQLException | CopyNotBuiltException e) {
-      LOG.debug("could not try to create the closed tables of {}", copy.copy().name(), e);
+      LOG.debug("could not try to create the closed tables of {}", configured.name(), e);
       return Set.of();
     }
   }
@@ -191,7 +196,7 @@ public final class QuarantineRecovery {
       histories.get(each.id()).requestedNanos = System.nanoTime();
     }
     Optional<TableResyncSource> recopying =
-        Source.of(term.config()).tableResyncSource(scope, term.controller().setup().slot());
+        Source.of(term.config()).tableResyncSource(scope, term.setup().slot());
     if (recopying.isEmpty()) {
       return;
     }

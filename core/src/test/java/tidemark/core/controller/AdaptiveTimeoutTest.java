@@ -1,4 +1,4 @@
-package tidemark.node.role.gate.publish;
+package tidemark.core.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,8 +10,8 @@ class AdaptiveTimeoutTest {
 
   @Test
   void growsAfterASlowAnswerAndShrinksAgainWhenAllIsCalm() {
-    AdaptiveTimeout timeout = new AdaptiveTimeout();
-    long now = System.nanoTime();
+    long now = 0;
+    AdaptiveTimeout timeout = new AdaptiveTimeout(now);
     timeout.took(5 * MILLIS, now);
     assertThat(timeout.nanos(now)).isEqualTo(200 * MILLIS);
 

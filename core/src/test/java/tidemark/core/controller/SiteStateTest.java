@@ -1,0 +1,54 @@
+package tidemark.core.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.core.controller.Specs.at;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidemark.core.gate.MaxSkew;
+import tidemark.core.log.Lsn;
+
+/** The limit of in-step mode rests only on what a server is known to hold now. */
+class SiteStateTest {
+  private static final QueueCursors CURSORS = new QueueCursors(List.of(0L), List.of(0L));
+
+  private final Step step = new Step(0);
+
+  @Test
+  void aCopyThatIsAwayOrBeingBuiltGetsNoFurtherThanTheSkew() {
+    SiteState site = site(Specs.singleServer());
+    CopyState copy = site.copies().get(0);
+    connect(copy, 5000);
+    site.published(at(5000), step);
+    assertThat(site.applyLimit(copy).lsn()).isEqualTo(new Lsn(5100));
+
+    copy.failed("no answer", 0);
+    assertThat(site.applyLimit(copy).lsn()).isEqualTo(new Lsn(100));
+
+    // Its workers run on for a moment after the queues have begun to be kept for it at the gate.
+    connect(copy, 2000);
+    copy.beginRebuild(0);
+    copy.pinRetention(at(9000), CURSORS);
+    site.appliedBeyondPublished(at(9000), step);
+    assertThat(site.applyLimit(copy).lsn()).isEqualTo(new Lsn(100));
+  }
+
+  @Test
+  void behindAHeadTheLowerOfTheCopyAndTheSiteCounts() {
+    SiteState site = site(Specs.sharded(1, 1, 2));
+    connect(site.copies().get(0), 5050);
+    connect(site.copies().get(1), 2000);
+    site.published(at(5000), step);
+
+    assertThat(site.applyLimit(site.copies().get(0)).lsn()).isEqualTo(new Lsn(5100));
+    assertThat(site.applyLimit(site.copies().get(1)).lsn()).isEqualTo(new Lsn(2100));
+  }
+
+  private static SiteState site(ClusterSpec.Site site) {
+    return new SiteState(Specs.cluster(site, 1, 1, MaxSkew.ofBytes(100)), site, 0);
+  }
+
+  private static void connect(CopyState copy, long lsn) {
+    copy.connected(new CopyEvent.Connected(copy.name(), at(lsn), CURSORS, Lsn.ZERO, false), 0);
+  }
+}

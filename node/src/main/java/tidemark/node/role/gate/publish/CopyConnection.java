@@ -1,0 +1,172 @@
+package tidemark.node.role.gate.publish;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Invariant;
+import tidemark.core.controller.CopyAction;
+import tidemark.core.controller.CopyEvent;
+import tidemark.core.controller.ShardViews;
+import tidemark.core.publish.PublishProposal;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.CopyNotBuiltException;
+import tidemark.node.io.replica.PromotedException;
+import tidemark.node.io.replica.Replica;
+import tidemark.node.io.replica.collect.OldVersionCollector;
+import tidemark.node.io.replica.ddl.IndexBuilder;
+import tidemark.node.io.replica.ddl.ReaderEviction;
+import tidemark.node.role.gate.term.ClusterSpecs;
+import tidemark.node.role.gate.term.ControllerDriver;
+import tidemark.node.role.gate.term.LeaderTerm;
+
+/**
+ * Carries out the controller's {@link CopyAction}s on one copy. While it is connected, it also
+ * maintains the copy's storage.
+ */
+public final class CopyConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyConnection.class);
+
+  private final LeaderTerm term;
+  private final ControllerDriver controller;
+  private final Site site;
+  private final Copy copy;
+  private final String name;
+  private final Replica replica;
+
+  /** Whether the session that has just failed found no replica in the database. */
+  private volatile boolean foundEmpty;
+
+  public CopyConnection(LeaderTerm term, Site site, Copy copy) {
+    this.term = term;
+    this.site = site;
+    this.copy = copy;
+    name = copy.name();
+    controller = term.controller();
+    replica = new Replica(term.config(), copy, term.setup().queues());
+  }
+
+  /** Its thread starts now, and its work once {@code go} is open. */
+  public void start(Scope scope, CountDownLatch go) {
+    String subject = "publishing on " + name;
+    scope.spawn(
+        subject,
+        () -> {
+          go.await();
+          Retry retry = new Retry(subject, this::failed);
+          while (true) {
+            retry.run(this::runSession);
+          }
+        });
+  }
+
+  private void failed(String reason) {
+    controller.post(
+        foundEmpty ? new CopyEvent.FoundEmpty(name, reason) : new CopyEvent.Failed(name, reason));
+  }
+
+  /** Between sessions, the only action is {@link CopyAction.Connect}. */
+  private void runSession(Scope scope) throws Exception {
+    foundEmpty = false;
+    controller.take(CopyAction.class, name);
+    PublishSession session;
+    try {
+      session = connect(scope);
+    } catch (CopyNotBuiltException e) {
+      foundEmpty = true;
+      throw e;
+    } catch (PromotedException e) {
+      LOG.warn("{}", e.getMessage());
+      controller.post(new CopyEvent.FoundPromoted(name));
+      return;
+    }
+    startMaintenance(scope);
+    CopyEvent.Answer answer;
+    do {
+      answer = run(controller.take(CopyAction.class, name), session);
+      controller.post(answer);
+    } while (!(answer instanceof CopyEvent.Disconnected));
+  }
+
+  private PublishSession connect(Scope scope) throws SQLException, CopyNotBuiltException {
+    PublishSession session =
+        new PublishSession(
+            scope,
+            replica,
+            site,
+            copy.shard().channels(term.setup().channels()),
+            entry ->
+                controller.post(
+                    new CopyEvent.CatalogRead(
+                        name, ClusterSpecs.version(entry, copy.behindHead()))));
+    session.setGateTerm(term.leadership().number());
+    session.showDeferredViews(
+        new ReaderEviction(Database.replica(copy.uri()), term.config().apply().evictAfter()));
+    session.watchQuarantine(
+        relations -> controller.post(new CopyEvent.QuarantineRead(name, relations)));
+    if (copy.behindHead()) {
+      session.keepSchemaMarker(
+          marker ->
+              controller.post(
+                  new CopyEvent.ViewsRead(
+                      name, new ShardViews(marker.name(), marker.fingerprint()))));
+    }
+    PublishSession.Checkpoint first = session.checkpoint(PublishProposal.NONE);
+    controller.post(
+        new CopyEvent.Connected(
+            name, first.consistent(), first.cursors(), session.floor(), session.isCurrent()));
+    return session;
+  }
+
+  private CopyEvent.Answer run(CopyAction action, PublishSession session) throws SQLException {
+    if (action instanceof CopyAction.Publish publish && publish.withCursors()) {
+      PublishSession.Checkpoint checkpoint = session.checkpoint(publish.proposal());
+      return new CopyEvent.Published(
+          name, checkpoint.consistent(), Optional.of(checkpoint.cursors()));
+    } else if (action instanceof CopyAction.Publish publish) {
+      return new CopyEvent.Published(name, session.publish(publish.proposal()), Optional.empty());
+    } else if (action instanceof CopyAction.Reveal reveal) {
+      return new CopyEvent.Revealed(name, session.reveal(reveal.lsn()));
+    } else if (action instanceof CopyAction.Fence fence) {
+      return new CopyEvent.Fenced(name, session.fence(fence.epoch()));
+    } else if (action instanceof CopyAction.MarkCurrent) {
+      session.markCurrent();
+      return new CopyEvent.MarkedCurrent(name);
+    } else if (action instanceof CopyAction.Ping) {
+      session.ping();
+      return new CopyEvent.Pinged(name);
+    }
+    Invariant.check(action instanceof CopyAction.Disconnect, "%s came within a session", action);
+    return new CopyEvent.Disconnected(name);
+  }
+
+  private void startMaintenance(Scope scope) {
+    // After the head's probes, of which there is one for each copy.
+    int task = site.copies().size() + 2 * site.copies().indexOf(copy);
+    Duration later = Scope.SOON.plus(controller.spec().startDelay(task));
+    scope.spawnAfterWithRetry(
+        later,
+        new Retry("collecting old rows on " + name),
+        inner ->
+            new OldVersionCollector(inner, replica, term.config().apply().compactWithin())
+                .run(this::horizons));
+    scope.spawnAfterWithRetry(
+        later,
+        new Retry("building indexes on " + name),
+        inner -> new IndexBuilder(inner, replica).run());
+  }
+
+  private OldVersionCollector.Bounds horizons() {
+    return controller.ask(
+        state ->
+            new OldVersionCollector.Bounds(
+                state.rowVersionHorizon(site.name()),
+                state.movedRowHorizon(site.name(), System.nanoTime())));
+  }
+}

@@ -1,0 +1,159 @@
+package tidemark.node.role.gate.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.Optional;
+import tidemark.core.controller.HeadAction;
+import tidemark.core.controller.HeadEvent;
+import tidemark.core.controller.ProbeCopy;
+import tidemark.core.log.TimedLsn;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.replica.head.HeadLayout;
+import tidemark.node.io.replica.head.HeadSession;
+import tidemark.node.io.replica.head.ProbeSession;
+import tidemark.node.io.replica.head.SchemaMarker;
+import tidemark.node.role.gate.term.ClusterSpecs;
+import tidemark.node.role.gate.term.ControllerDriver;
+import tidemark.node.role.gate.term.LeaderTerm;
+
+/**
+ * Carries out the controller's {@link HeadAction}s on whichever head of a site is to be the active
+ * one, and its probes through that head.
+ */
+public final class HeadConnection {
+  /**
+   * The head that was activated last, and its epoch. It is stored before the head is activated, so
+   * no head has a later epoch.
+   */
+  record ActiveHeadRecord(int head, long epoch) {}
+
+  private final LeaderTerm term;
+  private final ControllerDriver controller;
+  private final Site site;
+  private final String name;
+  private final HeadLayout layout;
+  private final String recordPath;
+
+  public HeadConnection(LeaderTerm term, Site site) {
+    this.term = term;
+    this.site = site;
+    name = site.name();
+    controller = term.controller();
+    Setup setup = term.setup();
+    layout =
+        new HeadLayout(
+            site, setup.plan(), setup.id(), setup.queues(), term.config().apply().evictAfter());
+    recordPath = "/turns/" + HexFormat.of().formatHex(name.getBytes(UTF_8));
+  }
+
+  public void start(Scope scope) {
+    scope.spawnWithRetry(
+        new Retry(
+            "the head of " + name, reason -> controller.post(new HeadEvent.Failed(name, reason))),
+        this::runSession);
+    for (int head = 0; site.heads().size() > 1 && head < site.heads().size(); head++) {
+      new SpareHeadConnection(controller, layout, head).start(scope);
+    }
+  }
+
+  /** A session begins with {@link HeadAction.ReadRecord} and {@link HeadAction.Connect}. */
+  private void runSession(Scope scope) throws Exception {
+    controller.take(HeadAction.class, name);
+    ZooKeeperSession.Versioned<ActiveHeadRecord> recorded =
+        term.zooKeeper()
+            .readOrCreate(recordPath, new ActiveHeadRecord(0, 0), ActiveHeadRecord.class);
+    controller.post(
+        new HeadEvent.RecordRead(name, recorded.value().head(), recorded.value().epoch()));
+
+    HeadAction.Connect connect = (HeadAction.Connect) controller.take(HeadAction.class, name);
+    DatabaseUri head = site.heads().get(connect.head());
+    HeadSession session = new HeadSession(scope, head, layout);
+    long token = term.leadership().nextEpoch();
+    Optional<TimedLsn> resumedAt = session.resume(connect.recordedEpoch(), token);
+    controller.post(
+        new HeadEvent.Connected(
+            name, token, resumedAt, session.copiesRead().stream().map(Copy::name).toList()));
+
+    while (true) {
+      HeadAction action = controller.take(HeadAction.class, name);
+      if (action instanceof HeadAction.Activate activate) {
+        term.leadership()
+            .replace(
+                recordPath,
+                recorded.version(),
+                new ActiveHeadRecord(activate.head(), activate.epoch()));
+        controller.post(new HeadEvent.Activated(name, session.activate(activate.epoch())));
+      } else if (action instanceof HeadAction.StartProbes) {
+        startProbes(scope, head, token);
+        controller.post(new HeadEvent.Done(name));
+      } else {
+        controller.post(run(action, session));
+      }
+    }
+  }
+
+  private HeadEvent run(HeadAction action, HeadSession session) throws SQLException, IOException {
+    if (action instanceof HeadAction.Publish publish) {
+      return new HeadEvent.Published(name, session.publish(publish.lsn()));
+    } else if (action instanceof HeadAction.PrepareSchema prepare) {
+      session.setPublished(ClusterSpecs.entry(prepare.published()));
+      boolean finished = session.prepareAllButLastStep(ClusterSpecs.entry(prepare.target()));
+      return new HeadEvent.Migrated(name, finished, session.quarantined());
+    } else if (action instanceof HeadAction.FinishSchema finish) {
+      boolean finished =
+          session.followAndPublish(ClusterSpecs.entry(finish.target()), finish.next());
+      return new HeadEvent.Migrated(name, finished, session.quarantined());
+    } else if (action instanceof HeadAction.Serve serve && serve.untilNanos().isPresent()) {
+      session.serveUntil(serve.untilNanos().getAsLong());
+    } else if (action instanceof HeadAction.Serve) {
+      session.serve();
+    } else if (action instanceof HeadAction.Refuse) {
+      session.refuseReaders();
+    } else if (action instanceof HeadAction.ReadFrom read) {
+      session.readFrom(
+          term.config().copy(read.copy()),
+          read.views().map(views -> new SchemaMarker(views.marker(), views.fingerprint())));
+    } else if (action instanceof HeadAction.EndHungReaders hung) {
+      session.endHungReaders(hung.shard(), hung.fromNanos(), hung.toNanos());
+    } else {
+      throw new IOException(((HeadAction.Abandon) action).reason());
+    }
+    return new HeadEvent.Done(name);
+  }
+
+  private void startProbes(Scope scope, DatabaseUri head, long token) {
+    for (int i = 0; i < site.copies().size(); i++) {
+      int number = i;
+      Copy copy = site.copies().get(number);
+      scope.spawnAfterWithRetry(
+          controller.spec().startDelay(number),
+          new Retry("probing " + copy.name()),
+          inner -> keepProbing(new ProbeSession(inner, head, copy, number), copy.name(), token));
+    }
+  }
+
+  private void keepProbing(ProbeSession session, String copy, long token)
+      throws SQLException, InterruptedException {
+    controller.post(new HeadEvent.ProbeConnected(name, token, copy));
+    while (true) {
+      ProbeCopy probe = controller.take(ProbeCopy.class, copy);
+      if (probe.token() == token) {
+        boolean answered = false;
+        try {
+          answered = session.ask();
+        } finally {
+          controller.post(new HeadEvent.ProbeEnded(name, token, copy, answered));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package tidemark.node.role.gate.publish;
+
+import java.sql.SQLException;
+import tidemark.core.controller.MaintainSpareHead;
+import tidemark.core.controller.SpareHeadEvent;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.head.HeadLayout;
+import tidemark.node.io.replica.head.HeadSession;
+import tidemark.node.role.gate.term.ClusterSpecs;
+import tidemark.node.role.gate.term.ControllerDriver;
+
+/** Carries out the controller's {@link MaintainSpareHead} actions on one head. */
+final class SpareHeadConnection {
+  private final ControllerDriver controller;
+  private final HeadLayout layout;
+  private final String site;
+  private final int head;
+  private final DatabaseUri uri;
+
+  SpareHeadConnection(ControllerDriver controller, HeadLayout layout, int head) {
+    this.controller = controller;
+    this.layout = layout;
+    this.head = head;
+    site = layout.site().name();
+    uri = layout.site().heads().get(head);
+  }
+
+  void start(Scope scope) {
+    scope.spawnWithRetry(
+        new Retry(
+            "the spare head " + uri,
+            reason -> controller.post(new SpareHeadEvent.Failed(site, head, reason))),
+        this::runSession);
+  }
+
+  private void runSession(Scope scope) throws SQLException, InterruptedException {
+    HeadSession session = new HeadSession(scope, uri, layout);
+    controller.post(new SpareHeadEvent.Connected(site, head));
+    for (long toldEpoch = 0; ; ) {
+      MaintainSpareHead action =
+          controller.take(MaintainSpareHead.class, ControllerDriver.headName(site, head));
+      if (action.activeEpoch() != toldEpoch) {
+        session.standBy(action.activeEpoch());
+        toldEpoch = action.activeEpoch();
+      }
+      session.ping();
+      boolean hasTarget = action.schema().isPresent() && follow(action.schema().get(), session);
+      controller.post(new SpareHeadEvent.Maintained(site, head, hasTarget, session.quarantined()));
+    }
+  }
+
+  private static boolean follow(MaintainSpareHead.Schema schema, HeadSession session)
+      throws SQLException {
+    session.setPublished(ClusterSpecs.entry(schema.published()));
+    CatalogVersions.Entry target = ClusterSpecs.entry(schema.target());
+    return target.since().equals(schema.published().since())
+        ? session.follow(target)
+        : session.prepare(target);
+  }
+}

@@ -1,0 +1,81 @@
+package tidemark.node.role.gate.rebuild;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import tidemark.core.controller.RebuildAction;
+import tidemark.core.controller.RebuildEvent;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.SchemaHistory;
+import tidemark.node.io.queue.QueueReader;
+import tidemark.node.role.gate.term.ControllerDriver;
+import tidemark.node.role.gate.term.LeaderTerm;
+
+/** Carries out the controller's {@link RebuildAction}s for one copy. */
+public final class RebuildRunner {
+  private final LeaderTerm term;
+  private final ControllerDriver controller;
+  private final Copy copy;
+  private final RebuildProgress progress;
+  private final CopyRebuild rebuild;
+
+  public RebuildRunner(LeaderTerm term, Copy copy, RebuildProgress progress) {
+    this.term = term;
+    this.copy = copy;
+    this.progress = progress;
+    controller = term.controller();
+    rebuild =
+        new CopyRebuild(
+            term.config(), new SchemaHistory(term.zooKeeper(), term.setup()), term.leadership());
+  }
+
+  public void start(Scope scope) {
+    scope.spawnAfterWithRetry(
+        controller.spec().startDelay(0),
+        new Retry(
+            "building " + copy.name(),
+            reason -> controller.post(new RebuildEvent.Failed(copy.name(), reason))),
+        unused -> keepRunning());
+  }
+
+  private void keepRunning() throws Exception {
+    while (true) {
+      RebuildAction action = controller.take(RebuildAction.class, copy.name());
+      AtomicReference<RebuildEvent> answer = new AtomicReference<>();
+      try (Scope scope = new Scope()) {
+        scope.runInterruptibly("build", () -> answer.set(run(action, scope)));
+      }
+      controller.post(answer.get());
+    }
+  }
+
+  private RebuildEvent run(RebuildAction action, Scope scope) throws Exception {
+    if (action instanceof RebuildAction.ReadFirstFrames) {
+      List<Long> first = new ArrayList<>();
+      for (int channel : copy.shard().channels(term.setup().channels())) {
+        first.add(QueueReader.firstFrame(term.zooKeeper(), channel));
+      }
+      return new RebuildEvent.FirstFramesRead(copy.name(), first);
+    } else if (action instanceof RebuildAction.CreatePlaceholders) {
+      rebuild.createPlaceholders(scope, copy);
+      return new RebuildEvent.PlaceholdersCreated(copy.name());
+    } else if (action instanceof RebuildAction.FromPeer fromPeer) {
+      rebuild.fromPeer(
+          scope,
+          copy,
+          term.config().copy(fromPeer.peer()),
+          progress.track(scope, List.of(copy.name()), "a peer"));
+    } else {
+      List<String> names = ((RebuildAction.FromSource) action).copies();
+      List<Copy> copies = names.stream().map(term.config()::copy).toList();
+      rebuild.fromSource(
+          scope,
+          copies,
+          new RetentionPin(term, copies),
+          progress.track(scope, names, "the source"));
+    }
+    return new RebuildEvent.Finished(copy.name());
+  }
+}
