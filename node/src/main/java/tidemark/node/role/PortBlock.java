@@ -6,6 +6,8 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
@@ -18,7 +20,7 @@ import tidemark.node.base.config.ConfigException;
  * Seven consecutive loopback ports that no other Tidemark process on this machine will pick.
  *
  * <p>A server must find its port free when it starts, and again when it restarts. So blocks lie
- * below the range from which the system numbers outgoing connections, and a block is claimed by
+ * outside the range from which the system numbers outgoing connections, and a block is claimed by
  * listening on the port before it, which serves nothing else. The claim ends with this process, and
  * works between users.
  */
@@ -26,6 +28,10 @@ public final class PortBlock implements AutoCloseable {
   static final String LOOPBACK = "127.0.0.1";
 
   private static final int SIZE = 8;
+  private static final int DEFAULT_FIRST = 20000;
+  private static final int DEFAULT_LAST = 31999;
+  private static final int FEWEST_PORTS = 1000;
+  private static final Path EPHEMERAL_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final Pattern RANGE = Pattern.compile("([1-9]\\d{0,4})-([1-9]\\d{0,4})");
 
   private final ServerSocket claim;
@@ -36,7 +42,8 @@ public final class PortBlock implements AutoCloseable {
 
   /** Picks a free block at random, within {@code $TIDEMARK_PORTS}. */
   public static PortBlock claim() {
-    String range = System.getenv().getOrDefault("TIDEMARK_PORTS", "20000-31999");
+    String range =
+        Optional.ofNullable(System.getenv("TIDEMARK_PORTS")).orElseGet(PortBlock::defaultRange);
     Matcher ends = RANGE.matcher(range);
     if (!ends.matches() || Integer.parseInt(ends.group(2)) > 65535) {
       throw new ConfigException(
@@ -57,6 +64,28 @@ public final class PortBlock implements AutoCloseable {
     }
     throw new ProblemException(
         "no free ports", "All of " + range + " are taken.", "Set TIDEMARK_PORTS to another range.");
+  }
+
+  private static String defaultRange() {
+    try {
+      String[] ends = Files.readAllLines(EPHEMERAL_RANGE).get(0).trim().split("\\s+");
+      return rangeOutside(Integer.parseInt(ends[0]), Integer.parseInt(ends[1]));
+    } catch (IOException notLinux) {
+      return DEFAULT_FIRST + "-" + DEFAULT_LAST;
+    }
+  }
+
+  /** The default range, unless outgoing connections use it and there is room elsewhere. */
+  static String rangeOutside(int firstEphemeral, int lastEphemeral) {
+    if (firstEphemeral <= DEFAULT_LAST && lastEphemeral >= DEFAULT_FIRST) {
+      int firstBelow = Math.max(1024, firstEphemeral - (DEFAULT_LAST - DEFAULT_FIRST + 1));
+      if (firstEphemeral - firstBelow >= FEWEST_PORTS) {
+        return firstBelow + "-" + (firstEphemeral - 1);
+      } else if (65535 - lastEphemeral >= FEWEST_PORTS) {
+        return (lastEphemeral + 1) + "-65535";
+      }
+    }
+    return DEFAULT_FIRST + "-" + DEFAULT_LAST;
   }
 
   public int first() {
