@@ -15,10 +15,10 @@ lets the journal be deleted up to there. Reading BookKeeper's source code showed
 | Defect | Fixed by | Test that fails without the fix |
 |---|---|---|
 | **A checkpoint that follows a failed one succeeds** if nothing new has come in, since it looks only at the other half of the cache. The journal is released, and the entries are in memory alone. Shutting down makes just such a pair | `WriteFailureLatch`: after one failed write no other is tried | `FullDiskTest` (the whole ledger is gone), `PatchedLedgerStorageTest` |
-| After a write that failed half way, the entry log's position is wrong, and later entries get wrong addresses. Compaction can cause that too | The same latch, on the entry log | None; found by reading |
+| After a write that failed half way, the entry log's position is wrong, and later entries get wrong addresses. Compaction can cause that too | The same latch, on the entry log | `PatchedLedgerStorageTest` shows the latch. The wrong offsets were found by reading |
 | The journal has no checksums and is extended ahead, so a record that was cut short is replayed with zeros for its end. It was never acknowledged, but a ledger's recovery cannot get past it | `PatchedLedgerStorage` checks the entry's own checksum on replay | `FullDiskTest` ("Entry digest does not match") |
 | **A thread that stalls while adding to the cache**, for as long as a checkpoint takes, leaves an index entry that points at a cache buffer which is then reused. The checkpoint after next stores those bytes in place of the good entry | `LockedWriteCache` | `PatchedLedgerStorageTest` ("Found entry 3, should have found entry 1") |
-| A journal record that is cut short inside a new ledger's master key is replayed with a wrong key. The bookie then permanently refuses to write or fence that ledger, or fails at every start if its index has the true key | `JournalKeys` completes the record before the replay, which is possible because all our ledgers have the same key | `TornKeyTest` (unauthorized access; a node that stops) |
+| A journal record that is cut short inside a new ledger's master key is replayed with a wrong key. The bookie then permanently refuses to write or fence that ledger, or fails at every start if its index has the true key | `JournalKeys` completes the record before the replay, which is possible because all our ledgers have the same key | `EmbeddedBookieTest` (unauthorized access; a node that stops) |
 
 The first fits the lost frames and the fourth the unreadable one, which a client sees as "Error while reading ledger". The disks of
 those two incidents were not kept, so that is a match of symptoms.

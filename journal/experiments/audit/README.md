@@ -1,4 +1,4 @@
-# The independent check
+# The black-box fault test
 
 What produced [docs/promises.md](../../../docs/promises.md) and [docs/faults.md](../../../docs/faults.md). It is not part of the build. It was written
 from the documents alone, and shares no code with Tidemark or the lab's checker. It needs Linux, root, `psql`, `openssl`, Python 3, a user `postgres` and,

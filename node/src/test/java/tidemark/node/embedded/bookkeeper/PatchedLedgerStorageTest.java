@@ -9,12 +9,18 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.DuplicatedByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.File;
+import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
+import java.util.zip.CRC32C;
+import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.CheckpointSource;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.storage.EntryLogger;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.util.DiskChecker;
 import org.junit.jupiter.api.Test;
@@ -81,6 +87,84 @@ class PatchedLedgerStorageTest {
     storage.close();
   }
 
+  /** Compaction writes to the entry log directly, and not through a checkpoint. */
+  @Test
+  void theEntryLogTakesNothingAfterAFailedWrite(@TempDir Path folder) throws Exception {
+    PatchedLedgerStorage storage = open(folder);
+    Method getter = SingleDirectoryDbLedgerStorage.class.getDeclaredMethod("getEntryLogger");
+    getter.setAccessible(true);
+    EntryLogger entryLog = (EntryLogger) getter.invoke(storage.getLedgerStorageList().get(0));
+    Files.move(folder.resolve("current"), folder.resolve("away"));
+    assertThatIOException().isThrownBy(() -> entryLog.addEntry(LEDGER, entry(0)));
+    Files.move(folder.resolve("away"), folder.resolve("current"));
+
+    assertThatIOException().isThrownBy(() -> entryLog.addEntry(LEDGER, entry(1)));
+    assertThatIOException().isThrownBy(storage::check);
+    storage.close();
+  }
+
+  @Test
+  void aReplayDropsAnEntryWhoseEndWasNeverWritten(@TempDir Path folder) throws Exception {
+    PatchedLedgerStorage storage = openForReplay(folder);
+    ByteBuf torn = checksummedEntry(1);
+    torn.setZero(torn.writerIndex() - 4, 4);
+
+    storage.addEntry(checksummedEntry(0));
+    storage.addEntry(torn);
+    storage.start();
+
+    assertThat(storage.entryExists(LEDGER, 0)).isTrue();
+    assertThat(storage.entryExists(LEDGER, 1)).isFalse();
+    storage.close();
+  }
+
+  @Test
+  void aLedgerInLimboFailsAReadOfAMissingEntryInAWayThatClientsKnow(@TempDir Path folder)
+      throws Exception {
+    PatchedLedgerStorage storage = open(folder);
+    storage.addEntry(entry(0));
+    storage.setLimboState(LEDGER);
+
+    assertThatIOException()
+        .isThrownBy(() -> storage.getEntry(LEDGER, 1))
+        .isNotInstanceOf(Bookie.NoEntryException.class);
+    storage.close();
+  }
+
+  @Test
+  void aLedgerInLimboTakesEntriesUnlessItIsFenced(@TempDir Path folder) throws Exception {
+    PatchedLedgerStorage storage = open(folder);
+    storage.setLimboState(LEDGER);
+    assertThat(storage.isFenced(LEDGER)).isFalse();
+
+    storage.setFenced(LEDGER);
+    assertThat(storage.isFenced(LEDGER)).isTrue();
+    storage.close();
+  }
+
+  @Test
+  void aReadThatIsStillRunningOutlivesTheShutdownOfAFailingBookie(@TempDir Path folder)
+      throws Exception {
+    PatchedLedgerStorage storage = open(folder);
+    storage.addEntry(entry(0));
+    storage.flush();
+
+    storage.shutdown();
+
+    assertThat(ByteBufUtil.getBytes(storage.getEntry(LEDGER, 0)))
+        .isEqualTo(ByteBufUtil.getBytes(entry(0)));
+    storage.close();
+  }
+
+  private static ByteBuf checksummedEntry(long id) {
+    ByteBuf header = Unpooled.buffer().writeLong(LEDGER).writeLong(id).writeLong(-1).writeLong(8);
+    byte[] payload = {1, 2, 3, 4, 5, 6, 7, 8};
+    CRC32C checksum = new CRC32C();
+    checksum.update(header.nioBuffer());
+    checksum.update(payload);
+    return header.writeInt((int) checksum.getValue()).writeBytes(payload);
+  }
+
   /** While it is being copied into the cache, the other thread runs as far as it can. */
   @SuppressWarnings("deprecation") // The one wrapper that can be extended.
   private static ByteBuf stallingIn(ByteBuf entry, Thread other) {
@@ -105,7 +189,13 @@ class PatchedLedgerStorageTest {
     return Unpooled.buffer().writeLong(LEDGER).writeLong(id).writeLong(id - 1).writeZero(40);
   }
 
-  private static PatchedLedgerStorage open(Path folder) throws Exception {
+  private static PatchedLedgerStorage open(Path folder) throws IOException {
+    PatchedLedgerStorage storage = openForReplay(folder);
+    storage.start();
+    return storage;
+  }
+
+  private static PatchedLedgerStorage openForReplay(Path folder) throws IOException {
     Files.createDirectories(folder.resolve("current"));
     ServerConfiguration settings = new ServerConfiguration().setBookieId("test");
     settings.setLedgerDirNames(new String[] {folder.toString()});
@@ -118,7 +208,6 @@ class PatchedLedgerStorageTest {
     PatchedLedgerStorage storage = new PatchedLedgerStorage();
     storage.open(settings, null, folders, ByteBufAllocator.DEFAULT);
     storage.setCheckpointSource(CheckpointSource.DEFAULT);
-    storage.start();
     storage.setMasterKey(LEDGER, new byte[0]);
     return storage;
   }

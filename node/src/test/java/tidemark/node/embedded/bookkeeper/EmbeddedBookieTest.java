@@ -1,16 +1,22 @@
 package tidemark.node.embedded.bookkeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.collect.Sets;
+import com.google.common.net.InetAddresses;
 import io.netty.buffer.Unpooled;
 import java.io.File;
 import java.io.RandomAccessFile;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
@@ -24,27 +30,72 @@ import org.apache.bookkeeper.meta.NullMetadataBookieDriver;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.LongVersion;
 import org.apache.bookkeeper.versioning.Versioned;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.queue.LedgerClient;
 
-/**
- * The journal ends inside a new ledger's key, and the rest of the file is the zeros ahead of it.
- */
-class TornKeyTest {
+@Timeout(120)
+class EmbeddedBookieTest {
   private static final long LEDGER = 7;
 
   private static Optional<Versioned<byte[]>> cookie = Optional.empty();
 
   @TempDir private Path folder;
 
+  private int port;
+
+  @BeforeEach
+  void forgetTheLastBookie() {
+    cookie = Optional.empty();
+  }
+
+  @Test
+  void thePortOpensOnlyOnceTheBookieHasStarted() throws Exception {
+    try (Scope scope = new Scope()) {
+      EmbeddedBookie server = open(scope);
+      assertThatIOException()
+          .isThrownBy(() -> new Socket(InetAddresses.forString("127.0.0.1"), port).close());
+
+      server.start(LedgerClient.key());
+      new Socket(InetAddresses.forString("127.0.0.1"), port).close();
+    }
+  }
+
+  /** A thread that was left over could discard the journal of the next bookie in this process. */
+  @Test
+  void aBookieThatFailsToStartLeavesNoThreadBehind() throws Exception {
+    try (Scope scope = new Scope()) {
+      Bookie bookie = start(scope);
+      add(bookie, LEDGER);
+      bookie.getLedgerStorage().flush();
+    }
+    try (var journals = Files.newDirectoryStream(folder.resolve("journal/current"), "*.txn")) {
+      for (Path journal : journals) {
+        Files.delete(journal);
+      }
+    }
+    Set<Thread> before = Thread.getAllStackTraces().keySet();
+    try (Scope scope = new Scope()) {
+      assertThatIOException().isThrownBy(() -> start(scope));
+    }
+
+    for (Thread thread : Sets.difference(Thread.getAllStackTraces().keySet(), before)) {
+      thread.join(10_000);
+      assertThat(thread.isAlive()).as(thread.getName()).isFalse();
+    }
+  }
+
+  /**
+   * The journal ends inside a new ledger's key, and the rest of the file is the zeros ahead of it.
+   */
   @ParameterizedTest
   @CsvSource({"0, false", "12, false", "12, true"})
-  void theNodeStartsAndTakesTheLedgersEntries(int keyBytesWritten, boolean indexed)
-      throws Exception {
-    cookie = Optional.empty();
+  void aTornMasterKeyIsRepaired(int keyBytesWritten, boolean indexed) throws Exception {
     try (Scope scope = new Scope()) {
       Bookie bookie = start(scope);
       if (indexed) {
@@ -93,21 +144,26 @@ class TornKeyTest {
   }
 
   private Bookie start(Scope scope) throws Exception {
+    EmbeddedBookie server = open(scope);
+    server.start(LedgerClient.key());
+    return server.bookie();
+  }
+
+  private EmbeddedBookie open(Scope scope) throws Exception {
     MetadataDrivers.registerBookieDriver("standalone", Standalone.class, true);
     ServerConfiguration settings = new ServerConfiguration().setBookieId("test");
     settings.setMetadataServiceUri("standalone://none/ledgers");
     try (ServerSocket free = new ServerSocket(0)) {
-      settings.setAdvertisedAddress("127.0.0.1").setBookiePort(free.getLocalPort());
+      port = free.getLocalPort();
     }
+    settings.setAdvertisedAddress("127.0.0.1").setBookiePort(port);
     settings.setAllowLoopback(true).setListeningInterface("default");
     settings.setDiskUsageThreshold(0.999f).setDiskUsageWarnThreshold(0.999f);
     settings.setJournalDirName(folder.resolve("journal").toString());
     settings.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
     settings.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 2);
     settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 2);
-    EmbeddedBookie server = new EmbeddedBookie(scope, settings);
-    server.start(LedgerClient.key());
-    return server.bookie();
+    return new EmbeddedBookie(scope, settings);
   }
 
   /** Stands in for coordination, of which a node on its own needs only its cookie back. */
