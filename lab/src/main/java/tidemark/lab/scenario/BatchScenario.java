@@ -88,11 +88,21 @@ final class BatchScenario {
     findings.atMost("worst lag after its commit", worst / 1000, 10, "s");
   }
 
+  private static void awaitMidStream(ScenarioRun run, Runnable whileOpen) {
+    keepingBatchesOpen(
+        run,
+        () -> {
+          run.await("chunks to be staged", () -> run.servers().stagedBytes() > 0);
+          run.event("the batch's first chunks are staged");
+          whileOpen.run();
+        });
+  }
+
   /**
    * If a slow machine is not done in time, the load stops, which keeps the batch open. That is seen
    * to on a thread of its own, since there each look at the replica can take seconds.
    */
-  private static void awaitMidStream(ScenarioRun run, Runnable whileOpen) {
+  private static void keepingBatchesOpen(ScenarioRun run, Runnable whileOpen) {
     Batch batch = run.scale().batch();
     double late = batch.at() + 0.6 * batch.open() - (double) run.scale().warmUp().toSeconds();
     CompletableFuture<Boolean> isLate = new CompletableFuture<>();
@@ -106,8 +116,6 @@ final class BatchScenario {
                   }
                 },
                 task -> new Thread(task).start());
-    run.await("chunks to be staged", () -> run.servers().stagedBytes() > 0);
-    run.event("the batch's first chunks are staged");
     whileOpen.run();
     isLate.complete(false);
     held.join();
@@ -170,17 +178,20 @@ final class BatchScenario {
 
   private static void leftovers(ScenarioRun run) {
     Database replica = run.servers().replica();
-    long streams = 0;
-    while (IntStream.range(0, 3).anyMatch(run.source()::isBatchPending)) {
-      String now = replica.value("SELECT count(DISTINCT stream) FROM tidemark_data.stage");
-      streams = Math.max(streams, Long.parseLong(now));
-      Wait.sleep(Duration.ofMillis(100));
-    }
+    String streams = "SELECT count(DISTINCT stream) FROM tidemark_data.stage";
+    keepingBatchesOpen(
+        run,
+        () -> {
+          run.await("all three to be staged at once", () -> replica.value(streams).equals("3"));
+          boolean open = IntStream.range(0, 3).anyMatch(run.source()::isBatchPending);
+          run.sheet().proof("all three were staged at once", open, "before the last had ended");
+        });
+    run.await(
+        "the batches' end", () -> IntStream.range(0, 3).noneMatch(run.source()::isBatchPending));
     double ended = run.event("two have committed, one after a rollback, and the third has aborted");
     for (int batch = 0; batch < 3; batch++) {
       run.awaitLsn(run.awaitBatchEnd(batch));
     }
-    run.sheet().proof("all three were staged at once", streams == 3, streams + " were");
     run.await("the stage to be emptied", () -> run.servers().stagedBytes() == 0);
     run.sheet().figure("lag is under 1 s again after", run.recover(ended), "s");
   }
