@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.commands.Tables.withTables;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Commands.json;
+import static tidemark.it.fixture.Replication.eventually;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -31,7 +32,7 @@ class CheckAndPlanTest {
         UNION ALL SELECT oid::regproc::text FROM pg_proc WHERE oid >= 16384
         UNION ALL SELECT evtname FROM pg_event_trigger
         UNION ALL SELECT pubname || ' ' || tablename FROM pg_publication_tables
-        UNION ALL SELECT slot_name FROM pg_replication_slots WHERE database = current_database() AND NOT temporary) found(name)
+        UNION ALL SELECT slot_name FROM pg_replication_slots WHERE database = current_database()) found(name)
       ORDER BY 1
       """;
 
@@ -107,7 +108,9 @@ class CheckAndPlanTest {
   /** A slot has to be made in a transaction of its own. */
   private static void assertPredicted(JsonNode script, Database trial, Database real) {
     trial.execute(script.get("sql").asText().split("(?=SELECT pg_create_logical)"));
-    assertThat(trial.rows(OBJECTS)).isNotEmpty().isEqualTo(real.rows(OBJECTS));
+    // On a busy server a first start has a backlog, whose decoders hold temporary slots for a
+    // while.
+    eventually(() -> assertThat(trial.rows(OBJECTS)).isNotEmpty().isEqualTo(real.rows(OBJECTS)));
     trial.execute(
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
             + " WHERE database = current_database()");
