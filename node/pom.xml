@@ -192,6 +192,18 @@
     </dependency>
   </dependencies>
 
+  <build>
+    <plugins>
+      <!-- Some of these tests change what is global to a JVM, so they run side by side in several. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.125C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+
   <profiles>
     <!-- The release archive, target/tidemark-VERSION.tar.gz. The launcher's own builds do without. -->
     <profile>

@@ -14,6 +14,7 @@ import org.apache.bookkeeper.client.LedgerHandle;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import tidemark.it.fixture.Tools;
 
 /**
  * The only queue node's writes fail half way, with no warning from the disk's free space. A limit
@@ -30,6 +31,7 @@ class FullDiskTest {
 
   @Test
   void nothingAcknowledgedIsLostAndTheNodeResumesByItself() throws Exception {
+    Tools.require("prlimit");
     try (LoadedCluster run = new LoadedCluster("coordination+capture+gate+apply,queue", "32MB");
         LedgerListing listing = new LedgerListing(run.config())) {
       Written first = writeUntilTheDiskIsFull(run, listing);

@@ -16,11 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-@Isolated("it counts this JVM's child processes")
 class PostgresTest {
   @ParameterizedTest
   @EnumSource(Postgres.Version.class)
@@ -66,18 +64,20 @@ class PostgresTest {
   @Test
   void aPausedServerAnswersNothingAndIsStillCleanedUp() throws SQLException {
     Path folder;
-    List<ProcessHandle> before = ProcessHandle.current().descendants().toList();
     List<ProcessHandle> started;
     try (Postgres server = Postgres.start();
         Connection connection = server.database("postgres").connect()) {
       folder = server.dataFolder().getParent();
-      // The servers that other tests share are still there, and fork whenever they like.
+      // Other tests' processes are our children too. The server and its sweeper name the folder.
       started =
           ProcessHandle.current()
               .children()
-              .filter(child -> !before.contains(child))
+              .filter(child -> child.info().commandLine().orElse("").contains(folder.toString()))
               .flatMap(child -> Stream.concat(Stream.of(child), child.descendants()))
               .toList();
+      assertThat(started)
+          .anyMatch(each -> each.info().commandLine().orElse("").contains("sweeper"))
+          .anyMatch(each -> each.info().command().orElse("").endsWith("/postgres"));
       server.pause();
       assertThat(connection.isValid(1)).isFalse();
       server.resume();
@@ -86,6 +86,18 @@ class PostgresTest {
     }
     assertThat(folder).doesNotExist();
     assertThat(started).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+  }
+
+  /** Both are copies of one template, and Tidemark tells clusters apart by this number. */
+  @ParameterizedTest
+  @EnumSource(Postgres.Version.class)
+  void everyServerHasItsOwnSystemIdentifier(Postgres.Version version) {
+    String identifier = "SELECT system_identifier FROM pg_control_system()";
+    try (Postgres first = Postgres.start(version, Map.of());
+        Postgres second = Postgres.start(version, Map.of())) {
+      assertThat(first.database("postgres").value(identifier))
+          .isNotEqualTo(second.database("postgres").value(identifier));
+    }
   }
 
   @Test

@@ -9,38 +9,42 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import org.junit.jupiter.api.parallel.Isolated;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.StartsEarly;
 
-@Isolated
+@StartsEarly
 class ScenarioTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final long SEED = Long.getLong("scenario.seed", 1);
   private static final String ONLY = System.getProperty("scenario.only", ".*");
 
-  /** A small run mostly waits, so even two cores have room for two, or for one with shards. */
-  private static final int AT_ONCE = Math.max(2, CORES / 2);
+  /**
+   * JUnit's threads help with a class only when no other class is left to start. These threads play
+   * the long scenarios before then, so that the suite ends on the short ones.
+   */
+  private static final int HEAD_START_THREADS = CORES / 8;
 
-  private static final ExecutorService RUNS = Executors.newFixedThreadPool(AT_ONCE);
-  private static final Semaphore ROOM = new Semaphore(AT_ONCE, true);
+  private static final ExecutorService HEAD_START =
+      Executors.newFixedThreadPool(Math.max(1, HEAD_START_THREADS));
 
   private record Played(ScenarioReport report, String output) {}
 
   @AfterAll
   static void endRuns() {
-    RUNS.shutdownNow();
+    HEAD_START.shutdownNow();
   }
 
   /** A big machine plays every variant from both sources; a small one takes them in turn. */
+  @SideBySide
   @TestFactory
   List<DynamicTest> everyVariantKeepsThePromises() {
     List<DynamicTest> tests = new ArrayList<>();
@@ -57,18 +61,24 @@ class ScenarioTest {
           if (!(scenario + "/" + variant.name()).matches(ONLY)) {
             continue;
           }
-          var run =
-              CompletableFuture.supplyAsync(() -> playInTurn(scenario, variant, source), RUNS);
+          FutureTask<Played> run = new FutureTask<>(() -> playAndPrint(scenario, variant, source));
+          if (HEAD_START_THREADS > 0) {
+            HEAD_START.execute(run);
+          }
           tests.add(
               dynamicTest(
                   "%s/%s from %s".formatted(scenario, variant.name(), source),
-                  () -> assertThat(run.join().report().passed()).as(run.join().output()).isTrue()));
+                  () -> {
+                    run.run(); // It does nothing if another thread came first.
+                    assertThat(run.get().report().passed()).as(run.get().output()).isTrue();
+                  }));
         }
       }
     }
     return tests;
   }
 
+  @SideBySide
   @Test
   void aRunFailsWhenTheReplicaIsWrongOrDoesNotWait() {
     Variant sabotage =
@@ -95,20 +105,15 @@ class ScenarioTest {
             "P1-P3, every read is whole, exact and never goes back");
   }
 
-  private static Played playInTurn(Scenario scenario, Variant variant, ScenarioSource.Kind source) {
-    int share = scenario == Scenario.FAILOVER && CORES < 4 ? 2 : 1;
-    ROOM.acquireUninterruptibly(share);
-    try {
-      long began = System.nanoTime();
-      Played played = play(scenario, variant, source);
-      // On a small machine, nothing else would be heard for a long time.
-      System.out.printf(
-          "%s, in %.0f s%n", played.report().verdict(), (double) (System.nanoTime() - began) / 1e9);
-      System.out.print(played.report().passed() ? "" : played.output());
-      return played;
-    } finally {
-      ROOM.release(share);
-    }
+  private static Played playAndPrint(
+      Scenario scenario, Variant variant, ScenarioSource.Kind source) {
+    long began = System.nanoTime();
+    Played played = play(scenario, variant, source);
+    // On a small machine, nothing else would be heard for a long time.
+    System.out.printf(
+        "%s, in %.0f s%n", played.report().verdict(), (double) (System.nanoTime() - began) / 1e9);
+    System.out.print(played.report().passed() ? "" : played.output());
+    return played;
   }
 
   private static Played play(Scenario scenario, Variant variant, ScenarioSource.Kind source) {

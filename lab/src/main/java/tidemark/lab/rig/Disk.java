@@ -35,6 +35,10 @@ public record Disk(Path folder) {
     }
   }
 
+  void copyTo(Path target) {
+    run("cp -a \"$0\" '%s'".formatted(target));
+  }
+
   void copyAsStandby(Path target) {
     run(
         ("cp -a \"$0\" '%1$s' && cd '%1$s' && rm -rf pg_replslot/* postgresql.auto.conf"

@@ -147,19 +147,7 @@ public final class Postgres implements AutoCloseable {
   }
 
   private void initialize() {
-    new Disk(dataFolder()).create();
-    List<String> command =
-        List.of(
-            binaries + "/initdb",
-            "--pgdata=" + dataFolder(),
-            "--username=postgres",
-            "--auth=trust",
-            "--encoding=UTF8",
-            "--locale=C",
-            "--no-sync");
-    new ChildProcess(
-            scratch, "initdb", Host.unprivileged(command), new ChildProcess.Signals("INT", "TERM"))
-        .awaitSuccess(TIMEOUT);
+    InitdbTemplate.copy(binaries, dataFolder());
     configure(defaults());
     configure(settings);
     if (!host.equals(Database.LOOPBACK)) {
