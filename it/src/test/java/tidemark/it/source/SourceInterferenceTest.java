@@ -45,6 +45,7 @@ class SourceInterferenceTest {
         createTablesCrosswise(source);
         createMoreTablesThanThereArePublications(source);
         dropTheIdentityIndexUnderAReader(source);
+        dropKeysBesideAnOpenGrant(source);
         keylessTablesLeaveNothingBehind(source);
         setUnloggedBesideADrop(source);
         setUnloggedBehindAnotherCommand(source);
@@ -120,6 +121,23 @@ class SourceInterferenceTest {
       assertThat(dropping.get()).isEmpty();
     }
     source.execute("UPDATE indexed SET v = 3");
+  }
+
+  /** A GRANT locks no table, but holds the row in which a replica identity is set. */
+  private static void dropKeysBesideAnOpenGrant(Database source) throws SQLException {
+    String create = "CREATE TABLE %1$s (k int PRIMARY KEY); INSERT INTO %1$s VALUES (1)";
+    String drop = LIMITED + "ALTER TABLE %1$s DROP CONSTRAINT %1$s_pkey; UPDATE %1$s SET k = 2";
+    source.execute(create.formatted("granted"));
+    try (OpenTransaction old =
+        OpenTransaction.on(source, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")) {
+      source.execute(create.formatted("unseen"));
+      try (OpenTransaction grant =
+          OpenTransaction.on(source, "BEGIN; GRANT SELECT ON granted, unseen TO PUBLIC")) {
+        source.execute(drop.formatted("granted"));
+        old.execute(drop.formatted("unseen") + "; COMMIT");
+        grant.execute("COMMIT");
+      }
+    }
   }
 
   /** The command keeps its own lock timeout, and finds a table that its snapshot does not show. */

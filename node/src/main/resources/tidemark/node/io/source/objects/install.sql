@@ -81,8 +81,9 @@ END $body$;
 
 CREATE FUNCTION {name}.lock_briefly(oid, text) RETURNS void LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS {lock_briefly};
+-- The table's lock is not enough: an open GRANT holds its row in pg_class, and takes no lock on it.
 CREATE FUNCTION {name}.set_identity(oid, text, text, boolean) RETURNS void LANGUAGE plpgsql
-  SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS {set_identity};
+  SET search_path = pg_catalog, pg_temp SET lock_timeout = '5ms' AS {set_identity};
 CREATE FUNCTION {name}.restore_identity(oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {restore_identity};
 CREATE FUNCTION {name}.unpublish(oid, boolean DEFAULT false, boolean DEFAULT true) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
 CREATE FUNCTION {name}.prepare(oid, boolean, boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {prepare};

@@ -12,7 +12,9 @@ BEGIN
   PERFORM {name}.run_own_ddl(
     format('ALTER TABLE ONLY %1$s REPLICA IDENTITY %2$s; COMMENT ON TYPE %1$s[] IS %3$L', $1::regclass, $2, note),
     $4 OR NOT has_table_privilege('pg_class', 'UPDATE'));
-EXCEPTION WHEN SQLSTATE 'TM004' OR object_not_in_prerequisite_state OR object_in_use THEN
+EXCEPTION WHEN lock_not_available THEN
+  RAISE; -- The next handler takes all of class 55.
+WHEN SQLSTATE 'TM004' OR object_not_in_prerequisite_state OR object_in_use THEN
   -- ALTER TABLE would fire the user's trigger, or refuses the table, as it does while a partition is being detached.
   IF NOT has_table_privilege('pg_class', 'UPDATE') OR $2 ^@ 'USING' THEN
     RAISE;
@@ -21,6 +23,9 @@ EXCEPTION WHEN SQLSTATE 'TM004' OR object_not_in_prerequisite_state OR object_in
   -- The last resort of a superuser, who must not let the next UPDATE fail.
   -- These are the catalog rows that the two commands would have written.
   UPDATE pg_class SET relreplident = lower(left($2, 1))::"char" WHERE oid = $1;
+  IF NOT FOUND THEN
+    RAISE; -- The table is newer than the snapshot.
+  END IF;
   UPDATE pg_index SET indisreplident = false WHERE indrelid = $1 AND indisreplident;
   DELETE FROM pg_description WHERE (classoid, objoid) = ('pg_type'::regclass, ($1::regclass || '[]')::regtype);
   INSERT INTO pg_description SELECT ($1::regclass || '[]')::regtype, 'pg_type'::regclass, 0, note WHERE note IS NOT NULL;
