@@ -16,7 +16,7 @@ import tidemark.core.routing.CapturePartition;
  *
  * <p>A channel's own frames advance its watermark. So does the chain of manifests, up to the first
  * LSN range that lists the channel and that the channel's own frames have not reached. There the
- * channel <em>owes</em> a frame (a {@code Debt}), and its watermark waits for that frame.
+ * channel <em>owes</em> a frame (a {@code AwaitedFrame}), and its watermark waits for that frame.
  */
 public final class ChannelWatermarks {
   /**

@@ -77,7 +77,7 @@ final class AuditedTransfers implements AutoCloseable {
     this(replication, List.of(replication.replica()), RETRYABLE);
   }
 
-  /** After a failure, a reader turns to the next of {@code fronts}. */
+  /** After a failure, a reader turns to the next of {@code readerEndpoints}. */
   AuditedTransfers(Replication replication, List<Database> readerEndpoints, String retryable) {
     this.replication = replication;
     this.readerEndpoints = readerEndpoints;

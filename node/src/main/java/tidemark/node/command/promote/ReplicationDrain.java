@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.node.status.StatusSummary;
 import java.util.TreeMap;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
@@ -103,13 +106,16 @@ public final class ReplicationDrain {
 
   /** How far this site may apply. That is short of the gate while it waits for closed tables. */
   private Lsn siteGate(Status status) {
+    return promotedSite(status).map(site -> Lsn.parse(site.gateLsn())).orElse(gate(status));
+  }
+
+  /** The site that is being promoted. The status's top-level fields describe only the first site. */
+  private Optional<Status.Site> promotedSite(Status status) {
     List<DatabaseUri> ours = reachable.servers().stream().map(SiteServer::uri).toList();
     return config.copies().stream()
         .filter(copy -> ours.contains(copy.uri()))
         .findAny()
-        .flatMap(copy -> status.site(copy.site()))
-        .map(site -> Lsn.parse(site.gateLsn()))
-        .orElse(gate(status));
+        .flatMap(copy -> status.site(copy.site()));
   }
 
   /**
@@ -214,8 +220,18 @@ public final class ReplicationDrain {
 
   private String reason() throws InterruptedException {
     return StatusClient.ask(config)
-        .map(s -> s.waitingFor() == null ? "" : "Waiting for: " + s.waitingFor().reason())
+        .map(status -> explainWait(status, promotedSite(status)))
         .orElse("No gate answers.");
+  }
+
+  /** What the site is waiting for, as a sentence with any detail and hint below it; empty if nothing. */
+  static String explainWait(Status status, Optional<Status.Site> site) {
+    Status.Wait wait = site.isPresent() ? site.get().waitingFor() : status.waitingFor();
+    if (wait == null) {
+      return "";
+    }
+    return Stream.concat(Stream.of(StatusSummary.reason(wait)), wait.reason().lines().skip(1))
+        .collect(Collectors.joining("\n"));
   }
 
   private double seconds() {

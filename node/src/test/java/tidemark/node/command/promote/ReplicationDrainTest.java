@@ -15,6 +15,23 @@ class ReplicationDrainTest {
     assertThat(ReplicationDrain.knowsTheGate(status("0/10", "capture1"))).isTrue();
   }
 
+  @Test
+  void theWaitIsThatOfTheSiteBeingPromotedAndNotOfTheFirst() {
+    String json =
+        """
+        {"waiting_for": {"cause": "promoted", "tables": [], "reason": "the replica has been promoted"},
+         "sites": [
+           {"name": "idle"},
+           {"name": "far", "waiting_for":
+             {"cause": "replica", "tables": [], "reason": "the disk is full\\nHINT: Make room."}}]}
+        """;
+    Status status = Json.read(json, Status.class);
+
+    assertThat(ReplicationDrain.explainWait(status, status.site("far")))
+        .isEqualTo("Waiting for the replica: the disk is full.\nHINT: Make room.");
+    assertThat(ReplicationDrain.explainWait(status, status.site("idle"))).isEmpty();
+  }
+
   private static Status status(String gate, String capture) {
     return Json.read(
         "{\"gate_lsn\": \"%s\", \"capture\": \"%s\"}".formatted(gate, capture), Status.class);
