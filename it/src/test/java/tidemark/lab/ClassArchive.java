@@ -20,7 +20,7 @@ import tidemark.lab.rig.Site;
  */
 public final class ClassArchive implements TestExecutionListener {
   /** For fewer, making the archive costs more than it saves. */
-  private static final int LEAST_TEST_CLASSES = 10;
+  private static final int MIN_TEST_CLASSES = 10;
 
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
@@ -28,7 +28,7 @@ public final class ClassArchive implements TestExecutionListener {
   public void testPlanExecutionStarted(TestPlan plan) {
     int classes =
         plan.getRoots().stream().mapToInt(engine -> plan.getChildren(engine).size()).sum();
-    if (classes >= LEAST_TEST_CLASSES) {
+    if (classes >= MIN_TEST_CLASSES) {
       Thread maker = new Thread(ClassArchive::make, "class-archive");
       maker.setDaemon(true);
       maker.start();

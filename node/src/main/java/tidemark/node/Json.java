@@ -19,7 +19,8 @@ public final class Json {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   static {
-    // There is one of these for each column in each notice, and their names would double the WAL.
+    // There is one of these for each column in each logical message, and their names would double
+    // the WAL.
     for (Class<?> compact :
         List.of(
             RelationState.ColumnState.class,

@@ -7,7 +7,7 @@ import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.CorruptException;
 
-/** Notices as text: the name of the record, a blank, and its JSON. */
+/** Tidemark's logical messages as text: the name of the record, a blank, and its JSON. */
 public final class SourceMessageCodec implements SourceMessage.Codec {
   public static final SourceMessageCodec CODEC = new SourceMessageCodec();
 

@@ -24,9 +24,9 @@ public final class Batch {
    * A fragment that goes ahead of its row, and so is stored before the writes.
    *
    * @param until it may be deleted once this LSN is published; {@link Lsn#MAX} if it is kept until
-   *     it is {@link #spent}
+   *     it is {@link #consumed}
    */
-  public record Ahead(ValueFragment fragment, Lsn until) {}
+  public record EarlyFragment(ValueFragment fragment, Lsn until) {}
 
   /**
    * An update or delete costs more than an insert: the row must be found and its old version kept.
@@ -46,8 +46,8 @@ public final class Batch {
   private final Map<Integer, TableWork> tables = new TreeMap<>();
 
   private final List<StagedChanges.Step> steps = new ArrayList<>();
-  private final List<Ahead> fragments = new ArrayList<>();
-  private final List<LargeValue> spent = new ArrayList<>();
+  private final List<EarlyFragment> fragments = new ArrayList<>();
+  private final List<LargeValue> consumed = new ArrayList<>();
   private Lsn newestCommit = Lsn.ZERO;
   private long effort;
 
@@ -88,9 +88,9 @@ public final class Batch {
       return;
     }
     if (change.kind() == Change.Kind.LOAD_FRAGMENT) {
-      fragments.add(new Ahead(ValueFragment.of(change), Lsn.MAX));
+      fragments.add(new EarlyFragment(ValueFragment.of(change), Lsn.MAX));
     } else if (change.kind() == Change.Kind.LOAD) {
-      spent.addAll(change.row().largeValues());
+      consumed.addAll(change.row().largeValues());
       add(new Change(Change.Kind.INSERT, change.table(), 0, 0, change.row()), part.commit().lsn());
     } else {
       new FrameItem.Part(part.commit(), part.xid(), FrameItem.NO_STREAM, List.of(change))
@@ -103,7 +103,7 @@ public final class Batch {
   /** Returns how many bytes the batch grew by beyond the change's own. */
   long add(Change change, Lsn commit) {
     if (change.kind() == Change.Kind.FRAGMENT) {
-      fragments.add(new Ahead(ValueFragment.of(change), commit));
+      fragments.add(new EarlyFragment(ValueFragment.of(change), commit));
       return 0;
     }
     Table table = byId.get(change.table());
@@ -134,13 +134,13 @@ public final class Batch {
     steps.add(step);
   }
 
-  public List<Ahead> fragments() {
+  public List<EarlyFragment> fragments() {
     return fragments;
   }
 
   /** The values whose fragments are to be removed after the writes. */
-  public List<LargeValue> spent() {
-    return spent;
+  public List<LargeValue> consumed() {
+    return consumed;
   }
 
   public List<TableWrites> writes() {

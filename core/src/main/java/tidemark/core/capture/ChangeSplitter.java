@@ -147,7 +147,7 @@ final class ChangeSplitter {
     Table table = route(update, into).table();
     Tuple before = update.before().orElse(update.row());
     Tuple after = update.row().filledFrom(before);
-    if (table.isKeyless() && (update.before().isEmpty() || before.hasKept())) {
+    if (table.isKeyless() && (update.before().isEmpty() || before.hasUnchangedToast())) {
       dropMisfit(table.id(), update, into);
       return;
     }
@@ -158,13 +158,13 @@ final class ChangeSplitter {
       return;
     }
     Tuple oldKey = table.keyOf(before);
-    long handover = after.hasKept() ? update.at().bits() : 0;
-    if (after.hasKept()) {
+    long handover = after.hasUnchangedToast() ? update.at().bits() : 0;
+    if (after.hasUnchangedToast()) {
       add(Change.Kind.HAND_OVER, update, handover, oldKey, into);
     }
     add(Change.Kind.DELETE, update, 0, oldKey, into);
     add(
-        after.hasKept() ? Change.Kind.TAKE_OVER : Change.Kind.INSERT,
+        after.hasUnchangedToast() ? Change.Kind.TAKE_OVER : Change.Kind.INSERT,
         update,
         handover,
         after,

@@ -16,7 +16,7 @@ import tidemark.core.routing.CapturePartition;
  *
  * <p>A channel's own frames advance its watermark. So does the chain of manifests, up to the first
  * LSN range that lists the channel and that the channel's own frames have not reached. There the
- * channel <em>owes</em> a frame (a {@code AwaitedFrame}), and its watermark waits for that frame.
+ * channel's watermark waits for its own frame (an {@code AwaitedFrame}).
  */
 public final class ChannelWatermarks {
   /**
@@ -36,7 +36,7 @@ public final class ChannelWatermarks {
    *
    * @param own the watermark of the last frame of each of the partition's channels
    * @param firstManifest where the manifests begin. Earlier ones were trimmed, which happens only
-   *     below the gate, so no channel owes anything there.
+   *     below the gate, so no channel awaits a frame there.
    */
   public ChannelWatermarks(CapturePartition partition, List<TimedLsn> own, TimedLsn firstManifest) {
     this.partition = partition;
@@ -75,7 +75,9 @@ public final class ChannelWatermarks {
     return lowest;
   }
 
-  /** The watermark of the manifests. Any channel that owes no frame has at least this watermark. */
+  /**
+   * The watermark of the manifests. Any channel that awaits no frame has at least this watermark.
+   */
   public TimedLsn defaultWatermark() {
     return defaultWatermark;
   }
@@ -85,7 +87,7 @@ public final class ChannelWatermarks {
     return own.get(index).max(first == null ? defaultWatermark : first.from());
   }
 
-  /** Whether the channel would still owe a frame after one with this watermark. */
+  /** Whether the channel would still await a frame after one with this watermark. */
   boolean awaitsFrameBeyond(int channel, TimedLsn watermark) {
     AwaitedFrame last = awaitedFrames.get(partition.indexOf(channel)).peekLast();
     return last != null && !watermark.covers(last.to());

@@ -21,7 +21,7 @@ final class FrameSenders {
   private final FrameSender manifests;
 
   /** The channels that have had a part since the last manifest. */
-  private final BitSet named = new BitSet();
+  private final BitSet listedChannels = new BitSet();
 
   private long openBytes;
 
@@ -36,7 +36,7 @@ final class FrameSenders {
     manifests = new FrameSender(partition.manifests(), attempt, ends.get(count));
     if (!manifests.hasSent(resumeAt)) {
       // The next manifest spans WAL that this attempt will not read, so it must list every channel.
-      named.set(0, count);
+      listedChannels.set(0, count);
     }
   }
 
@@ -46,7 +46,7 @@ final class FrameSenders {
       return false;
     }
     if (!manifests.hasSent(part.commit())) {
-      named.set(partition.indexOf(channel));
+      listedChannels.set(partition.indexOf(channel));
     }
     if (of(channel).hasSent(part.commit())) {
       return false;
@@ -67,7 +67,7 @@ final class FrameSenders {
     for (int index = 0; index < channels.size(); index++) {
       FrameSender sender = channels.get(index);
       if (sender.hasItems()
-          || (canTell(sender, read) && wantsHeartbeat.test(partition.queue(index)))) {
+          || (canAdvance(sender, read) && wantsHeartbeat.test(partition.queue(index)))) {
         sender.flush(read, queues);
       }
     }
@@ -75,14 +75,14 @@ final class FrameSenders {
   }
 
   void flushManifest(TimedLsn read, Consumer<Frame> queues) {
-    if (canTell(manifests, read)) {
-      manifests.add(new FrameItem.Manifest(named));
+    if (canAdvance(manifests, read)) {
+      manifests.add(new FrameItem.Manifest(listedChannels));
       manifests.flush(read, queues);
-      named.clear();
+      listedChannels.clear();
     }
   }
 
-  private static boolean canTell(FrameSender sender, TimedLsn read) {
+  private static boolean canAdvance(FrameSender sender, TimedLsn read) {
     return !sender.hasSent(read) && !sender.isCongested();
   }
 

@@ -60,7 +60,7 @@ final class SchemaMessageHandler {
     int savepoint = event.savepoint();
     SourceMessage message = subject.messageCodec().read(event.body());
     if (message instanceof SourceMessage.Obstacle obstacle) {
-      into.obstruct(
+      into.recordObstacle(
           savepoint,
           new Problem(
               "cannot follow the source past a change to Tidemark's own publications",

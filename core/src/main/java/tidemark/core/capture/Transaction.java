@@ -43,7 +43,7 @@ final class Transaction {
   }
 
   /** Records something that cannot be replicated. It matters only if the transaction commits. */
-  void obstruct(int savepoint, Problem problem) {
+  void recordObstacle(int savepoint, Problem problem) {
     if (obstacle.isEmpty() || savepoint < obstacle.get().savepoint()) {
       obstacle = Optional.of(new Obstacle(savepoint, problem));
     }

@@ -9,20 +9,20 @@ import tidemark.core.schema.Catalog;
 
 /** The schema changes that an open transaction has made, which only its own changes see so far. */
 final class UncommittedSchemaChanges {
-  private record Made(int savepoint, SchemaChange schemaChange) {}
+  private record PendingChange(int savepoint, SchemaChange schemaChange) {}
 
   /** The first {@code count} schema changes, applied to {@code base}. */
   private record Applied(Router base, int count, Router result) {}
 
-  private final List<Made> made = new ArrayList<>(0);
+  private final List<PendingChange> pending = new ArrayList<>(0);
   private Optional<Applied> applied = Optional.empty();
 
   void add(int savepoint, SchemaChange schemaChange) {
-    made.add(new Made(savepoint, schemaChange));
+    pending.add(new PendingChange(savepoint, schemaChange));
   }
 
   void rollBack(int savepoint) {
-    if (made.removeIf(each -> each.savepoint() >= savepoint)) {
+    if (pending.removeIf(each -> each.savepoint() >= savepoint)) {
       applied = Optional.empty();
     }
   }
@@ -30,26 +30,26 @@ final class UncommittedSchemaChanges {
   /** Other transactions may alter other tables meanwhile, so the base can change. */
   @SuppressWarnings("ReferenceEquality")
   Router over(Router base) {
-    if (made.isEmpty()) {
+    if (pending.isEmpty()) {
       return base;
     }
     Applied known = applied.filter(it -> it.base() == base).orElse(new Applied(base, 0, base));
-    if (known.count() < made.size()) {
+    if (known.count() < pending.size()) {
       Catalog catalog = known.result().catalog();
-      for (Made next : made.subList(known.count(), made.size())) {
+      for (PendingChange next : pending.subList(known.count(), pending.size())) {
         catalog = next.schemaChange().applyTo(catalog).catalog();
       }
-      known = new Applied(base, made.size(), known.result().withCatalog(catalog));
+      known = new Applied(base, pending.size(), known.result().withCatalog(catalog));
       applied = Optional.of(known);
     }
     return known.result();
   }
 
   List<SchemaChange> schemaChanges() {
-    return made.stream().map(Made::schemaChange).toList();
+    return pending.stream().map(PendingChange::schemaChange).toList();
   }
 
   boolean isEmpty() {
-    return made.isEmpty();
+    return pending.isEmpty();
   }
 }

@@ -85,7 +85,7 @@ public final class CatalogSteps {
     Set<Integer> advanced = Set.copyOf(ids);
     before.parents().stream()
         .filter(parent -> parent.members().stream().anyMatch(advanced::contains))
-        .forEach(parent -> closed.putIfAbsent(parent.id(), inTransit()));
+        .forEach(parent -> closed.putIfAbsent(parent.id(), intermediateClosure()));
     return before
         .with(
             List.copyOf(tables.values()),
@@ -122,7 +122,7 @@ public final class CatalogSteps {
           && !holders.containsKey(List.of(parent.schema(), parent.name()))
           && parent.columns().stream().noneMatch(column -> column.uses(broken))) {
         parents.add(parent);
-        closed.put(parent.id(), inTransit());
+        closed.put(parent.id(), intermediateClosure());
       }
     }
     return tables.size() == after.tables().size() && parents.size() == after.parents().size()
@@ -130,7 +130,7 @@ public final class CatalogSteps {
         : after.with(tables, parents, after.types()).withClosed(closed);
   }
 
-  private static ClosureReason inTransit() {
+  private static ClosureReason intermediateClosure() {
     return ClosureReason.of(ClosureReason.Cause.CHANGING, "");
   }
 

@@ -2,8 +2,8 @@ package tidemark.core.log;
 
 /**
  * A channel's watermark and the frames behind it: the first {@code frames} frames of its queue,
- * {@code bytes} in all, are durable and hold every part up to {@code mark}. With a manifest's help,
- * the watermark can be higher than that of the last frame.
+ * {@code bytes} in all, are durable and hold every part up to {@code watermark}. With a manifest's
+ * help, the watermark can be higher than that of the last frame.
  */
 public record DurableWatermark(long frames, long bytes, TimedLsn watermark) {
   public static final DurableWatermark UNKNOWN = new DurableWatermark(0, 0, TimedLsn.ZERO);

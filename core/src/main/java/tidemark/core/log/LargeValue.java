@@ -16,7 +16,7 @@ import java.util.HexFormat;
  */
 public record LargeValue(String name, int length) {
   /** No index entry, and therefore no key, is this long, even as uncompressed text. */
-  public static final int LEAST_BYTES = 2 << 20;
+  public static final int MIN_BYTES = 2 << 20;
 
   /** Builds the reference for the value in that column. */
   public static LargeValue of(Tuple row, int column) {

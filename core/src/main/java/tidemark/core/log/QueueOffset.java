@@ -8,7 +8,7 @@ package tidemark.core.log;
  * @param watermark the watermark of the last of them
  */
 public record QueueOffset(long frames, long bytes, TimedLsn watermark) {
-  /** The start of a queue that follows the WAL from {@code mark} on. */
+  /** The start of a queue that follows the WAL from {@code watermark} on. */
   public static QueueOffset start(TimedLsn watermark) {
     return new QueueOffset(0, 0, watermark);
   }

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 public final class Tuple {
   private static final int VALUE = 't';
   private static final int NULL = 'n';
-  private static final int KEPT = 'u';
+  private static final int UNCHANGED_TOAST = 'u';
   private static final int LARGE = 'L';
   private static final int VALUE_HEADER_BYTES = 5;
 
@@ -46,7 +46,7 @@ public final class Tuple {
         int length = in.int32();
         in.skip(Integer.BYTES);
         in.skip(length - Integer.BYTES);
-      } else if (state != NULL && state != KEPT) {
+      } else if (state != NULL && state != UNCHANGED_TOAST) {
         throw in.corrupt("a column has the unknown state " + state);
       }
     }
@@ -104,7 +104,7 @@ public final class Tuple {
     return IntStream.range(0, columns())
         .filter(this::hasValue)
         .mapToLong(column -> to(column) - from(column))
-        .filter(length -> length < LargeValue.LEAST_BYTES)
+        .filter(length -> length < LargeValue.MIN_BYTES)
         .sum();
   }
 
@@ -148,10 +148,10 @@ public final class Tuple {
   }
 
   public boolean isKept(int column) {
-    return bytes[starts[column]] == KEPT;
+    return bytes[starts[column]] == UNCHANGED_TOAST;
   }
 
-  public boolean hasKept() {
+  public boolean hasUnchangedToast() {
     for (int column = 0; column < columns(); column++) {
       if (isKept(column)) {
         return true;
@@ -179,7 +179,7 @@ public final class Tuple {
 
   /** This row, with its kept columns taken from an older version where that has their value. */
   public Tuple filledFrom(Tuple older) {
-    if (!hasKept()) {
+    if (!hasUnchangedToast()) {
       return this;
     }
     ByteWriter out = new ByteWriter(sizeBytes()).int16(columns());

@@ -17,7 +17,7 @@ public final class FailureSearch<E extends Exception> {
    * After so many trials a failing group is reduced as a whole, since all other tables wait for the
    * search. Those that were not at fault are found by a later search, and resynced.
    */
-  private static final int MOST_TRIALS = 64;
+  private static final int MAX_TRIALS = 64;
 
   /** Tries a catalog on the server, undoes it, and returns the error if there was one. */
   @FunctionalInterface
@@ -91,7 +91,7 @@ public final class FailureSearch<E extends Exception> {
   }
 
   private boolean shouldSplit(List<Integer> group) {
-    return group.size() > 1 && trials < MOST_TRIALS;
+    return group.size() > 1 && trials < MAX_TRIALS;
   }
 
   private Optional<String> attempt() throws E {

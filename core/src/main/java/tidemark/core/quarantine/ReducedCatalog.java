@@ -55,7 +55,7 @@ public final class ReducedCatalog {
     Map<Integer, String> omitted = new TreeMap<>();
     source.types().stream()
         .filter(type -> !present.contains(type.id()))
-        .forEach(type -> omitted.put(type.id(), lackOf(type)));
+        .forEach(type -> omitted.put(type.id(), missingTypeError(type)));
     // The error itself is on record only for the relations that use the type.
     for (Table user : omitted.isEmpty() ? List.<Table>of() : relationsAsTables(source)) {
       if (reductions.containsKey(user.id())) {
@@ -67,7 +67,7 @@ public final class ReducedCatalog {
   }
 
   /** Stands for the error with which an earlier change failed to create the type. */
-  public static String lackOf(UserType type) {
+  public static String missingTypeError(UserType type) {
     return "the replica could not create type " + type.name();
   }
 
@@ -76,7 +76,7 @@ public final class ReducedCatalog {
   }
 
   /** The same reductions, of a later catalog. */
-  public ReducedCatalog following(Catalog later) {
+  public ReducedCatalog withSource(Catalog later) {
     return new ReducedCatalog(later, requested, omittedTypes);
   }
 

@@ -58,7 +58,7 @@ public final class LargeValueSplitter implements Iterator<WalEvent> {
   private Tuple withReferences(Tuple row) {
     Map<Integer, LargeValue> references = new HashMap<>();
     for (int column = 0; column < row.columns(); column++) {
-      if (row.hasValue(column) && row.to(column) - row.from(column) >= LargeValue.LEAST_BYTES) {
+      if (row.hasValue(column) && row.to(column) - row.from(column) >= LargeValue.MIN_BYTES) {
         LargeValue value = LargeValue.of(row, column);
         references.put(column, value);
         if (seen.add(value)) {

@@ -218,7 +218,7 @@ public final class PgOutput {
 
   private static WalEvent insert(WalEvent.Context context, ByteReader in) {
     WalEvent.Insert insert = new WalEvent.Insert(context, in.int32(), tuple(in.int8(), "N", in));
-    if (insert.row().hasKept()) {
+    if (insert.row().hasUnchangedToast()) {
       throw in.corrupt("a new row has an unchanged column");
     }
     return insert;

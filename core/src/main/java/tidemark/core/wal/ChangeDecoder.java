@@ -102,7 +102,7 @@ final class ChangeDecoder {
       return;
     }
     OpenTransaction transaction = transactions.findOrBegin(record.xid());
-    if (transaction.isInDoubt()) {
+    if (transaction.isUndecodable()) {
       return;
     }
     try {
@@ -230,7 +230,7 @@ final class ChangeDecoder {
   private void confirm(WalRecord record, LayoutIndex layouts) {
     if (record.database() == layouts.database() && layouts.table(record.file()) != null) {
       OpenTransaction transaction = transactions.findOrBegin(record.xid());
-      if (!transaction.isInDoubt() && !transaction.confirmSpeculativeInsert()) {
+      if (!transaction.isUndecodable() && !transaction.confirmSpeculativeInsert()) {
         transaction.addDoubt(record.xid(), record.unsupported("confirms an unknown insert"));
       }
     }
@@ -252,7 +252,7 @@ final class ChangeDecoder {
             .toList();
     OpenTransaction transaction = transactions.findOrBegin(record.xid());
     transaction.writes().addTruncate();
-    if (!published.isEmpty() && !transaction.isInDoubt()) {
+    if (!published.isEmpty() && !transaction.isUndecodable()) {
       // The tables are not described: the transaction may have altered them, and no row follows.
       ByteWriter message = begin(record.start(), 'T').int32(published.size()).int8(options);
       published.forEach(message::int32);
@@ -268,7 +268,7 @@ final class ChangeDecoder {
       return;
     }
     OpenTransaction transaction = transactions.findOrBegin(record.xid());
-    if (transaction.isInDoubt()) {
+    if (transaction.isUndecodable()) {
       return;
     }
     try {

@@ -51,7 +51,7 @@ final class OpenTransaction {
   /** A row that cannot be decoded matters only if it commits, so the doubt is kept until then. */
   private UndecodableWalException doubt;
 
-  private int doubtXid;
+  private int undecodableXid;
 
   /** The tables described in streamed blocks; null until the first block. */
   private Set<TableLayout> described;
@@ -159,15 +159,15 @@ final class OpenTransaction {
   }
 
   /** While this holds, further changes need not be decoded: they share the doubt's fate. */
-  boolean isInDoubt() {
+  boolean isUndecodable() {
     return doubt != null;
   }
 
   /** The transaction cannot be delivered, unless {@code subXid} is rolled back. */
   void addDoubt(int subXid, UndecodableWalException reason) {
-    if (doubt == null || subXid - doubtXid < 0) {
+    if (doubt == null || subXid - undecodableXid < 0) {
       doubt = reason;
-      doubtXid = subXid;
+      undecodableXid = subXid;
     }
     clearToast();
     setSpeculativeInsert(null);
@@ -201,7 +201,7 @@ final class OpenTransaction {
     if (toastXid - subXid >= 0) {
       clearToast();
     }
-    if (doubtXid - subXid >= 0) {
+    if (undecodableXid - subXid >= 0) {
       doubt = null;
     }
     if (!isStreamed() || highestStreamedXid - subXid < 0) {

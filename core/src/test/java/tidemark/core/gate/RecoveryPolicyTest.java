@@ -23,7 +23,7 @@ import tidemark.core.routing.Shard;
 
 /** Whatever is damaged, the rebuilds come to an end; and what can still be used is kept. */
 class RecoveryPolicyTest {
-  private static final int MOST_STEPS = 5000;
+  private static final int MAX_STEPS = 5000;
 
   /** Each site is written as shards x copies. Every copy is tried in every condition. */
   @ParameterizedTest
@@ -40,7 +40,7 @@ class RecoveryPolicyTest {
       for (int order = 0; order < 4; order++) {
         long seed = new Random(combination * 4L + order).nextLong();
         RecoveryModel model = new RecoveryModel(places, conditions, seed);
-        for (int step = 0; step < MOST_STEPS && !model.hasRecovered(); step++) {
+        for (int step = 0; step < MAX_STEPS && !model.hasRecovered(); step++) {
           model.step();
         }
         assertThat(model.hasRecovered())

@@ -154,7 +154,7 @@ class PgOutputFuzzTest {
     Tuple row = change.row();
     assertThat(row.columns()).as(seed).isEqualTo(3);
     assertThat(row.hasValue(0)).as(seed).isTrue();
-    assertThat(change.kind() == Change.Kind.INSERT && row.hasKept()).as(seed).isFalse();
+    assertThat(change.kind() == Change.Kind.INSERT && row.hasUnchangedToast()).as(seed).isFalse();
     Router router = new Router(SUBJECT.catalog(), SUBJECT.plan());
     assertThat(router.route(change.table()).orElseThrow().channel(row)).as(seed).isEqualTo(channel);
     for (int column = 0; column < row.columns(); column++) {

@@ -31,7 +31,7 @@ final class AuditedTransfers implements AutoCloseable {
    * Beyond this, transfers change no key: handovers are slow, and passing must not depend on their
    * speed.
    */
-  static final int MOST_UNSEEN = 300;
+  static final int MAX_UNSEEN = 300;
 
   static final String SCHEMA =
       """
@@ -118,7 +118,7 @@ final class AuditedTransfers implements AutoCloseable {
         Statement statement = connection.createStatement()) {
       while (!closed.get()) {
         boolean keepsUp =
-            regardless || committed.get() - audited.getOrDefault(AUDITS.get(2), 0L) < MOST_UNSEEN;
+            regardless || committed.get() - audited.getOrDefault(AUDITS.get(2), 0L) < MAX_UNSEEN;
         statement.execute(
             TRANSFER.formatted(
                 21 + random.nextInt(ACCOUNTS - 20), keepsUp ? 1 + random.nextInt(20) : 0));

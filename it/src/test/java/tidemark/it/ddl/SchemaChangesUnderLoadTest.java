@@ -2,7 +2,7 @@ package tidemark.it.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.ddl.AuditedTransfers.AUDITS;
-import static tidemark.it.ddl.AuditedTransfers.MOST_UNSEEN;
+import static tidemark.it.ddl.AuditedTransfers.MAX_UNSEEN;
 import static tidemark.it.ddl.AuditedTransfers.RETRYABLE;
 import static tidemark.it.ddl.AuditedTransfers.SCHEMA;
 import static tidemark.it.fixture.Copies.awaitFollowing;
@@ -85,7 +85,7 @@ class SchemaChangesUnderLoadTest {
   }
 
   /**
-   * What {@link AuditedTransfers#MOST_UNSEEN} leaves out: every transfer of a long backlog hands a
+   * What {@link AuditedTransfers#MAX_UNSEEN} leaves out: every transfer of a long backlog hands a
    * row over.
    */
   @SideBySide
@@ -106,7 +106,7 @@ class SchemaChangesUnderLoadTest {
         try (AuditedTransfers books = new AuditedTransfers(replication)) {
           replication.run().kill();
           for (String encodedChange : SCHEMA_CHANGES) {
-            books.handOverRegardless(MOST_UNSEEN * 2 / 3);
+            books.handOverRegardless(MAX_UNSEEN * 2 / 3);
             // One of the changes resyncs the accounts, which would hide a handover that went wrong.
             if (revised) {
               source.execute("BEGIN; " + encodedChange + "; COMMIT");
@@ -114,7 +114,7 @@ class SchemaChangesUnderLoadTest {
           }
           for (long kill = 1; kill <= 5; kill++) {
             replication.run().restart();
-            books.awaitSeen(kill * MOST_UNSEEN);
+            books.awaitSeen(kill * MAX_UNSEEN);
             replication.run().kill();
           }
           replication.run().restart();

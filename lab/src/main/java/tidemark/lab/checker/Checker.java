@@ -27,7 +27,7 @@ import tidemark.lab.workload.Readers;
  */
 public final class Checker implements AutoCloseable {
   private static final long RETRY_NANOS = Duration.ofMillis(20).toNanos();
-  private static final long LEAST_SCAN_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long MIN_SCAN_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
   private static final Duration VERDICT_TIMEOUT = Duration.ofMinutes(2);
   private static final Set<ReadKind> SHORT_READS =
       EnumSet.complementOf(EnumSet.of(ReadKind.WHOLE_TABLE));
@@ -191,7 +191,7 @@ public final class Checker implements AutoCloseable {
       long began = System.nanoTime();
       check(outsider, choose(ReadKind.WHOLE_TABLE));
       long rest = (long) ((System.nanoTime() - began) * (1 / readers.scanTime() - 1));
-      pause(Math.max(rest, LEAST_SCAN_PAUSE_NANOS));
+      pause(Math.max(rest, MIN_SCAN_PAUSE_NANOS));
     }
   }
 

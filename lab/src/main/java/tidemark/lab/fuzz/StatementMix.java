@@ -11,7 +11,7 @@ import tidemark.lab.fuzz.RandomChoices.Option;
  * all kinds at once, tables are resynced so often that a wrong value seldom lasts to be read.
  */
 final class StatementMix {
-  private static final int MOST_KINDS = 150;
+  private static final int MAX_KINDS = 150;
 
   private final RandomChoices random;
   private final List<Integer> factors;
@@ -20,7 +20,7 @@ final class StatementMix {
     this.random = random;
     int leftOut = 15 + random.below(55);
     factors =
-        IntStream.range(0, MOST_KINDS)
+        IntStream.range(0, MAX_KINDS)
             .mapToObj(kind -> random.percent(leftOut) ? 0 : random.pick(List.of(1, 1, 1, 4)))
             .toList();
   }

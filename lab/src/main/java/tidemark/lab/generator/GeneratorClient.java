@@ -78,7 +78,7 @@ public final class GeneratorClient implements Source {
   }
 
   @Override
-  public boolean remembers(Scope scope, String slot, Lsn snapshot) {
+  public boolean hasHistory(Scope scope, String slot, Lsn snapshot) {
     return true;
   }
 

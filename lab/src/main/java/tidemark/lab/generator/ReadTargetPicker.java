@@ -12,8 +12,8 @@ import tidemark.lab.workload.ReadKind;
  */
 final class ReadTargetPicker {
   private static final int RANGE_IDS = 100;
-  private static final int MOST_ROWS = 8;
-  private static final int MOST_STEPS_AHEAD = 2000;
+  private static final int MAX_ROWS = 8;
+  private static final int MAX_STEPS_AHEAD = 2000;
   private static final double SECONDS_AHEAD = 0.03;
   private static final long IDS_PER_PIECE = 200_000;
 
@@ -117,7 +117,7 @@ final class ReadTargetPicker {
   /** Some rows of a transaction shortly after the checkpoint. */
   private List<Row> upcoming(LogCursor.Checkpoint here, SeededRandom random) {
     LogCursor ahead = new LogCursor(layout, here);
-    double reach = Math.min(MOST_STEPS_AHEAD, layout.workload().rate().perSecond() * SECONDS_AHEAD);
+    double reach = Math.min(MAX_STEPS_AHEAD, layout.workload().rate().perSecond() * SECONDS_AHEAD);
     for (long skip = (long) (reach * random.fraction() * random.fraction()); skip > 0; skip--) {
       ahead.take(Changes.IGNORED);
     }
@@ -125,7 +125,7 @@ final class ReadTargetPicker {
     for (int tries = 0; rows.isEmpty() && tries < 100; tries++) {
       ahead.take(ahead.next() instanceof LogStep.Commit ? into(rows) : Changes.IGNORED);
     }
-    int spacing = (rows.size() + MOST_ROWS - 1) / MOST_ROWS;
+    int spacing = (rows.size() + MAX_ROWS - 1) / MAX_ROWS;
     return rows.isEmpty()
         ? List.of(absent(here, random))
         : IntStream.range(0, rows.size())

@@ -21,7 +21,7 @@ final class WorkloadFile {
   private static final String NAME = "[a-z_][a-z0-9_]{0,50}";
   private static final Pattern COLUMN =
       Pattern.compile("(" + NAME + ") (bigint|integer|text|timestamptz)(?: (\\d{1,6}))?");
-  private static final int MOST_BATCHES = 100;
+  private static final int MAX_BATCHES = 100;
 
   private WorkloadFile() {}
 
@@ -36,7 +36,7 @@ final class WorkloadFile {
             tables,
             file.sections("batch").stream().map(batch -> batch(batch, tables)).toList(),
             readers(file.section("readers")));
-    file.require("batch", workload.batches().size() <= MOST_BATCHES, "given at most 100 times");
+    file.require("batch", workload.batches().size() <= MAX_BATCHES, "given at most 100 times");
     file.section().finish();
     return workload;
   }

@@ -94,7 +94,7 @@ record WorkloadValues(TomlSection section) {
   /** Notes a problem unless the value is sound, and returns whether it is. */
   boolean require(String key, boolean sound, String wanted) {
     if (!sound) {
-      section.complain(key, "\"%s\" must be %s".formatted(key, wanted), "");
+      section.reportProblem(key, "\"%s\" must be %s".formatted(key, wanted), "");
     }
     return sound;
   }

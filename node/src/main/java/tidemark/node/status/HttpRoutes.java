@@ -24,7 +24,7 @@ final class HttpRoutes {
   private static final Duration READY_LAG = Duration.ofSeconds(10);
 
   /** The least time between two requests to the gate, however many clients ask. */
-  private static final long SPACING_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Without a gate, each report costs connections to the databases. */
   private static final long REUSE_WHEN_DOWN_NANOS = Duration.ofSeconds(1).toNanos();
@@ -103,7 +103,7 @@ final class HttpRoutes {
       if (requestNanos - askedNanos < (down ? REUSE_WHEN_DOWN_NANOS : 0)) {
         return latest.get();
       }
-      TimeUnit.NANOSECONDS.sleep(askedNanos + SPACING_NANOS - System.nanoTime());
+      TimeUnit.NANOSECONDS.sleep(askedNanos + MIN_INTERVAL_NANOS - System.nanoTime());
     }
     askedNanos = System.nanoTime();
     latest = Optional.of(StatusClient.report(config.get()));

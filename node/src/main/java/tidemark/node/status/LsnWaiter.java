@@ -38,11 +38,12 @@ public final class LsnWaiter {
    * SQLSTATEs of temporary failures, such as a refusal by rule 7, or Tidemark not being installed
    * yet.
    */
-  private static final Set<String> PASSING = Set.of("40001", "3F000", "42883", "42P01", "53300");
+  private static final Set<String> TEMPORARY_ERRORS =
+      Set.of("40001", "3F000", "42883", "42P01", "53300");
 
   private final Site site;
   private final Supplier<Optional<Config>> replicator;
-  private final Signal news = new Signal();
+  private final Signal changed = new Signal();
   private final AtomicReference<Optional<Lsn>> seen = new AtomicReference<>(Optional.empty());
   private volatile String refusal = "The replica has not answered.";
   private volatile Optional<DatabaseUri> answering = Optional.empty();
@@ -64,8 +65,8 @@ public final class LsnWaiter {
     try (Scope scope = new Scope();
         ProgressBar bar = new ProgressBar()) {
       site.readerEndpoints().forEach(uri -> scope.spawn("asking", () -> keepAsking(scope, uri)));
-      scope.spawn("status", this::keepInformed);
-      for (Optional<Lsn> first = Optional.empty(); ; news.await(DRAW_NANOS)) {
+      scope.spawn("status", this::keepPollingStatus);
+      for (Optional<Lsn> first = Optional.empty(); ; changed.await(DRAW_NANOS)) {
         Optional<Lsn> now = seen.get();
         long waited = System.nanoTime() - began;
         first = first.or(() -> now);
@@ -145,7 +146,7 @@ public final class LsnWaiter {
     return (double) (now.get().bits() - start) / (double) (target.bits() - start);
   }
 
-  private void keepInformed() throws InterruptedException {
+  private void keepPollingStatus() throws InterruptedException {
     for (long pause = STATUS_MILLIS / 4; ; pause = STATUS_MILLIS) {
       Thread.sleep(pause);
       Optional<Config> config = replicator.get();
@@ -164,7 +165,8 @@ public final class LsnWaiter {
       try {
         keepAsking(database.open(current.get(), "wait").withNetworkTimeout(SILENCE), uri);
       } catch (SQLException e) {
-        if (!Database.isUnavailable(e) && !PASSING.contains(Objects.toString(e.getSQLState()))) {
+        if (!Database.isUnavailable(e)
+            && !TEMPORARY_ERRORS.contains(Objects.toString(e.getSQLState()))) {
           throw new ConfigException(List.of(database.cannotUse(e)));
         }
         refusal = Database.firstLine(e).replaceFirst("^[A-Z]+: ", "Not yet: ");
@@ -179,7 +181,7 @@ public final class LsnWaiter {
       answering = Optional.of(uri);
       Optional<Lsn> before = seen.getAndUpdate(known -> Optional.of(known.orElse(lsn).max(lsn)));
       if (!before.equals(seen.get())) {
-        news.raise();
+        changed.raise();
       }
     }
   }

@@ -20,8 +20,8 @@ final class StatusWarnings {
         .skip(1)
         .filter(
             site ->
-                isOwn(site.waitingFor(), status.waitingFor())
-                    || isOwn(site.closed(), status.closed()))
+                isDifferent(site.waitingFor(), status.waitingFor())
+                    || isDifferent(site.closed(), status.closed()))
         .forEach(
             site -> statusWarnings.sentences.add("Site " + site.name() + ": " + site.summary()));
     statusWarnings.add(
@@ -46,7 +46,7 @@ final class StatusWarnings {
   }
 
   /** Whether another site has a problem other than the one already reported for the first site. */
-  private static boolean isOwn(Object problem, Object ofFirstSite) {
+  private static boolean isDifferent(Object problem, Object ofFirstSite) {
     return problem != null && !problem.equals(ofFirstSite);
   }
 

@@ -87,7 +87,8 @@ public final class ConfigFile {
         root.get("channels", TomlSection.number(1, RoutingPlan.MAX_CHANNELS));
     Optional<Integer> channels = flags.channels().or(() -> inFile);
     if (channels.filter(count -> count < 1 || count > RoutingPlan.MAX_CHANNELS).isPresent()) {
-      root.complain(new Problem("--channels is out of range", "", "Give a number from 1 to 1000."));
+      root.reportProblem(
+          new Problem("--channels is out of range", "", "Give a number from 1 to 1000."));
     }
     List<NodeConfig> members = members(root.section("nodes"));
     Map<String, List<Integer>> plan = plan(channels.orElse(Config.DEFAULT_CHANNELS));
@@ -131,7 +132,7 @@ public final class ConfigFile {
     int most = (int) Math.max(1, Math.min(nodes, channels));
     int captures = root.get("captures", TomlSection.number(1, most)).orElse(1);
     if (captures > 1 && source.filter(DatabaseUri.class::isInstance).isPresent()) {
-      root.complain(
+      root.reportProblem(
           "captures",
           "a PostgreSQL source takes only one capture partition",
           "Remove this line: the source would decode its whole WAL for each partition, and one partition keeps up with that.");
@@ -155,12 +156,12 @@ public final class ConfigFile {
     Optional<T> inFile = root.get(key, value -> parser.apply(TomlSection.text(value)));
     String hint = "Give --%s postgresql://user@host:5432/database.".formatted(key);
     if (flag.isEmpty() && !root.has(key) && !(key.equals("replica") && hasSites())) {
-      root.complain(new Problem("no " + key + " is given", "", hint));
+      root.reportProblem(new Problem("no " + key + " is given", "", hint));
     }
     try {
       return flag.map(parser).or(() -> inFile);
     } catch (IllegalArgumentException e) {
-      root.complain(new Problem("the " + key + " URI is not valid", e.getMessage(), hint));
+      root.reportProblem(new Problem("the " + key + " URI is not valid", e.getMessage(), hint));
       return Optional.empty();
     }
   }
@@ -231,7 +232,8 @@ public final class ConfigFile {
     for (String name : nodes.keys()) {
       TomlSection node = nodes.section(name);
       if (!node.has("port") || !node.has("roles")) {
-        nodes.complain(name, "node " + name + " is incomplete", "A node needs a port and roles.");
+        nodes.reportProblem(
+            name, "node " + name + " is incomplete", "A node needs a port and roles.");
       }
       members.add(
           new NodeConfig(
@@ -250,7 +252,7 @@ public final class ConfigFile {
   private void checkRoles(List<NodeConfig> members) {
     if (members.isEmpty()) {
       if (root.has("existing")) {
-        root.complain("existing", "[existing] is for a cluster", "Add [nodes]; one will do.");
+        root.reportProblem("existing", "[existing] is for a cluster", "Add [nodes]; one will do.");
       }
       return;
     }
@@ -260,12 +262,13 @@ public final class ConfigFile {
           root.has("existing")
               && (role == NodeConfig.Role.COORDINATION || role == NodeConfig.Role.QUEUE);
       if (taken && replaced) {
-        root.complain(
+        root.reportProblem(
             "nodes",
             "a node has the role " + role,
             "The servers under [existing] replace that role.");
       } else if (!taken && !replaced) {
-        root.complain("nodes", "no node has the role " + role, "A cluster needs all five roles.");
+        root.reportProblem(
+            "nodes", "no node has the role " + role, "A cluster needs all five roles.");
       }
     }
   }
@@ -275,7 +278,7 @@ public final class ConfigFile {
     if (members.stream()
         .flatMap(member -> member.site().stream())
         .anyMatch(site -> !names.contains(site))) {
-      root.complain("nodes", "a node names an unknown site", "The sites are " + names + ".");
+      root.reportProblem("nodes", "a node names an unknown site", "The sites are " + names + ".");
     }
     for (String site : members.isEmpty() ? List.<String>of() : names) {
       if (members.stream()
@@ -283,7 +286,7 @@ public final class ConfigFile {
               m ->
                   m.roles().contains(NodeConfig.Role.APPLY)
                       && m.site().orElse(site).equals(site))) {
-        root.complain(
+        root.reportProblem(
             "nodes", "no apply node works for site " + site, "Give one that site, or none.");
       }
     }

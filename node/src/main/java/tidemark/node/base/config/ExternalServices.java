@@ -45,13 +45,13 @@ public record ExternalServices(
       return Optional.empty();
     }
     if (!section.has("zookeeper") || !section.has("bookkeeper")) {
-      root.complain(
+      root.reportProblem(
           "existing",
           "[existing] is incomplete",
           "The section needs the keys zookeeper and bookkeeper.");
     }
     if (authority.isEmpty() && (certificate.isPresent() || (root.has("tls") && !plaintext))) {
-      root.complain(
+      root.reportProblem(
           "existing",
           "[existing] names no \"ca\", so rows would travel to it unencrypted",
           "Name the certificate authority of those servers, or say plaintext = true and give no certificate.");

@@ -12,7 +12,8 @@ public record LocalSettings(Optional<Path> dataDir, Optional<InetSocketAddress> 
 
   static LocalSettings read(TomlSection root, Path folder) {
     if (root.has("data-dir") && root.has("nodes")) {
-      root.complain("data-dir", "\"data-dir\" is not for a cluster", "Give each node its own.");
+      root.reportProblem(
+          "data-dir", "\"data-dir\" is not for a cluster", "Give each node its own.");
     }
     return new LocalSettings(
         root.get("data-dir", TomlSection::text).map(folder::resolve),

@@ -23,7 +23,7 @@ final class SitesReader {
       site(all, name).ifPresent(site -> sites.add(site.waitingForClosedTables(thisWaits)));
     }
     if (sites.stream().map(Site::shards).filter(shards -> shards > 1).distinct().count() > 1) {
-      root.complain(
+      root.reportProblem(
           "sites", "the sites differ in shards", "Each must have the same number, or one.");
     }
     List<String> databases =
@@ -34,7 +34,7 @@ final class SitesReader {
             .toList();
     if (Set.copyOf(databases).size() < databases.size()
         || sites.stream().map(Site::name).distinct().count() < sites.size()) {
-      root.complain(
+      root.reportProblem(
           "sites", "a site or a database is named twice", "Each head and copy needs its own.");
     }
     return sites;
@@ -47,7 +47,7 @@ final class SitesReader {
     Optional<List<List<DatabaseUri>>> shards =
         site.get("shards", value -> some(value, shard -> some(shard, SitesReader::uri)));
     if (site.has("heads") != site.has("shards") || site.has("replica") == site.has("shards")) {
-      all.complain(
+      all.reportProblem(
           name,
           "site " + name + " is not valid",
           "A site needs either a replica, or heads and shards.");

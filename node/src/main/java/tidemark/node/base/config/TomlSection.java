@@ -53,7 +53,7 @@ public final class TomlSection {
     try {
       return Optional.ofNullable(table.get(List.of(key))).map(parser);
     } catch (IllegalArgumentException e) {
-      complain(key, "the value of \"%s\" is not valid".formatted(key), e.getMessage());
+      reportProblem(key, "the value of \"%s\" is not valid".formatted(key), e.getMessage());
       return Optional.empty();
     }
   }
@@ -96,14 +96,14 @@ public final class TomlSection {
   }
 
   /** Notes a mistake, at the key's line or, if the key is missing, at this section's. */
-  public void complain(String key, String message, String detail) {
+  public void reportProblem(String key, String message, String detail) {
     OptionalInt at = lineOf(key);
     String place = at.isEmpty() ? file.name() : file.name() + ", line " + at.getAsInt();
-    complain(new Problem(place + ": " + message, detail, "See " + file.manual() + "."));
+    reportProblem(new Problem(place + ": " + message, detail, "See " + file.manual() + "."));
   }
 
   /** Notes a mistake that is on no line. */
-  void complain(Problem problem) {
+  void reportProblem(Problem problem) {
     file.problems().add(problem);
   }
 
@@ -118,7 +118,7 @@ public final class TomlSection {
   private void refuseUnknownKeys() {
     for (String key : keys()) {
       if (!known.contains(key)) {
-        complain(
+        reportProblem(
             key,
             "unknown key \"%s\"".formatted(key),
             "Known here: " + String.join(", ", known) + ".");

@@ -67,7 +67,7 @@ record DefinerFunctionReader(Session session, String relation, Map<String, Strin
   }
 
   @Override
-  public <T> T run(String query, List<String> result, Asking<T> asking)
+  public <T> T run(String query, List<String> result, QueryAction<T> asking)
       throws IOException, SQLException {
     String columns =
         IntStream.range(0, result.size())

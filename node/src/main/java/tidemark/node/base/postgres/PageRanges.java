@@ -10,7 +10,7 @@ import java.util.List;
  * @param tableBytes the table's size including TOAST, which lies outside these pages
  */
 public record PageRanges(long count, int perPiece, long tableBytes) {
-  private static final int MOST_PER_PIECE = 4096;
+  private static final int MAX_PER_PIECE = 4096;
 
   /** The pages from {@code first} up to, but not including, {@code end}. */
   public record Range(long first, long end) {
@@ -42,7 +42,7 @@ public record PageRanges(long count, int perPiece, long tableBytes) {
   /** If most bytes are in TOAST, even a few pages are much work, so the pieces are made smaller. */
   private static PageRanges of(long heapBytes, long tableBytes, int pageBytes) {
     long ratio = tableBytes < (64 << 20) ? 1 : tableBytes / Math.max(1, heapBytes);
-    int perPiece = ratio < 4 ? MOST_PER_PIECE : ratio < 64 ? 256 : 16;
+    int perPiece = ratio < 4 ? MAX_PER_PIECE : ratio < 64 ? 256 : 16;
     return new PageRanges(heapBytes / pageBytes, perPiece, tableBytes);
   }
 

@@ -26,7 +26,7 @@ public sealed interface RestrictedTableReader
 
   /** Sends a query, and takes its result. */
   @FunctionalInterface
-  interface Asking<T> {
+  interface QueryAction<T> {
     T ask(String query) throws IOException, SQLException;
   }
 
@@ -38,7 +38,7 @@ public sealed interface RestrictedTableReader
     }
 
     @Override
-    public <T> T run(String query, List<String> result, Asking<T> asking)
+    public <T> T run(String query, List<String> result, QueryAction<T> asking)
         throws IOException, SQLException {
       return asking.ask(query);
     }
@@ -68,7 +68,8 @@ public sealed interface RestrictedTableReader
   List<String> typesOf(List<String> columns);
 
   /** {@code result} has the types of the query's columns. */
-  <T> T run(String query, List<String> result, Asking<T> asking) throws IOException, SQLException;
+  <T> T run(String query, List<String> result, QueryAction<T> asking)
+      throws IOException, SQLException;
 
   /** Leaves nothing behind, in the database or in the session. */
   void endTransaction() throws SQLException;

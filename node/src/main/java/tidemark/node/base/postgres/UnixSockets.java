@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class UnixSockets extends AbortableSockets {
   /** The JDK copies all of a buffer to native memory for each call, however little is taken. */
-  private static final int MOST_BYTES = 128 << 10;
+  private static final int MAX_BYTES = 128 << 10;
 
   private final UnixDomainSocketAddress address;
 
@@ -80,7 +80,7 @@ public final class UnixSockets extends AbortableSockets {
         public int read(byte[] bytes, int offset, int length) throws IOException {
           return length == 0
               ? 0
-              : receive(ByteBuffer.wrap(bytes, offset, Math.min(length, MOST_BYTES)));
+              : receive(ByteBuffer.wrap(bytes, offset, Math.min(length, MAX_BYTES)));
         }
       };
     }
@@ -112,7 +112,7 @@ public final class UnixSockets extends AbortableSockets {
           for (int done = 0; done < length; ) {
             int count =
                 channel.write(
-                    ByteBuffer.wrap(bytes, offset + done, Math.min(length - done, MOST_BYTES)));
+                    ByteBuffer.wrap(bytes, offset + done, Math.min(length - done, MAX_BYTES)));
             if (count == 0) {
               await(writable, 0);
             }

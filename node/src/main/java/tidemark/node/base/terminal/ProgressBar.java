@@ -9,7 +9,7 @@ public final class ProgressBar implements AutoCloseable {
   private static final long PLAIN_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Consumer<String> plain;
-  private long toldNanos = System.nanoTime();
+  private long reportedNanos = System.nanoTime();
 
   public ProgressBar() {
     this(text -> System.err.println(text));
@@ -22,14 +22,14 @@ public final class ProgressBar implements AutoCloseable {
 
   /** May be called often: without a terminal, it prints a line every five seconds. */
   public void update(double fraction, String text) {
-    if (LastLine.OF_PROCESS.isPresent() || System.nanoTime() - toldNanos >= PLAIN_NANOS) {
+    if (LastLine.OF_PROCESS.isPresent() || System.nanoTime() - reportedNanos >= PLAIN_NANOS) {
       step(fraction, text);
     }
   }
 
   /** Like {@link #update}, but without a terminal it always prints a line. */
   public void step(double fraction, String text) {
-    toldNanos = System.nanoTime();
+    reportedNanos = System.nanoTime();
     int filled = (int) (WIDTH * Math.max(0, Math.min(1, fraction)));
     LastLine.OF_PROCESS.ifPresentOrElse(
         line -> line.draw("[" + "#".repeat(filled) + ".".repeat(WIDTH - filled) + "] " + text),

@@ -119,7 +119,7 @@ public final class CopyLoader {
    * closed on this server.
    */
   public void create(Catalog catalog, Lsn since, List<Table> kept) throws SQLException {
-    create(created.following(catalog), since, kept);
+    create(created.withSource(catalog), since, kept);
   }
 
   /** The same, starting from the catalog that another copy of the shard was able to create. */
@@ -165,7 +165,7 @@ public final class CopyLoader {
         TableLayout layout = new TableLayout(table);
         pieces().forgetRows(table);
         execute("TRUNCATE " + layout.versions());
-        pieces().once(table, 0, layout.indexes().key());
+        pieces().runOnce(table, 0, layout.indexes().key());
         fenced(
             session -> {
               new QuarantineTable(session)
@@ -237,7 +237,7 @@ public final class CopyLoader {
 
   private void indexKey(Table table, String settings) throws SQLException {
     try {
-      pieces().once(table, 0, settings + new TableLayout(table).indexes().key());
+      pieces().runOnce(table, 0, settings + new TableLayout(table).indexes().key());
     } catch (SQLException e) {
       reject(table, e);
     }
@@ -248,7 +248,7 @@ public final class CopyLoader {
     String definition = table.indexes().get(nth);
     String both = layout.indexes().onBoth(definition);
     try {
-      pieces().once(table, 1 + nth, settings + both);
+      pieces().runOnce(table, 1 + nth, settings + both);
     } catch (SQLException e) {
       SecondaryIndexes.leaveOut(table, definition, e);
     }

@@ -23,7 +23,7 @@ public final class FinishedPieces {
   private static final int PLACE_BITS = 24;
 
   /** Which piece of which table. */
-  public record Name(Table table, int piece) {
+  public record PieceId(Table table, int piece) {
     public long tag(int place) {
       return -1 - ((long) piece << PLACE_BITS | place);
     }
@@ -66,7 +66,7 @@ public final class FinishedPieces {
   }
 
   /** The places of the piece's rows; none if it has not been read. */
-  public BitSet places(Name name) throws SQLException {
+  public BitSet places(PieceId name) throws SQLException {
     return loader
         .fenced(
             session ->
@@ -79,7 +79,7 @@ public final class FinishedPieces {
   }
 
   /** Commits the load, together with the record of what the piece now holds. */
-  public void finish(CopyLoader.Load load, Name name, Done done, BitSet places)
+  public void finish(CopyLoader.Load load, PieceId name, Done done, BitSet places)
       throws SQLException {
     load.finish(
         "INSERT INTO tidemark_data.piece VALUES (?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (source_table, piece) DO UPDATE"
@@ -95,7 +95,7 @@ public final class FinishedPieces {
   }
 
   /** Takes places out of a piece. Their rows stay until {@link #removeStale}. */
-  public void markStale(Name name, BitSet kept, BitSet stale) throws SQLException {
+  public void markStale(PieceId name, BitSet kept, BitSet stale) throws SQLException {
     loader.call(
         "UPDATE tidemark_data.piece SET places = ?, stale = stale || ? WHERE source_table = ? AND piece = ?",
         kept.toByteArray(),
@@ -143,7 +143,7 @@ public final class FinishedPieces {
    * Runs one of the table's index scripts, unless an earlier attempt has. The script is recorded as
    * a piece with a negative number.
    */
-  void once(Table table, int nth, String script) throws SQLException {
+  void runOnce(Table table, int nth, String script) throws SQLException {
     loader.fenced(
         session -> {
           boolean first =

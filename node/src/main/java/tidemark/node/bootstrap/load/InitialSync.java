@@ -35,7 +35,7 @@ public final class InitialSync {
   private static final Logger LOG = LoggerFactory.getLogger(InitialSync.class);
 
   /** Each connection keeps one core of the source busy. */
-  private static final int MOST_CONNECTIONS = 8;
+  private static final int MAX_CONNECTIONS = 8;
 
   private final Source.Snapshot snapshot;
   private final Router router;
@@ -54,7 +54,7 @@ public final class InitialSync {
   }
 
   public static int connections(Config config) {
-    return Math.min(MOST_CONNECTIONS, config.apply().connections());
+    return Math.min(MAX_CONNECTIONS, config.apply().connections());
   }
 
   /**
@@ -89,7 +89,7 @@ public final class InitialSync {
   }
 
   /**
-   * A table that is truncated or rewritten before it has been read has to be copied again. Tables
+   * A table that is truncated or rewritten before it has been read has to be synced again. Tables
    * to which that often happens tend to be small, so small tables that start from scratch go first.
    */
   private static void load(

@@ -22,7 +22,7 @@ import tidemark.node.io.source.Source;
 final class RowDistributor implements Source.Rows {
 
   private final Router.Route route;
-  private final FinishedPieces.Name piece;
+  private final FinishedPieces.PieceId piece;
   private final Shard[] shards;
   private final OutputStream[] outputs;
   private final BitSet places;
@@ -38,7 +38,7 @@ final class RowDistributor implements Source.Rows {
   /** Adds the rows' places to {@code places}, whichever shard they belong to. */
   RowDistributor(
       Router.Route route,
-      FinishedPieces.Name piece,
+      FinishedPieces.PieceId piece,
       Map<Shard, CopyLoader.Load> loads,
       BitSet places) {
     this.route = route;

@@ -114,7 +114,7 @@ final class StorageBuilder {
         loader.fenced(session -> new CatalogVersions(session).latestAfter(-1));
     for (UserType type : earlier.map(entry -> entry.source().types()).orElse(List.of())) {
       if (!earlier.orElseThrow().catalog().types().contains(type)) {
-        catalog = catalog.withoutTypes(List.of(type.id()), ReducedCatalog.lackOf(type));
+        catalog = catalog.withoutTypes(List.of(type.id()), ReducedCatalog.missingTypeError(type));
       }
     }
   }

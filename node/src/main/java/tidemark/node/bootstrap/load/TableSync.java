@@ -32,7 +32,7 @@ import tidemark.node.io.source.StoredValueCheck;
 import tidemark.node.io.source.TableAlteredException;
 
 /**
- * One table's share of an {@link InitialSync}. Rows that an earlier attempt loaded from its own
+ * One table's part of an {@link InitialSync}. Rows that an earlier attempt loaded from its own
  * snapshot are brought up to date with this snapshot: first the {@link #checks}, then the {@link
  * #removals}, then the {@link #loads}. An attempt may be interrupted at any point.
  */
@@ -205,7 +205,7 @@ final class TableSync {
   /**
    * The copies on which the piece is missing or out of date, by horizon. Each commits separately.
    */
-  private Map<Long, List<Target>> behind(int piece) {
+  private Map<Long, List<Target>> outdatedTargets(int piece) {
     return targets.stream()
         .filter(target -> target.loader().accepts(table()))
         .filter(
@@ -214,9 +214,9 @@ final class TableSync {
   }
 
   private void check(int piece) throws IOException, SQLException {
-    Map<Long, List<Target>> behind = behind(piece);
+    Map<Long, List<Target>> behind = outdatedTargets(piece);
     behind.remove(Source.Snapshot.NO_HORIZON);
-    FinishedPieces.Name name = new FinishedPieces.Name(table(), piece);
+    FinishedPieces.PieceId name = new FinishedPieces.PieceId(table(), piece);
     for (Map.Entry<Long, List<Target>> group : behind.entrySet()) {
       BitSet unchanged = snapshot.unchanged(table(), piece, group.getKey());
       for (Target target : group.getValue()) {
@@ -228,7 +228,7 @@ final class TableSync {
     }
   }
 
-  private void keepOnly(BitSet unchanged, FinishedPieces.Name name, FinishedPieces pieces)
+  private void keepOnly(BitSet unchanged, FinishedPieces.PieceId name, FinishedPieces pieces)
       throws IOException, SQLException {
     BitSet stale = pieces.places(name);
     int copied = stale.cardinality();
@@ -245,8 +245,8 @@ final class TableSync {
   }
 
   private void load(int piece) throws IOException, SQLException {
-    FinishedPieces.Name name = new FinishedPieces.Name(table(), piece);
-    for (Map.Entry<Long, List<Target>> group : behind(piece).entrySet()) {
+    FinishedPieces.PieceId name = new FinishedPieces.PieceId(table(), piece);
+    for (Map.Entry<Long, List<Target>> group : outdatedTargets(piece).entrySet()) {
       boolean whole = group.getKey() == Source.Snapshot.NO_HORIZON;
       BitSet places = whole ? new BitSet() : group.getValue().get(0).loader().pieces().places(name);
       long kept = places.cardinality();

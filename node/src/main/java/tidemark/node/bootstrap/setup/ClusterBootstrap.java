@@ -211,7 +211,8 @@ public final class ClusterBootstrap {
   private void forgetLostPast(Scope scope, Collection<CopyLoader> loaders) throws SQLException {
     for (CopyLoader loader : loaders) {
       Optional<FinishedPieces.Done> newest = loader.pieces().newest();
-      if (newest.isPresent() && !source.remembers(scope, newest.get().slot(), newest.get().lsn())) {
+      if (newest.isPresent()
+          && !source.hasHistory(scope, newest.get().slot(), newest.get().lsn())) {
         LOG.warn(
             "the source has no trace of the initial sync that was begun at {}; starting over",
             newest.get().lsn());

@@ -32,7 +32,7 @@ public final class SchemaHistory {
   /** A whole catalog is written after this many commits, or this much text of schema changes. */
   private static final int LONGEST_CHAIN = 64;
 
-  private static final int MOST_CHAIN_CHARACTERS = 1 << 20;
+  private static final int MAX_CHAIN_CHARACTERS = 1 << 20;
 
   /** Ends a delta's name. A deposed capture can thus never put one in place of a whole catalog. */
   private static final String DELTA = "+";
@@ -97,11 +97,11 @@ public final class SchemaHistory {
     if (before.isPresent()) {
       List<String> texts = new ArrayList<>();
       long characters = before.get().characters();
-      for (int i = 0; i < schemaChanges.size() && characters <= MOST_CHAIN_CHARACTERS; i++) {
+      for (int i = 0; i < schemaChanges.size() && characters <= MAX_CHAIN_CHARACTERS; i++) {
         texts.add(SourceMessageCodec.CODEC.write(schemaChanges.get(i)));
         characters += texts.get(i).length();
       }
-      if (characters <= MOST_CHAIN_CHARACTERS) {
+      if (characters <= MAX_CHAIN_CHARACTERS) {
         zooKeeper.write(
             folder + "/" + commit.bits() + DELTA, new Delta(before.get().last(), texts));
         chain = Optional.of(new Chain(commit.bits(), before.get().length() + 1, characters));

@@ -104,7 +104,7 @@ final class DestroyCommand implements Callable<Integer> {
           "Remove these? The replica cannot be resumed afterwards.", "nothing was removed");
     }
     if (removal.isPresent()) {
-      removal.get().carryOut();
+      removal.get().execute();
     }
     if (config.existing().isPresent()) {
       eraseExisting(scope, config);

@@ -46,7 +46,7 @@ import tidemark.node.status.StatusClient;
     })
 final class ResyncCommand implements Callable<Integer> {
   private static final long POLL_MILLIS = 500;
-  private static final Set<ClosureReason.Cause> LASTING =
+  private static final Set<ClosureReason.Cause> LASTING_CAUSES =
       Set.of(
           ClosureReason.Cause.COPY_FAILED,
           ClosureReason.Cause.UNSUPPORTED,
@@ -126,12 +126,12 @@ final class ResyncCommand implements Callable<Integer> {
     }
   }
 
-  private interface Question<T> {
+  private interface CopyQuery<T> {
     Optional<T> ask(Session copy) throws SQLException;
   }
 
   /** The answer of the first copy that is up and has finished its initial sync. */
-  private static <T> T onAnyCopy(Config config, Question<T> question) {
+  private static <T> T onAnyCopy(Config config, CopyQuery<T> question) {
     Problem problem =
         new Problem(
             "the replica has not finished its initial sync",
@@ -217,7 +217,7 @@ final class ResyncCommand implements Callable<Integer> {
     List<Problem> failures = new ArrayList<>();
     for (int table : tables) {
       ClosureReason closure = catalog.closed().get(table);
-      if (catalog.isStale(table) && LASTING.contains(closure.cause())) {
+      if (catalog.isStale(table) && LASTING_CAUSES.contains(closure.cause())) {
         failures.add(
             new Problem(
                 "cannot resync %s".formatted(catalog.nameOf(table)),

@@ -24,7 +24,7 @@ import tidemark.node.command.verify.VerifyRequest;
       "%nThe exit code is 0 only if all was compared, and is the same."
     })
 final class VerifyCommand implements Callable<Integer> {
-  private static final int MOST_ROWS = 1000;
+  private static final int MAX_ROWS = 1000;
 
   @Mixin private ReplicatorOptions replicator;
 
@@ -65,9 +65,9 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    if (jobs < 1 || timeout < 1 || limit < 1 || limit > MOST_ROWS) {
+    if (jobs < 1 || timeout < 1 || limit < 1 || limit > MAX_ROWS) {
       throw new ConfigException(
-          "--jobs and --stall-timeout must be at least 1, and --limit from 1 to " + MOST_ROWS,
+          "--jobs and --stall-timeout must be at least 1, and --limit from 1 to " + MAX_ROWS,
           "",
           "");
     }

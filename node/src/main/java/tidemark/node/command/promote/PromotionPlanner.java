@@ -81,7 +81,7 @@ final class PromotionPlanner {
         }
         steps.store(server.session());
         server.session().execute("COMMIT");
-        server.rest();
+        server.endWatch();
       }
     }
   }
@@ -93,7 +93,7 @@ final class PromotionPlanner {
     List<RewindToLsn.Undone> undone = new RewindToLsn(session, lsn).run(copy.isBehindHead());
     session.call("UPDATE tidemark.promotion SET undone = ?", Json.write(undone));
     session.execute("COMMIT");
-    copy.rest();
+    copy.endWatch();
   }
 
   private HeadLayout headLayout(Setup setup) {

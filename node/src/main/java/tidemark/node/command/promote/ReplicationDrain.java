@@ -6,10 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tidemark.node.status.StatusSummary;
-import java.util.TreeMap;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
@@ -21,13 +20,14 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.status.PauseClient;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
+import tidemark.node.status.StatusSummary;
 
 /** Waits for a replicator that is running to bring the site as far as it can go. */
 public final class ReplicationDrain {
   private static final long POLL_MILLIS = 50;
   private static final long SETTLE_MILLIS = 500;
-  private static final int MOST_ROUNDS = 5;
-  private static final long TELL_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final int MAX_ROUNDS = 5;
+  private static final long REPORT_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(40);
   private static final String WITHOUT_QUEUES =
       "Fix that and try again. To give up what the queues hold, and promote what the replica has,"
@@ -74,7 +74,7 @@ public final class ReplicationDrain {
     Status status = awaitGate();
     Lsn gate = Lsn.ZERO;
     // Frames that were in flight may still advance the gate.
-    for (int round = 0; round < MOST_ROUNDS && !gate.covers(siteGate(status)); round++) {
+    for (int round = 0; round < MAX_ROUNDS && !gate.covers(siteGate(status)); round++) {
       gate = siteGate(status);
       listener.say("applying up to the gate, " + gate);
       to(gate);
@@ -109,7 +109,9 @@ public final class ReplicationDrain {
     return promotedSite(status).map(site -> Lsn.parse(site.gateLsn())).orElse(gate(status));
   }
 
-  /** The site that is being promoted. The status's top-level fields describe only the first site. */
+  /**
+   * The site that is being promoted. The status's top-level fields describe only the first site.
+   */
   private Optional<Status.Site> promotedSite(Status status) {
     List<DatabaseUri> ours = reachable.servers().stream().map(SiteServer::uri).toList();
     return config.copies().stream()
@@ -146,7 +148,7 @@ public final class ReplicationDrain {
   private void awaitWithResyncs(Lsn target) throws SQLException, InterruptedException {
     to(target);
     long sinceNanos = System.nanoTime();
-    for (long toldNanos = sinceNanos - TELL_NANOS; ; Thread.sleep(POLL_MILLIS)) {
+    for (long reportedNanos = sinceNanos - REPORT_NANOS; ; Thread.sleep(POLL_MILLIS)) {
       ReachableServers.Best best = reachable.best();
       Map<String, ClosureReason> closed = new TreeMap<>();
       for (SiteServer shard : best.shards()) {
@@ -155,9 +157,9 @@ public final class ReplicationDrain {
       long now = System.nanoTime();
       if (closed.isEmpty()) {
         return;
-      } else if (now - toldNanos >= TELL_NANOS) {
-        toldNanos = now;
-        if (now - sinceNanos >= TELL_NANOS) {
+      } else if (now - reportedNanos >= REPORT_NANOS) {
+        reportedNanos = now;
+        if (now - sinceNanos >= REPORT_NANOS) {
           refuseIfStuck(closed);
         }
         listener.say(
@@ -186,7 +188,7 @@ public final class ReplicationDrain {
   private void to(Lsn target) throws SQLException, InterruptedException {
     List<?> last = List.of();
     long movedNanos = System.nanoTime();
-    for (long toldNanos = movedNanos; ; Thread.sleep(POLL_MILLIS)) {
+    for (long reportedNanos = movedNanos; ; Thread.sleep(POLL_MILLIS)) {
       ReachableServers.Best best = reachable.best();
       Lsn resolved = best.resolved().lsn();
       long now = System.nanoTime();
@@ -201,8 +203,8 @@ public final class ReplicationDrain {
             reason(),
             WITHOUT_QUEUES);
       }
-      if (now - toldNanos > TELL_NANOS) {
-        toldNanos = now;
+      if (now - reportedNanos > REPORT_NANOS) {
+        reportedNanos = now;
         endPause(StatusClient.ask(config));
         listener.say("  at %s of %s. %s".formatted(resolved, target, reason()));
       }
@@ -224,7 +226,10 @@ public final class ReplicationDrain {
         .orElse("No gate answers.");
   }
 
-  /** What the site is waiting for, as a sentence with any detail and hint below it; empty if nothing. */
+  /**
+   * What the site is waiting for, as a sentence with any detail and hint below it; empty if
+   * nothing.
+   */
   static String explainWait(Status status, Optional<Status.Site> site) {
     Status.Wait wait = site.isPresent() ? site.get().waitingFor() : status.waitingFor();
     if (wait == null) {

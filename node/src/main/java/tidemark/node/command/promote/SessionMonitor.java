@@ -12,7 +12,7 @@ import tidemark.node.base.postgres.Session;
  */
 final class SessionMonitor {
   private static final long POLL_MILLIS = 200;
-  private static final long TELL_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long REPORT_NANOS = Duration.ofSeconds(3).toNanos();
 
   private record Watched(String subject, boolean urgent, long sinceNanos) {}
 
@@ -31,13 +31,13 @@ final class SessionMonitor {
     watched = Optional.of(new Watched(subject, urgent, System.nanoTime()));
   }
 
-  void rest() {
+  void endWatch() {
     watched = Optional.empty();
   }
 
   void run() throws SQLException, InterruptedException {
     List<String> earlier = List.of();
-    for (long toldNanos = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
+    for (long reportedNanos = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
       Optional<Watched> step = watched;
       if (step.isEmpty()) {
         continue;
@@ -48,8 +48,8 @@ final class SessionMonitor {
       }
       earlier = blockers;
       long now = System.nanoTime();
-      if (now - toldNanos > TELL_NANOS && now - step.get().sinceNanos() > TELL_NANOS) {
-        toldNanos = now;
+      if (now - reportedNanos > REPORT_NANOS && now - step.get().sinceNanos() > REPORT_NANOS) {
+        reportedNanos = now;
         listener.say(
             "  %s, %d s so far%s"
                 .formatted(

@@ -213,7 +213,7 @@ final class SiteServer {
       }
       flush();
     }
-    rest();
+    endWatch();
   }
 
   /**
@@ -228,7 +228,7 @@ final class SiteServer {
             + (isHead() ? "" : "; UPDATE tidemark_data.shard SET fence = " + Long.MAX_VALUE),
         decision.finalLsn().toString(),
         Json.write(decision));
-    rest();
+    endWatch();
   }
 
   private void endTidemarksSessions() throws SQLException {
@@ -297,7 +297,7 @@ final class SiteServer {
     monitor.watch(subject, urgent);
   }
 
-  void rest() {
-    monitor.rest();
+  void endWatch() {
+    monitor.endWatch();
   }
 }

@@ -11,7 +11,7 @@ import tidemark.node.command.promote.convert.ConversionPhase;
 /** Runs the steps that are stored in one server, each in the transaction that marks it as done. */
 final class StepRunner {
   /** SQLSTATEs of temporary failures, which say nothing about the statement itself. */
-  private static final String PASSING = "(08|40|53|57|XX)...|58030|25006";
+  private static final String TEMPORARY_ERRORS = "(08|40|53|57|XX)...|58030|25006";
 
   private static final String ALREADY_THERE = "42710";
   private static final long PAUSE_MILLIS = 200;
@@ -47,7 +47,7 @@ final class StepRunner {
         helped |= finish(step, urgent);
       }
     }
-    server.rest();
+    server.endWatch();
     server.flush();
   }
 
@@ -109,7 +109,7 @@ final class StepRunner {
   private boolean failed(Step step, SQLException failure) throws SQLException {
     String state = Objects.toString(failure.getSQLState(), "");
     String reason = Database.firstLine(failure).replace("ERROR: ", "");
-    if (step.essential() || state.matches(PASSING)) {
+    if (step.essential() || state.matches(TEMPORARY_ERRORS)) {
       throw new ProblemException(
           "the promotion has stopped at %s, on %s".formatted(step.subject(), server.uri()),
           failure.getMessage(),

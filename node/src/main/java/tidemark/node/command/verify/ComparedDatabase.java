@@ -104,7 +104,7 @@ final class ComparedDatabase {
             session.execute("LOCK ONLY " + table + " IN ACCESS SHARE MODE");
             RestrictedTableReader tableReader =
                 RestrictedTableReader.enter(
-                    session, atPresent(outside -> TableAccess.of(outside, table)));
+                    session, inNewSnapshot(outside -> TableAccess.of(outside, table)));
             return tableReader.run(
                 query.apply(tableReader.relation(), range.condition()),
                 result,
@@ -141,7 +141,7 @@ final class ComparedDatabase {
     return true;
   }
 
-  <T> T atPresent(Query<T> query) throws SQLException {
+  <T> T inNewSnapshot(Query<T> query) throws SQLException {
     return run(session -> within(session, "BEGIN READ ONLY", query));
   }
 

@@ -13,7 +13,7 @@ record HashBuckets(int bits, List<Long> numbers) {
   private static final int FIRST_BITS = 12;
 
   private static final int MORE_BITS = 8;
-  private static final int MOST_BITS = 60;
+  private static final int MAX_BITS = 60;
 
   /** Some of the buckets that these are split into. */
   HashBuckets parts(List<Long> chosen) {
@@ -21,7 +21,7 @@ record HashBuckets(int bits, List<Long> numbers) {
   }
 
   boolean canBeSplit() {
-    return bits < MOST_BITS;
+    return bits < MAX_BITS;
   }
 
   /** SQL for whether the hash is in one of these buckets. */

@@ -23,7 +23,7 @@ enum RowHash {
     Set<String> answers = new HashSet<>();
     String trial = "SELECT current_setting('server_encoding') || " + FAST.of("'a trial of bytes'");
     for (ComparedDatabase side : sides) {
-      answers.add(side.atPresent(session -> session.text(trial)));
+      answers.add(side.inNewSnapshot(session -> session.text(trial)));
     }
     return answers.size() == 1 ? FAST : PORTABLE;
   }

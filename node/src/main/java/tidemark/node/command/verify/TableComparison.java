@@ -37,18 +37,18 @@ final class TableComparison {
   private final TableScan source;
   private final List<TableScan> shards;
   private final ComparedColumns columns;
-  private final Function<List<String>, String> home;
+  private final Function<List<String>, String> expectedCopy;
 
   /** {@code home} names the copy that should hold a key. */
   TableComparison(
       TableScan source,
       List<TableScan> shards,
       ComparedColumns columns,
-      Function<List<String>, String> home) {
+      Function<List<String>, String> expectedCopy) {
     this.source = source;
     this.shards = shards;
     this.columns = columns;
-    this.home = home;
+    this.expectedCopy = expectedCopy;
   }
 
   static <T> Map<TableScan, T> sideBySide(List<TableScan> scans, Reading<T> reading)
@@ -133,7 +133,7 @@ final class TableComparison {
     }
     unmatched.forEach(
         (row, count) ->
-            add(differences, Kind.MISSING, new Surplus(row, count, home.apply(row.key()))));
+            add(differences, Kind.MISSING, new Surplus(row, count, expectedCopy.apply(row.key()))));
     return differences;
   }
 

@@ -28,10 +28,10 @@ final class TableScan {
    * @param columns a select list that gives the columns under their names
    * @param condition picks the rows that count
    */
-  record Place(List<String> relations, String columns, String condition) {
+  record RowSource(List<String> relations, String columns, String condition) {
     /** A copy's rows as they were at an LSN. */
-    static Place onCopy(Table table, ComparedColumns columns, Lsn lsn) {
-      return new Place(
+    static RowSource onCopy(Table table, ComparedColumns columns, Lsn lsn) {
+      return new RowSource(
           PastSnapshot.relations(table),
           PastSnapshot.columns(table, columns.all()),
           PastSnapshot.currentAt(lsn));
@@ -51,11 +51,11 @@ final class TableScan {
   record Row(long keyHash, List<String> key, List<Long> values) {}
 
   private final ComparedDatabase side;
-  private final Place place;
+  private final RowSource place;
   private final ComparedColumns columns;
   private Map<Long, Sum> sumsOfAll;
 
-  TableScan(ComparedDatabase side, Place place, ComparedColumns columns) {
+  TableScan(ComparedDatabase side, RowSource place, ComparedColumns columns) {
     this.side = side;
     this.place = place;
     this.columns = columns;
@@ -111,7 +111,7 @@ final class TableScan {
           return each.contains(null) ? "" : String.join("", each);
         };
     String then = side.inSnapshot(definitions);
-    return !then.isEmpty() && then.equals(side.atPresent(definitions));
+    return !then.isEmpty() && then.equals(side.inNewSnapshot(definitions));
   }
 
   private static Row row(ResultSet row) throws SQLException {

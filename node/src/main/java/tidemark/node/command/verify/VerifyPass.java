@@ -123,8 +123,8 @@ final class VerifyPass {
       if (closure.isPresent()) {
         String reason = "the table is closed to readers. " + closure.get().reason();
         return new Result(Outcome.notCompared(name, Verdict.CLOSED, reason), false);
-      } else if (!Collections.disjoint(each.snapshot().overtaken(), involved)) {
-        return again(name, ALTERED);
+      } else if (!Collections.disjoint(each.snapshot().changedSince(), involved)) {
+        return retryLater(name, ALTERED);
       }
     }
     SourceRelation relation = snapshots.relations().get(id);
@@ -151,7 +151,7 @@ final class VerifyPass {
         check.mismatch(relation, catalog()).ifPresent(mismatches::add);
       }
     } catch (SQLException e) {
-      return again(relation.qualifiedName(), Database.firstLine(e));
+      return retryLater(relation.qualifiedName(), Database.firstLine(e));
     }
     return mismatches.isEmpty() ? stored : new Result(stored.outcome().with(mismatches), false);
   }
@@ -174,10 +174,10 @@ final class VerifyPass {
 
   private Result compare(Table table) throws Exception {
     ComparedColumns columns = ComparedColumns.of(table, catalog(), hash);
-    TableScan.Place original =
-        new TableScan.Place(List.of(Sql.name(table)), columns.list(), "true");
+    TableScan.RowSource original =
+        new TableScan.RowSource(List.of(Sql.name(table)), columns.list(), "true");
     TableScan source = new TableScan(snapshots.source(), original, columns);
-    TableScan.Place copied = TableScan.Place.onCopy(table, columns, snapshots.lsn());
+    TableScan.RowSource copied = TableScan.RowSource.onCopy(table, columns, snapshots.lsn());
     Map<Frozen, TableScan> copies = new LinkedHashMap<>();
     for (Frozen each : copySets.stream().flatMap(List::stream).toList()) {
       copies.put(each, new TableScan(each.side(), copied, columns));
@@ -188,19 +188,19 @@ final class VerifyPass {
       TableComparison.sideBySide(all, scan -> scan.sums(HashBuckets.ALL));
       result = new Result(outcome(table, columns, source, copies), !snapshots.isWorthRetrying());
     } catch (SQLException e) {
-      result = again(table.qualifiedName(), e.getMessage());
+      result = retryLater(table.qualifiedName(), e.getMessage());
     }
     // Judged last, and after an error too: what was read may be from after the change.
     try {
       boolean unaltered =
           !TableComparison.sideBySide(all, TableScan::isUnaltered).containsValue(false);
-      return unaltered ? result : again(table.qualifiedName(), ALTERED);
+      return unaltered ? result : retryLater(table.qualifiedName(), ALTERED);
     } catch (SQLException e) {
-      return again(table.qualifiedName(), e.getMessage());
+      return retryLater(table.qualifiedName(), e.getMessage());
     }
   }
 
-  private static Result again(String name, String reason) {
+  private static Result retryLater(String name, String reason) {
     return new Result(Outcome.notCompared(name, Verdict.INCOMPLETE, reason), false);
   }
 
@@ -212,7 +212,7 @@ final class VerifyPass {
     for (List<Frozen> copySet : copySets) {
       List<TableScan> shards = copySet.stream().map(copies::get).toList();
       TableComparison.Found found =
-          new TableComparison(source, shards, columns, key -> home(table, key, copySet))
+          new TableComparison(source, shards, columns, key -> expectedCopy(table, key, copySet))
               .find(limit);
       differences.addAll(found.differences());
       more |= found.more();
@@ -229,7 +229,7 @@ final class VerifyPass {
   }
 
   /** The copy that capture would route this key to. */
-  private static String home(Table table, List<String> key, List<Frozen> copySet) {
+  private static String expectedCopy(Table table, List<String> key, List<Frozen> copySet) {
     List<Integer> slices = copySet.get(0).plan().slicesOf(table);
     if (slices.size() > 1 && key.stream().anyMatch(ComparedColumns::mayBeCutShort)) {
       return copySet.stream().map(each -> each.copy().name()).collect(Collectors.joining(" or "));

@@ -127,7 +127,8 @@ final class ViewCheck {
         Stored stored = new Stored(copy.copy().name(), member, columns.all());
         if (!sums.containsKey(stored)) {
           unread.put(
-              new TableScan(copy.side(), TableScan.Place.onCopy(table, columns, lsn()), columns),
+              new TableScan(
+                  copy.side(), TableScan.RowSource.onCopy(table, columns, lsn()), columns),
               stored);
         }
       }

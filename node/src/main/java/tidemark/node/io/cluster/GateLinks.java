@@ -23,7 +23,7 @@ public final class GateLinks {
 
   private final Message hello;
   private final Conversation talk;
-  private final Semaphore floor = new Semaphore(1);
+  private final Semaphore conversationPermit = new Semaphore(1);
   private Optional<Chosen> chosen = Optional.empty();
 
   /** Only one {@link Conversation} runs at a time. */
@@ -50,11 +50,11 @@ public final class GateLinks {
       answer = link.receive(Message.class);
     }
     choose(scope, welcome.term());
-    floor.acquire();
+    conversationPermit.acquire();
     try {
       talk.run(scope, link, welcome);
     } finally {
-      floor.release();
+      conversationPermit.release();
     }
   }
 

@@ -33,7 +33,7 @@ public final class NodeLinkServer {
 
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(256);
-  private final RateLimitedLog strangers = new RateLimitedLog(LOG);
+  private final RateLimitedLog rejectionLog = new RateLimitedLog(LOG);
 
   private final ReplicatorIdentity identity;
 
@@ -85,10 +85,10 @@ public final class NodeLinkServer {
     try {
       return link.receiveHello(identity);
     } catch (OtherReplicatorException e) {
-      strangers.warn(e.getMessage());
+      rejectionLog.warn(e.getMessage());
       throw e;
     } catch (VersionException e) {
-      strangers.warn(socket.getInetAddress().getHostAddress() + ": " + e.getMessage());
+      rejectionLog.warn(socket.getInetAddress().getHostAddress() + ": " + e.getMessage());
       link.send(new Message.Wait());
       throw e;
     }

@@ -20,7 +20,7 @@ import tidemark.node.base.config.DatabaseUri;
  */
 public record ReplicatorIdentity(List<Long> databases) {
   /** So that the first message on a link stays small. */
-  private static final int MOST_SENT = 64;
+  private static final int MAX_SENT = 64;
 
   public static ReplicatorIdentity of(Config config) {
     Stream<DatabaseUri> heads = config.sites().stream().flatMap(site -> site.heads().stream());
@@ -32,7 +32,7 @@ public record ReplicatorIdentity(List<Long> databases) {
   }
 
   public Message.Introduction introduction() {
-    return new Message.Introduction(databases.stream().limit(MOST_SENT).toList());
+    return new Message.Introduction(databases.stream().limit(MAX_SENT).toList());
   }
 
   boolean matches(Message.Introduction caller) {

@@ -42,7 +42,7 @@ public final class DefinitionReader {
       List.of("authors", "relations", "indexes", "constraints", "sequences", "statements");
 
   /** One look at the catalogs, which were in this state at {@code lsn} or later. */
-  private record Look(Lsn lsn, long micros, boolean locked, String fingerprint) {}
+  private record CatalogState(Lsn lsn, long micros, boolean locked, String fingerprint) {}
 
   private final Session source;
   private Optional<DefinitionReading> latest = Optional.empty();
@@ -58,14 +58,14 @@ public final class DefinitionReader {
 
   /** The definitions now, or nothing if concurrent DDL got in the way. Cheap if none changed. */
   public Optional<DefinitionReading> tryRead() throws SQLException {
-    Look look = look();
+    CatalogState look = readState();
     if (!look.fingerprint().equals(fingerprint)
         || (!look.locked() && !latest.orElseThrow().isExact())) {
       try {
         latest = Optional.of(readAll(look));
         fingerprint = look.fingerprint();
       } catch (SQLException e) {
-        if (Database.isUnavailable(e) || (!Database.isLockWait(e) && isStill(look))) {
+        if (Database.isUnavailable(e) || (!Database.isLockWait(e) && isUnchangedSince(look))) {
           throw e;
         }
         return Optional.empty();
@@ -83,13 +83,14 @@ public final class DefinitionReader {
     return neverRead.isEmpty();
   }
 
-  private Look look() throws SQLException {
+  private CatalogState readState() throws SQLException {
     Lsn lsn = endOfWal();
     long micros = source.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::int8");
-    return new Look(lsn, micros, source.queryBoolean(ANY_TABLE_LOCKED), source.text(FINGERPRINT));
+    return new CatalogState(
+        lsn, micros, source.queryBoolean(ANY_TABLE_LOCKED), source.text(FINGERPRINT));
   }
 
-  private boolean isStill(Look earlier) throws SQLException {
+  private boolean isUnchangedSince(CatalogState earlier) throws SQLException {
     return source.text(FINGERPRINT).equals(earlier.fingerprint());
   }
 
@@ -97,7 +98,7 @@ public final class DefinitionReader {
     return source.lsn("SELECT pg_current_wal_insert_lsn()::text");
   }
 
-  private DefinitionReading readAll(Look before) throws SQLException {
+  private DefinitionReading readAll(CatalogState before) throws SQLException {
     ObjectNode body = Json.read(UnconvertedText.readJson(source, DEFINITIONS), ObjectNode.class);
     for (JsonNode statement : body.get("statements")) {
       JsonNode query = ((ObjectNode) statement).remove("query");
@@ -115,7 +116,7 @@ public final class DefinitionReader {
     LISTS.forEach(list -> removeDropped((ArrayNode) body.get(list)));
     Set<Integer> busy = new HashSet<>();
     body.remove("busy").forEach(id -> busy.add(id.asInt()));
-    Look after = look();
+    CatalogState after = readState();
     boolean exact =
         busy.isEmpty() && !after.locked() && after.fingerprint().equals(before.fingerprint());
     if (latest.isPresent() && !busy.isEmpty()) {

@@ -75,7 +75,7 @@ public final class DefinitionWatch {
           unread.markRead(commits);
         }
       }
-      rest(Duration.ofNanos(System.nanoTime() - started).toMillis());
+      sleep(Duration.ofNanos(System.nanoTime() - started).toMillis());
     }
   }
 
@@ -86,7 +86,7 @@ public final class DefinitionWatch {
     return xids.length == 0 || !source.queryBoolean(ANY_STILL_COMMITTING, (Object) xids);
   }
 
-  private void rest(long workedMillis) throws InterruptedException {
+  private void sleep(long workedMillis) throws InterruptedException {
     long longest =
         Math.max(READ_MILLIS, Math.min(LONGEST_REST_MILLIS, REST_PER_WORK * workedMillis));
     long rested = Math.min(longest, REST_PER_WORK_AFTER_DDL * workedMillis);

@@ -16,7 +16,7 @@ import tidemark.core.source.WalEvent;
  */
 public final class UnreadDdl {
   /** Beyond this many, the newest replaces the one before it. */
-  private static final int MOST_COMMITS = 256;
+  private static final int MAX_COMMITS = 256;
 
   /** A transaction with DDL. */
   record Commit(Lsn lsn, int xid) {}
@@ -33,7 +33,7 @@ public final class UnreadDdl {
   }
 
   /** Has to be given every event of the stream, before unsigned messages are dropped. */
-  public void see(WalEvent event) {
+  public void observe(WalEvent event) {
     if (event instanceof WalEvent.LogicalMessage logicalMessage
         && logicalMessage.prefix().equals(prefix)
         && logicalMessage.content().equals("ddl")) {
@@ -48,7 +48,7 @@ public final class UnreadDdl {
   }
 
   private synchronized void add(Commit commit) {
-    if (commits.size() == MOST_COMMITS) {
+    if (commits.size() == MAX_COMMITS) {
       commits.pollLastEntry();
     }
     commits.put(commit.lsn(), commit);

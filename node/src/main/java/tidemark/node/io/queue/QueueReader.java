@@ -66,7 +66,7 @@ public final class QueueReader {
             segment.ledger(), ledger.digest(), from - segment.firstFrame(), frames, maxBytes);
     return LedgerRead.start(ledgers.context(), range, nodesToAsk(ledger))
         .orTimeout(GIVE_UP_SECONDS, TimeUnit.SECONDS)
-        .whenComplete(this::learn)
+        .whenComplete(this::recordAnswer)
         .thenApply(answer -> answer.entries().stream().map(Frame::decode).toList());
   }
 
@@ -103,7 +103,7 @@ public final class QueueReader {
     return nodes;
   }
 
-  private void learn(LedgerRead.Answer answer, Throwable failure) {
+  private void recordAnswer(LedgerRead.Answer answer, Throwable failure) {
     if (failure == null) {
       lastToAnswer = Optional.of(answer.node());
     } else {

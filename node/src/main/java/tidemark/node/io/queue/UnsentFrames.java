@@ -16,7 +16,7 @@ import tidemark.core.log.Frame;
  * and is never synced: the source still has all that is in it.
  */
 final class UnsentFrames implements AutoCloseable {
-  private static final long MOST_BYTES = 4L << 30;
+  private static final long MAX_BYTES = 4L << 30;
   private static final long KEPT_FREE_BYTES = 1L << 30;
 
   private final SpillArea spillArea;
@@ -61,7 +61,7 @@ final class UnsentFrames implements AutoCloseable {
   }
 
   private boolean hasRoom() {
-    return writtenBytes < MOST_BYTES
+    return writtenBytes < MAX_BYTES
         && spillArea.folder().toFile().getUsableSpace() > KEPT_FREE_BYTES;
   }
 

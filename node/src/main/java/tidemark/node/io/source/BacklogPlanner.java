@@ -14,7 +14,7 @@ import tidemark.node.base.postgres.Sql;
  */
 final class BacklogPlanner {
   /** A walsender needs about a second for this much. */
-  private static final long LEAST_BYTES = 64 << 20;
+  private static final long MIN_BYTES = 64 << 20;
 
   /**
    * Stretches begin short, so that the first comes soon. They grow, since for each the source has
@@ -51,7 +51,7 @@ final class BacklogPlanner {
   }
 
   synchronized Optional<Division> plan(Session session, String slot, Lsn from) throws SQLException {
-    Optional<Division> plan = plan(session, slot, from, LEAST_BYTES);
+    Optional<Division> plan = plan(session, slot, from, MIN_BYTES);
     planned = plan.map(Division::end).orElse(Lsn.ZERO);
     return plan;
   }

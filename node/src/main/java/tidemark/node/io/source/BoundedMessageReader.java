@@ -93,7 +93,7 @@ final class BoundedMessageReader {
       return Optional.of(readRest(head, length));
     }
     OVERSIZED.warn(CopyDataReader.describeTooLarge(length) + " The row's table is being closed.");
-    passOver(length, Optional.empty());
+    skip(length, Optional.empty());
     // Only a change can be this large, and its table's OID comes first.
     return Optional.of(PgOutput.oversizedChange(Arrays.copyOf(head, afterXid + Integer.BYTES)));
   }
@@ -103,7 +103,7 @@ final class BoundedMessageReader {
     String prefix = new String(head, prefixAt, signature.prefixLength(), ISO_8859_1);
     int contentAt = prefixAt + prefix.length() + 1 + Integer.BYTES;
     if (!signature.isClaimedBy(prefix) || head[prefixAt + prefix.length()] != 0) {
-      passOver(length, Optional.empty());
+      skip(length, Optional.empty());
       return Optional.empty();
     }
     Hasher content = signature.begin(xid);
@@ -112,7 +112,7 @@ final class BoundedMessageReader {
       content.putBytes(message, contentAt, length - contentAt);
       return signature.matches(prefix, content) ? Optional.of(message) : Optional.empty();
     }
-    passOver(length, Optional.of(content.putBytes(head, contentAt, HEAD_BYTES - contentAt)));
+    skip(length, Optional.of(content.putBytes(head, contentAt, HEAD_BYTES - contentAt)));
     if (signature.matches(prefix, content)) {
       throw new ProblemException(
           "the description of a schema change does not fit in capture's heap",
@@ -133,7 +133,7 @@ final class BoundedMessageReader {
   }
 
   /** Reads what follows the head, and keeps nothing but its hash. */
-  private void passOver(int length, Optional<Hasher> hasher) throws SQLException {
+  private void skip(int length, Optional<Hasher> hasher) throws SQLException {
     byte[] piece = new byte[PIECE_BYTES];
     for (int at = HEAD_BYTES; at < length; at += PIECE_BYTES) {
       int count = Math.min(PIECE_BYTES, length - at);

@@ -34,7 +34,7 @@ public final class MonotonicCommitClock {
    * Returns the event as capture is to see it. For one thread only. Do not pass a logical message
    * that the stream does not admit: it names no savepoint, so its rollback would go unseen.
    */
-  public WalEvent see(WalEvent event) {
+  public WalEvent observe(WalEvent event) {
     if (event instanceof WalEvent.Content content) {
       WalEvent.Context context =
           content instanceof WalEvent.LogicalMessage logicalMessage

@@ -60,7 +60,7 @@ final class ParallelCatchUp implements Source.Stream {
         return ahead.next();
       }
       BacklogPlanner.WalRange range = ranges.get(current);
-      Optional<SqlDecoder.Yield> next = await(decoders.get(current % decoders.size()));
+      Optional<SqlDecoder.Output> next = await(decoders.get(current % decoders.size()));
       if (next.isEmpty()) {
         return PgOutput.keepalive(range.from());
       } else if (next.get() instanceof SqlDecoder.Messages batch) {
@@ -76,7 +76,7 @@ final class ParallelCatchUp implements Source.Stream {
     return messages.next();
   }
 
-  private static Optional<SqlDecoder.Yield> await(SqlDecoder decoder)
+  private static Optional<SqlDecoder.Output> await(SqlDecoder decoder)
       throws InterruptedIOException {
     try {
       return decoder.next(TIMEOUT);

@@ -190,7 +190,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   public BitSet unchanged(Table table, int piece, long since) throws IOException, SQLException {
     PageRanges pages = pages(table);
     BitSet places = new BitSet();
-    inParts(
+    readInHalves(
         table,
         pages.range(piece),
         (session, tableReader, condition) -> {
@@ -225,7 +225,7 @@ final class PostgresSnapshot implements Source.Snapshot {
             rows.take(place, bytes, from, to);
           }
         };
-    inParts(
+    readInHalves(
         table,
         pages.range(piece),
         (session, tableReader, condition) -> {
@@ -244,7 +244,7 @@ final class PostgresSnapshot implements Source.Snapshot {
                 query,
                 tableReader.typesOf(columns),
                 sql -> {
-                  session.copyOut("COPY (" + sql + ") TO STDOUT", row -> passOn(row, pages, once));
+                  session.copyOut("COPY (" + sql + ") TO STDOUT", row -> emitRow(row, pages, once));
                   return true;
                 });
           }
@@ -252,7 +252,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   }
 
   /** A row ends in its ctid, "(page,item)", and a newline, after a tab if it has any columns. */
-  private static void passOn(byte[] row, PageRanges pages, Source.Rows rows) throws IOException {
+  private static void emitRow(byte[] row, PageRanges pages, Source.Rows rows) throws IOException {
     int at = row.length - 3;
     int item = 0;
     for (int unit = 1; row[at] != ','; unit *= 10) {
@@ -286,7 +286,7 @@ final class PostgresSnapshot implements Source.Snapshot {
    * The {@link SnapshotWatchdog} ends a session whose lock is in someone's way. The pages are then
    * read again in halves, so that even a table that is locked all the time is copied in the end.
    */
-  private void inParts(Table table, PageRanges.Range range, Reading reading)
+  private void readInHalves(Table table, PageRanges.Range range, Reading reading)
       throws IOException, SQLException {
     Session session = reader();
     try {
@@ -306,7 +306,7 @@ final class PostgresSnapshot implements Source.Snapshot {
         throw e;
       }
       for (PageRanges.Range half : range.halves()) {
-        inParts(table, half, reading);
+        readInHalves(table, half, reading);
       }
     }
   }

@@ -89,7 +89,7 @@ final class PostgresSource implements Source {
   }
 
   @Override
-  public boolean remembers(Scope scope, String slot, Lsn snapshot) throws SQLException {
+  public boolean hasHistory(Scope scope, String slot, Lsn snapshot) throws SQLException {
     return SourceObjects.hasSlotHistory(database.open(scope, "check"), slot, snapshot);
   }
 

@@ -34,7 +34,7 @@ final class SilentRollbackDetector implements Source.Stream {
   private final StreamedSavepoints savepoints = new StreamedSavepoints();
 
   /** Only while there is something to ask about: a smart shutdown waits for every session. */
-  private volatile Optional<Scope> asking = Optional.empty();
+  private volatile Optional<Scope> queryScope = Optional.empty();
 
   private Optional<Session> session = Optional.empty();
   private Optional<byte[]> held = Optional.empty();
@@ -43,7 +43,7 @@ final class SilentRollbackDetector implements Source.Stream {
     this.scope = scope;
     this.walsender = walsender;
     this.opener = opener;
-    scope.own(() -> asking.ifPresent(Scope::close));
+    scope.own(() -> queryScope.ifPresent(Scope::close));
   }
 
   @Override
@@ -87,8 +87,8 @@ final class SilentRollbackDetector implements Source.Stream {
   private void ended(WalEvent.Context context) {
     savepoints.ended(context);
     if (savepoints.isEmpty()) {
-      asking.ifPresent(Scope::close);
-      asking = Optional.empty();
+      queryScope.ifPresent(Scope::close);
+      queryScope = Optional.empty();
       session = Optional.empty();
     }
   }
@@ -96,11 +96,11 @@ final class SilentRollbackDetector implements Source.Stream {
   /** One that is "in progress" is part of a commit that the server is still finishing, or open. */
   private boolean isRolledBack(int subXid) throws SQLException {
     if (session.isEmpty()) {
-      asking = Optional.of(new Scope());
+      queryScope = Optional.of(new Scope());
       if (scope.hasEnded()) {
         throw new SQLException("the stream has been closed", "08003");
       }
-      session = Optional.of(opener.open(asking.get()));
+      session = Optional.of(opener.open(queryScope.get()));
     }
     long id = Integer.toUnsignedLong(subXid);
     return session

@@ -128,7 +128,7 @@ public interface Source {
   /** Checks periodically on a source that is being read. */
   interface Watch {
     /** Returns a warning, if one is due. Fails if reading must not go on. */
-    Optional<Problem> look() throws SQLException;
+    Optional<Problem> poll() throws SQLException;
 
     /** Whether a stream that has come this far is so far behind that a new one would be faster. */
     default boolean isFarBehind(Lsn read) throws SQLException {
@@ -202,7 +202,7 @@ public interface Source {
    * Whether the source still has the history that an earlier attempt saw, with this slot, at this
    * LSN.
    */
-  boolean remembers(Scope scope, String slot, Lsn snapshot) throws SQLException;
+  boolean hasHistory(Scope scope, String slot, Lsn snapshot) throws SQLException;
 
   /** Makes a slot for this attempt at the initial sync, and removes those of earlier ones. */
   Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException, SQLException;

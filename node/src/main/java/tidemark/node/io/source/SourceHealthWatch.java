@@ -31,7 +31,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   private final RestartPoints restartPoints = new RestartPoints();
   private volatile Scope connection = new Scope();
   private volatile boolean closed;
-  private Optional<Session> kept = Optional.empty();
+  private Optional<Session> cachedSession = Optional.empty();
   private long openedNanos;
 
   /**
@@ -47,27 +47,27 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   }
 
   @Override
-  public Optional<Problem> look() throws SQLException {
-    if (kept.isPresent() && System.nanoTime() - openedNanos < KEEP_NANOS) {
+  public Optional<Problem> poll() throws SQLException {
+    if (cachedSession.isPresent() && System.nanoTime() - openedNanos < KEEP_NANOS) {
       try {
-        return look(kept.get());
+        return poll(cachedSession.get());
       } catch (SQLException e) {
         // It may be only this session that was ended.
       }
     }
-    kept = Optional.empty();
+    cachedSession = Optional.empty();
     connection.close();
     connection = new Scope();
     if (closed) {
       close(); // Its owner has closed the earlier scope, not this one.
     }
     try {
-      kept =
+      cachedSession =
           Optional.of(
               database.open(connection, "watch").withNetworkTimeout(PostgresSource.SILENCE));
       openedNanos = System.nanoTime();
       walEnd = Optional.of(Lsn.ZERO);
-      return look(kept.get());
+      return poll(cachedSession.get());
     } catch (SQLException e) {
       if (Database.isUnavailable(e) || Thread.currentThread().isInterrupted()) {
         throw e;
@@ -76,7 +76,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
     }
   }
 
-  private Optional<Problem> look(Session session) throws SQLException {
+  private Optional<Problem> poll(Session session) throws SQLException {
     try {
       PostgresSource.released(session, slot);
     } catch (ConfigException e) {
@@ -109,7 +109,8 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
 
   @Override
   public boolean isFarBehind(Lsn read) throws SQLException {
-    return kept.isPresent() && backlogPlanner.isFarBehind(kept.get(), slot.name(), read);
+    return cachedSession.isPresent()
+        && backlogPlanner.isFarBehind(cachedSession.get(), slot.name(), read);
   }
 
   @Override

@@ -45,18 +45,18 @@ final class SqlDecoder {
   private static final int BATCHES = 8;
 
   /** What comes next in a stretch. */
-  sealed interface Yield {}
+  sealed interface Output {}
 
-  record Messages(List<byte[]> messages) implements Yield {}
+  record Messages(List<byte[]> messages) implements Output {}
 
-  record End() implements Yield {}
+  record End() implements Output {}
 
-  record Failure(String reason) implements Yield {}
+  record Failure(String reason) implements Output {}
 
   private final Session session;
   private final String slot;
   private final String copy;
-  private final BlockingQueue<Yield> yields = new ArrayBlockingQueue<>(BATCHES);
+  private final BlockingQueue<Output> outputs = new ArrayBlockingQueue<>(BATCHES);
 
   SqlDecoder(Session session, String slot) throws SQLException {
     this.session = session;
@@ -81,16 +81,16 @@ final class SqlDecoder {
                     CHANGES.formatted(
                         copy, range.to(), String.join(",", SourceObjects.publications(slot)))),
             limit);
-        yields.put(new End());
+        outputs.put(new End());
       }
       session.connection().close();
     } catch (SQLException e) {
-      yields.put(new Failure(String.valueOf(e.getMessage())));
+      outputs.put(new Failure(String.valueOf(e.getMessage())));
     }
   }
 
-  Optional<Yield> next(Duration timeout) throws InterruptedException {
-    return Optional.ofNullable(yields.poll(timeout.toNanos(), TimeUnit.NANOSECONDS));
+  Optional<Output> next(Duration timeout) throws InterruptedException {
+    return Optional.ofNullable(outputs.poll(timeout.toNanos(), TimeUnit.NANOSECONDS));
   }
 
   private void read(CopyOut rows, Lsn limit) throws SQLException, InterruptedException {
@@ -104,12 +104,12 @@ final class SqlDecoder {
         bytes += row.length;
       }
       if (bytes > BATCH_BYTES) {
-        yields.put(new Messages(batch));
+        outputs.put(new Messages(batch));
         batch = new ArrayList<>(batch.size() * 9 / 8);
         bytes = 0;
       }
     }
-    yields.put(new Messages(batch));
+    outputs.put(new Messages(batch));
   }
 
   /** A streamed transaction would begin anew in each stretch, so it is left to the walsender. */

@@ -49,7 +49,7 @@ final class WalRereader implements Source.Stream {
     PgOutput decoder = new PgOutput();
     for (Lsn at = from; !at.covers(fingerprint.lastKnownLsn()); ) {
       Optional<WalEvent> event = stream.admitted(decoder.decode(readAndKeep()));
-      Optional<WalEvent> seen = event.map(commitClock::see);
+      Optional<WalEvent> seen = event.map(commitClock::observe);
       if (event.orElse(null) instanceof WalEvent.Commit each) {
         TimedLsn commit = each.commit();
         at = commit.lsn();

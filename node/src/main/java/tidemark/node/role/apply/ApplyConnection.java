@@ -57,7 +57,7 @@ final class ApplyConnection {
         scheduler.passOn(work);
         writeBatch(inFlight.get());
       } else {
-        rest();
+        sleep();
         scheduler.finish(work);
       }
     }
@@ -68,7 +68,7 @@ final class ApplyConnection {
     try {
       return work(work);
     } catch (TableFailureException e) {
-      session.contain(e);
+      session.isolateFailure(e);
       work.channels().forEach(AssignedChannel::restart);
       return Optional.empty();
     }
@@ -133,7 +133,9 @@ final class ApplyConnection {
       } catch (SQLException e) {
         // With batches still in the pipeline, fail now; this batch is analysed when it is retried
         // by itself.
-        if (!Database.isRejection(e) || !pipeline.isEmpty() || !session.contain(batch, positions)) {
+        if (!Database.isRejection(e)
+            || !pipeline.isEmpty()
+            || !session.isolateFailure(batch, positions)) {
           throw e;
         }
         work.channels().forEach(AssignedChannel::restart);
@@ -152,15 +154,15 @@ final class ApplyConnection {
   private void writeBatch(CommitPipeline.InFlightBatch inFlight) throws InterruptedException {
     try {
       session.commit(inFlight.batch(), List.of(inFlight.position()), false, inFlight.previous());
-      rest();
+      sleep();
       inFlight.ended().complete(null);
     } catch (SQLException | ExecutionException | RuntimeException e) {
-      rest();
+      sleep();
       inFlight.ended().completeExceptionally(e);
     }
   }
 
-  private synchronized void rest() {
+  private synchronized void sleep() {
     activity = Optional.empty();
   }
 
@@ -201,7 +203,7 @@ final class ApplyConnection {
         reads.put(
             channel,
             fed.isEmpty()
-                ? channel.frameCache.race(
+                ? channel.frameCache.startRead(
                     received.frames(),
                     channel.queue.read(received.frames(), end, work.batchBytes()))
                 : CompletableFuture.completedFuture(fed));

@@ -16,16 +16,16 @@ import tidemark.node.io.replica.ChannelPosition;
  * a time, under the scheduler's lock, except for the volatile fields.
  */
 final class AssignedChannel {
-  private static final long HANDOVER_REST_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long HANDOVER_BACKOFF_NANOS = Duration.ofMillis(1).toNanos();
 
   /**
    * After this many consecutive waits for a moved row (some seconds), the gate is told, since the
    * row may never come.
    */
-  private static final int LONG_WAIT_RESTS = 2000;
+  private static final int LONG_WAIT_BACKOFFS = 2000;
 
   /**
-   * The longest wait at a barrier, in multiples of {@link #HANDOVER_REST_NANOS}. A schema change
+   * The longest wait at a barrier, in multiples of {@link #HANDOVER_BACKOFF_NANOS}. A schema change
    * can take long, and meanwhile every channel polls for its end.
    */
   private static final int LONGEST_BARRIER_REST = 50;
@@ -34,9 +34,9 @@ final class AssignedChannel {
    * Bounds on what a byte of its frames is taken to cost. Wide rows and chunks cost by their size
    * however few they are, and no row is smaller than some bytes.
    */
-  private static final double LEAST_EFFORT_PER_BYTE = 1.0 / 512;
+  private static final double MIN_EFFORT_PER_BYTE = 1.0 / 512;
 
-  private static final double MOST_EFFORT_PER_BYTE = 1.0 / 8;
+  private static final double MAX_EFFORT_PER_BYTE = 1.0 / 8;
 
   /** An apply limit, and the queue's end that goes with it. */
   record LimitAndEnd(ApplyLimit applyLimit, QueueEnd end) {}
@@ -119,11 +119,11 @@ final class AssignedChannel {
     if (worker().isAtBarrier()) {
       restUntilNanos =
           System.nanoTime()
-              + Math.min(1 + backoffs / 8, LONGEST_BARRIER_REST) * HANDOVER_REST_NANOS;
+              + Math.min(1 + backoffs / 8, LONGEST_BARRIER_REST) * HANDOVER_BACKOFF_NANOS;
       return;
     }
-    restUntilNanos = System.nanoTime() + HANDOVER_REST_NANOS;
-    if (backoffs >= LONG_WAIT_RESTS) {
+    restUntilNanos = System.nanoTime() + HANDOVER_BACKOFF_NANOS;
+    if (backoffs >= LONG_WAIT_BACKOFFS) {
       setProblem(
           ChannelProblem.Kind.AWAITS_HANDOVER,
           "the channel is waiting for a row that moves from another channel");
@@ -170,7 +170,7 @@ final class AssignedChannel {
     long bytes = further.cursor().frame().bytes() - position().progress().cursor().frame().bytes();
     if (bytes > 0) {
       double latest =
-          Math.min(MOST_EFFORT_PER_BYTE, Math.max(LEAST_EFFORT_PER_BYTE, (double) effort / bytes));
+          Math.min(MAX_EFFORT_PER_BYTE, Math.max(MIN_EFFORT_PER_BYTE, (double) effort / bytes));
       double before = effortPerByte;
       effortPerByte = before + (latest - before) / 8;
     }

@@ -22,9 +22,9 @@ final class FrameCache {
   private boolean served;
 
   /** A read from the queue that is under way, and the index of the first frame that it is for. */
-  private record Race(long from, CompletableFuture<List<Frame>> read) {}
+  private record PendingRead(long from, CompletableFuture<List<Frame>> read) {}
 
-  private Optional<Race> race = Optional.empty();
+  private Optional<PendingRead> pendingRead = Optional.empty();
 
   FrameCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -39,7 +39,7 @@ final class FrameCache {
       frames.add(frame);
       bytes += frame.sizeBytes();
     }
-    settleRace();
+    settlePendingRead();
     notifyAll();
   }
 
@@ -48,10 +48,11 @@ final class FrameCache {
    * that is a little late is often still quicker: a queue that is seldom read has to be located and
    * connected to.
    */
-  synchronized CompletableFuture<List<Frame>> race(long from, CompletableFuture<List<Frame>> read) {
-    race = Optional.of(new Race(from, read));
-    var unused = read.whenComplete((frames, failure) -> endRace());
-    settleRace();
+  synchronized CompletableFuture<List<Frame>> startRead(
+      long from, CompletableFuture<List<Frame>> read) {
+    pendingRead = Optional.of(new PendingRead(from, read));
+    var unused = read.whenComplete((frames, failure) -> endPendingRead());
+    settlePendingRead();
     return read;
   }
 
@@ -86,18 +87,18 @@ final class FrameCache {
     served = false;
   }
 
-  private void settleRace() {
-    if (race.isPresent()) {
-      dropBefore(race.get().from());
-      if (!frames.isEmpty() && frames.getFirst().start().frames() == race.get().from()) {
-        served |= race.get().read().complete(List.of(remove()));
+  private void settlePendingRead() {
+    if (pendingRead.isPresent()) {
+      dropBefore(pendingRead.get().from());
+      if (!frames.isEmpty() && frames.getFirst().start().frames() == pendingRead.get().from()) {
+        served |= pendingRead.get().read().complete(List.of(remove()));
       }
     }
   }
 
   /** Drops the reference to the read, so that its frames can be garbage-collected. */
-  private synchronized void endRace() {
-    race = race.filter(open -> !open.read().isDone());
+  private synchronized void endPendingRead() {
+    pendingRead = pendingRead.filter(open -> !open.read().isDone());
   }
 
   private void dropBefore(long index) {

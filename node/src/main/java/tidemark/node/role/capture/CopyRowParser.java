@@ -40,7 +40,7 @@ final class CopyRowParser implements Source.Rows {
     }
   }
 
-  interface Taker {
+  interface RowConsumer {
     void take(ResyncPiece piece) throws IOException;
   }
 
@@ -49,15 +49,15 @@ final class CopyRowParser implements Source.Rows {
 
   private final int columns;
   private final int pieceBytes;
-  private final Taker taker;
+  private final RowConsumer consumer;
 
   private List<Tuple> rows = new ArrayList<>();
   private long heldBytes;
 
-  CopyRowParser(Table table, int pieceBytes, Taker taker) {
+  CopyRowParser(Table table, int pieceBytes, RowConsumer consumer) {
     columns = table.columns().size();
     this.pieceBytes = pieceBytes;
-    this.taker = taker;
+    this.consumer = consumer;
   }
 
   @Override
@@ -82,7 +82,7 @@ final class CopyRowParser implements Source.Rows {
       List<Tuple> piece = rows;
       rows = new ArrayList<>();
       heldBytes = 0;
-      taker.take(new ResyncPiece.Rows(piece));
+      consumer.take(new ResyncPiece.Rows(piece));
     }
   }
 
@@ -93,7 +93,8 @@ final class CopyRowParser implements Source.Rows {
       byte[] some =
           Arrays.copyOfRange(
               bytes, from, from + Math.min(ValueFragment.MAX_BYTES, length - offset));
-      taker.take(new ResyncPiece.Ahead(row, new ValueFragment(large.value().name(), offset, some)));
+      consumer.take(
+          new ResyncPiece.Ahead(row, new ValueFragment(large.value().name(), offset, some)));
     }
   }
 
@@ -109,10 +110,10 @@ final class CopyRowParser implements Source.Rows {
       }
       boolean isNull = end - start == 2 && bytes[start] == '\\' && bytes[start + 1] == 'N';
       int length = CopyText.unescape(bytes, start, end);
-      if (length >= LargeValue.LEAST_BYTES) {
+      if (length >= LargeValue.MIN_BYTES) {
         large.put(column, new Large(new LargeValue(UUID.randomUUID().toString(), length), start));
       }
-      if (isNull || length >= LargeValue.LEAST_BYTES) {
+      if (isNull || length >= LargeValue.MIN_BYTES) {
         out.int8('n');
       } else if (out.size() + length > LARGEST_UNFRAGMENTED_BYTES) {
         throw new TooManyValuesException();

@@ -39,7 +39,7 @@ import tidemark.node.io.source.WalFingerprint;
  * confirmed beyond the last such commit.
  */
 final class SourceDivergenceCheck {
-  private static final long NOTE_MILLIS = 1000;
+  private static final long RECORD_MILLIS = 1000;
   private static final long REFUSAL_NANOS = Duration.ofMinutes(1).toNanos();
 
   private record Refusal(Source.Incarnation incarnation, ProblemException reason, long nanos) {
@@ -56,7 +56,7 @@ final class SourceDivergenceCheck {
   private final MonotonicCommitClock commitClock;
   private final LargeTransactionHint hint = new LargeTransactionHint();
   private final Path dataDir;
-  private volatile Optional<VerifiedSourceRecord> noted;
+  private volatile Optional<VerifiedSourceRecord> lastVerified;
 
   /**
    * The last failed check. Repeating it at once would make the source decode the same WAL for the
@@ -80,7 +80,7 @@ final class SourceDivergenceCheck {
     resume = attempt.captureLoop().lowestWatermark();
     queued = attempt.highestWatermark();
     dataDir = attempt.dataDir();
-    noted = VerifiedSourceRecord.read(zooKeeper);
+    lastVerified = VerifiedSourceRecord.read(zooKeeper);
     commitClock = new MonotonicCommitClock(resume);
   }
 
@@ -93,10 +93,11 @@ final class SourceDivergenceCheck {
     if (refusal.isPresent() && refusal.get().holdsFor(now)) {
       throw refusal.get().reason();
     }
-    Optional<Source.Incarnation> before = noted.map(VerifiedSourceRecord::incarnation);
+    Optional<Source.Incarnation> before = lastVerified.map(VerifiedSourceRecord::incarnation);
     // Ask the copies only if needed: one that hangs must not slow down every takeover, and the
     // queues usually know as much.
-    boolean ask = !before.equals(Optional.of(now)) || !queued.lsn().covers(noted.get().copied());
+    boolean ask =
+        !before.equals(Optional.of(now)) || !queued.lsn().covers(lastVerified.get().copied());
     WalFingerprint.Copies copies = copies(ask ? extents(scope) : List.of());
     try {
       wal.checkContinues(
@@ -107,12 +108,14 @@ final class SourceDivergenceCheck {
       refusal = Optional.of(new Refusal(now, e, System.nanoTime()));
       throw e;
     }
-    note(now, noted.map(VerifiedSourceRecord::copied).orElse(Lsn.ZERO).max(copies.furthest()));
+    record(
+        now,
+        lastVerified.map(VerifiedSourceRecord::copied).orElse(Lsn.ZERO).max(copies.furthest()));
   }
 
   /** Returns the event as capture is to see it. For the reader's thread. */
-  WalEvent see(WalEvent event) {
-    WalEvent seen = commitClock.see(event);
+  WalEvent observe(WalEvent event) {
+    WalEvent seen = commitClock.observe(event);
     if (commitClock.isBetweenTransactions()) {
       hint.sawNoOpenTransaction(commitClock.latest().isPresent());
     } else {
@@ -143,23 +146,23 @@ final class SourceDivergenceCheck {
    * Records the latest commit in ZooKeeper periodically. Otherwise the slot of an idle source would
    * stay before its last commit.
    */
-  void keepNoting() throws Exception {
+  void keepRecording() throws Exception {
     while (true) {
-      Thread.sleep(NOTE_MILLIS);
+      Thread.sleep(RECORD_MILLIS);
       synchronized (this) {
-        if (noted.isPresent()) {
-          note(noted.get().incarnation(), noted.get().copied());
+        if (lastVerified.isPresent()) {
+          record(lastVerified.get().incarnation(), lastVerified.get().copied());
         }
       }
     }
   }
 
-  private void note(Source.Incarnation incarnation, Lsn copied) throws Exception {
+  private void record(Source.Incarnation incarnation, Lsn copied) throws Exception {
     VerifiedSourceRecord next =
         new VerifiedSourceRecord(incarnation, knownCommit(), copied, amidLargeTransaction());
-    if (!noted.equals(Optional.of(next))) {
+    if (!lastVerified.equals(Optional.of(next))) {
       next.write(leadership);
-      noted = Optional.of(next);
+      lastVerified = Optional.of(next);
     }
   }
 
@@ -170,12 +173,12 @@ final class SourceDivergenceCheck {
 
   private boolean amidLargeTransaction() {
     return hint.amidLargeTransaction()
-        .or(() -> noted.map(VerifiedSourceRecord::amidLargeTransaction))
+        .or(() -> lastVerified.map(VerifiedSourceRecord::amidLargeTransaction))
         .orElse(false);
   }
 
   private WalFingerprint.KnownCommit recordedCommit() {
-    return noted
+    return lastVerified
         .map(VerifiedSourceRecord::knownCommit)
         .orElse(WalFingerprint.KnownCommit.at(setup.start()));
   }

@@ -52,7 +52,7 @@ final class SourceReader {
   private volatile boolean wasThrottled;
 
   /** False all through a large transaction, which a new stream would have to decode again. */
-  private volatile boolean couldStop;
+  private volatile boolean isBetweenTransactions;
 
   private volatile boolean farBehind;
   private RowTranscoder transcoder = RowTranscoder.NONE;
@@ -79,7 +79,7 @@ final class SourceReader {
    */
   void start(Scope attempt, boolean queuesAreRedundant) {
     attempt.spawnWithRetry(
-        new Retry("recording the source's last commit"), unused -> divergenceCheck.keepNoting());
+        new Retry("recording the source's last commit"), unused -> divergenceCheck.keepRecording());
     Source.Watch watch = source.watch(attempt, setup.slot());
     attempt.spawnWithRetry(
         new Retry("source", notes::obstacle),
@@ -104,7 +104,7 @@ final class SourceReader {
   private Source.Stream connect(Scope connection, Source.Watch watch) throws Exception {
     try {
       Source.Wal wal = source.wal(connection, setup.slot());
-      look(watch); // Its warning may explain why the next step takes long.
+      poll(watch); // Its warning may explain why the next step takes long.
       divergenceCheck.admit(connection, wal);
       transcoder = new RowTranscoder(wal.encoding(), CopyDataReader.LARGEST_ROW_BYTES);
       return wal.from(captureLoop.read());
@@ -138,8 +138,8 @@ final class SourceReader {
   private void considerStartingAgain() throws Source.StartAgain {
     if (farBehind) {
       throw new Source.StartAgain("the source is too far ahead for one walsender");
-    } else if (!couldStop) {
-      couldStop = true;
+    } else if (!isBetweenTransactions) {
+      isBetweenTransactions = true;
     }
   }
 
@@ -148,11 +148,14 @@ final class SourceReader {
       byte[] message, PgOutput decoder, Source.Stream stream, WalReleasePolicy walRelease)
       throws IOException, SQLException, InterruptedException {
     Optional<WalEvent> decoded = decoder.decode(message);
-    decoded.ifPresent(unreadDdl::see);
+    decoded.ifPresent(unreadDdl::observe);
     Optional<WalEvent> event =
-        stream.admitted(decoded).map(divergenceCheck::see).map(transcoder::convertLogicalMessage);
+        stream
+            .admitted(decoded)
+            .map(divergenceCheck::observe)
+            .map(transcoder::convertLogicalMessage);
     boolean free = true;
-    if (message.length >= LargeValue.LEAST_BYTES / transcoder.maxGrowth()
+    if (message.length >= LargeValue.MIN_BYTES / transcoder.maxGrowth()
         && event.orElse(null) instanceof WalEvent.Row row) {
       if (LargeValueSplitter.shrinksTo(row, CopyRowParser.LARGEST_UNFRAGMENTED_BYTES)) {
         feed(new LargeValueSplitter(row), stream, walRelease);
@@ -212,15 +215,18 @@ final class SourceReader {
   private void keepWatching(Source.Watch watch) throws SQLException, InterruptedException {
     for (int behind = 0; ; farBehind = behind >= POLLS_BEHIND) {
       wasThrottled = false;
-      couldStop = false;
+      isBetweenTransactions = false;
       Thread.sleep(WATCH_MILLIS);
-      look(watch);
-      behind = couldStop && !wasThrottled && watch.isFarBehind(captureLoop.read()) ? behind + 1 : 0;
+      poll(watch);
+      behind =
+          isBetweenTransactions && !wasThrottled && watch.isFarBehind(captureLoop.read())
+              ? behind + 1
+              : 0;
     }
   }
 
-  private void look(Source.Watch watch) throws SQLException {
-    Optional<Problem> risk = watch.look();
+  private void poll(Source.Watch watch) throws SQLException {
+    Optional<Problem> risk = watch.poll();
     notes.warning(risk.map(Problem::toString).orElse(""));
     risk.ifPresent(problem -> warnings.warn(problem.message(), problem.toString()));
   }

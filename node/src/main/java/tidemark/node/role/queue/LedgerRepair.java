@@ -50,11 +50,11 @@ final class LedgerRepair {
   private final Set<Long> inLimbo = new HashSet<>();
 
   /** Closed ledgers of which this bookie has every entry. */
-  private final Set<Long> whole = new HashSet<>();
+  private final Set<Long> completeLedgers = new HashSet<>();
 
   private final long startNanos = System.nanoTime();
   private boolean writerIsGone;
-  private long restMillis = PASS_MILLIS;
+  private long sleepMillis = PASS_MILLIS;
   private long fetched;
   private boolean announced;
 
@@ -82,12 +82,12 @@ final class LedgerRepair {
         fetched = 0;
         announced = true;
       }
-      rest(complete ? restMillis : Math.max(FAST_PASS_MILLIS, restMillis / 8));
+      sleep(complete ? sleepMillis : Math.max(FAST_PASS_MILLIS, sleepMillis / 8));
     }
   }
 
   /** Sleeps, but returns early if a bookie joins or leaves. */
-  private void rest(long millis) throws Exception {
+  private void sleep(long millis) throws Exception {
     Set<BookieId> before = ledgers.register().writable();
     for (long left = millis;
         left > 0 && ledgers.register().writable().equals(before);
@@ -104,7 +104,7 @@ final class LedgerRepair {
     Map<Long, Versioned<LedgerMetadata>> all = new HashMap<>();
     ledgers.all().forEach(ledger -> all.put(ledger.getValue().getLedgerId(), ledger));
     inLimbo.retainAll(all.keySet());
-    whole.retainAll(all.keySet());
+    completeLedgers.retainAll(all.keySet());
     writerIsGone |=
         System.nanoTime() - startNanos > WRITER_TIMEOUT_NANOS
             || inLimbo.stream()
@@ -114,7 +114,7 @@ final class LedgerRepair {
     all.keySet().stream().filter(id -> !inLimbo.contains(id)).sorted().forEach(due::add);
     LedgerRepairAssignment repairAssignment = ledgers.ensembles();
     long records = (long) all.size() * repairAssignment.present().size();
-    restMillis = Math.max(PASS_MILLIS, 1000 * records / RECORDS_PER_SECOND);
+    sleepMillis = Math.max(PASS_MILLIS, 1000 * records / RECORDS_PER_SECOND);
     boolean complete = true;
     for (long id : due) {
       try {
@@ -143,7 +143,9 @@ final class LedgerRepair {
     boolean isReplacement = repairAssignment.replacement(ledger).equals(Optional.of(self));
     boolean inherits = isReplacement && ledger.isClosed();
     boolean unchecked =
-        ledger.isClosed() && LedgerRepairAssignment.lists(ledger, self) && !whole.contains(id);
+        ledger.isClosed()
+            && LedgerRepairAssignment.lists(ledger, self)
+            && !completeLedgers.contains(id);
     if (bookie.isReadOnly() && !inLimbo.contains(id)) {
       return !unchecked; // Its disk is full.
     }
@@ -151,7 +153,7 @@ final class LedgerRepair {
       fetched += new LedgerReplica(bookie, self, ledger).complete(ledgers.bookies());
       inLimbo.remove(id);
       if (ledger.isClosed()) {
-        whole.add(id);
+        completeLedgers.add(id);
       }
     }
     if (inherits) {

@@ -32,8 +32,8 @@ class MonotonicCommitClockTest {
     change(1, 2);
     change(2, 0);
     change(2, 3);
-    commitClock.see(new WalEvent.Abort(new WalEvent.Context(1, 1)));
-    commitClock.see(new WalEvent.Abort(new WalEvent.Context(2, 3)));
+    commitClock.observe(new WalEvent.Abort(new WalEvent.Context(1, 1)));
+    commitClock.observe(new WalEvent.Abort(new WalEvent.Context(2, 3)));
     assertThat(commit(1, 20, 200)).isEqualTo(100);
     assertThat(commit(2, 30, 300)).isEqualTo(300);
   }
@@ -45,13 +45,14 @@ class MonotonicCommitClockTest {
 
   /** A logical message is streamed under the whole transaction, and names its savepoint itself. */
   private void change(int xid, int savepoint) {
-    commitClock.see(
+    commitClock.observe(
         new WalEvent.LogicalMessage(
             new WalEvent.Context(xid, 0), Lsn.ZERO, "", savepoint + " Close {}"));
   }
 
   private long commit(int xid, long lsn, long micros) {
-    WalEvent seen = commitClock.see(new WalEvent.Commit(xid, new TimedLsn(new Lsn(lsn), micros)));
+    WalEvent seen =
+        commitClock.observe(new WalEvent.Commit(xid, new TimedLsn(new Lsn(lsn), micros)));
     return ((WalEvent.Commit) seen).commit().micros();
   }
 }

@@ -40,7 +40,7 @@ class FrameCacheTest {
 
   @Test
   void aLateFrameEndsTheWaitForTheQueue() throws InterruptedException {
-    CompletableFuture<List<Frame>> read = frameCache.race(2, new CompletableFuture<>());
+    CompletableFuture<List<Frame>> read = frameCache.startRead(2, new CompletableFuture<>());
     put(1);
     assertThat(read).isNotDone();
     put(2, 3);
@@ -52,7 +52,7 @@ class FrameCacheTest {
 
   @Test
   void aFrameAfterAGapLeavesItToTheQueue() throws InterruptedException {
-    CompletableFuture<List<Frame>> read = frameCache.race(2, new CompletableFuture<>());
+    CompletableFuture<List<Frame>> read = frameCache.startRead(2, new CompletableFuture<>());
     put(3);
     assertThat(read.complete(List.of(frame(2)))).isTrue();
     assertThat(take(3, 9)).containsExactly(3L);

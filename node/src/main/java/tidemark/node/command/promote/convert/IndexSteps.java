@@ -32,13 +32,13 @@ final class IndexSteps {
   private final Map<Index, Existing> found = new HashMap<>();
 
   /** For each table, the indexes that it has and that the source has not. */
-  private final Map<Integer, List<Existing>> spare = new HashMap<>();
+  private final Map<Integer, List<Existing>> extraIndexes = new HashMap<>();
 
   /**
    * The indexes that are not whole before {@link ConversionPhase#UNIQUE_INDEXES} has built
    * something.
    */
-  private final Set<String> late = new HashSet<>();
+  private final Set<String> builtLate = new HashSet<>();
 
   IndexSteps(
       Session session,
@@ -55,10 +55,10 @@ final class IndexSteps {
     for (Index index : indexes) {
       Optional<Table> table = promotedTables.table(index.owner());
       if (table.isPresent()) {
-        if (!spare.containsKey(index.owner())) {
-          spare.put(index.owner(), existing(session, table.get()));
+        if (!extraIndexes.containsKey(index.owner())) {
+          extraIndexes.put(index.owner(), existing(session, table.get()));
         }
-        match(index, spare.get(index.owner()));
+        match(index, extraIndexes.get(index.owner()));
       }
     }
   }
@@ -70,7 +70,7 @@ final class IndexSteps {
       found.put(index, same.get());
     } else if (index.unique() || index.exclusion()) {
       for (Index part = index; part != null; part = byName.get(part.parent())) {
-        late.add(part.qualifiedName());
+        builtLate.add(part.qualifiedName());
       }
     }
   }
@@ -88,7 +88,7 @@ final class IndexSteps {
       }
       indexes.forEach(this::provide);
       boolean builds = indexes.stream().anyMatch(index -> isLate(index.qualifiedName()));
-      for (Existing index : spare.getOrDefault(relation.owner(), List.of())) {
+      for (Existing index : extraIndexes.getOrDefault(relation.owner(), List.of())) {
         // Readers use the old index until its replacement exists.
         steps.add(
             builds ? ConversionPhase.UNIQUE_INDEXES : ConversionPhase.OTHER_INDEXES,
@@ -111,7 +111,7 @@ final class IndexSteps {
   }
 
   boolean isLate(String index) {
-    return late.contains(index);
+    return builtLate.contains(index);
   }
 
   /** The tables at both ends of those foreign keys that refer to a late index. */

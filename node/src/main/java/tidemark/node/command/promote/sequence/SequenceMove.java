@@ -44,7 +44,7 @@ record SequenceMove(
 
   /** The value to count as taken. */
   long last() {
-    BigInteger steps = unseenSteps().add(margin()).min(allowance());
+    BigInteger steps = unseenSteps().add(margin()).min(maxMargin());
     BigInteger over = steps.subtract(room());
     return (over.signum() > 0
             ? big(ascending() ? sequence.min() : sequence.max())
@@ -54,8 +54,8 @@ record SequenceMove(
   }
 
   /** Whether no value that a row up to the final LSN took can come again, before it cycles. */
-  boolean isSure() {
-    return isProvedByRows() || (recorded.isPresent() && unseenSteps().compareTo(allowance()) <= 0);
+  boolean isSafe() {
+    return isProvedByRows() || (recorded.isPresent() && unseenSteps().compareTo(maxMargin()) <= 0);
   }
 
   /** The furthest value that is known to be taken, rounded on to one that the sequence can give. */
@@ -107,7 +107,7 @@ record SequenceMove(
   }
 
   /** A tenth of what is left, or of a cycle: a margin must not use the sequence up. */
-  private BigInteger allowance() {
+  private BigInteger maxMargin() {
     return (sequence.cycle()
             ? big(sequence.max()).subtract(big(sequence.min())).divide(increment().abs())
             : room())

@@ -81,7 +81,7 @@ public final class SequencePlanner {
     long unread = finalLsn.bits() - recorded.lsn().bits();
     SequenceMove move =
         new SequenceMove(sequence, reading, unread, found.stream().max(order), allSeen);
-    if (!move.isSure() && !sequence.cycle()) {
+    if (!move.isSafe() && !sequence.cycle()) {
       steps.note(
           "Check sequence %s, which is now at %d: %s."
               .formatted(

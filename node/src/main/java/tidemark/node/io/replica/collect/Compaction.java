@@ -25,9 +25,9 @@ import tidemark.node.base.postgres.Sql;
 final class Compaction {
   private static final Logger LOG = LoggerFactory.getLogger(Compaction.class);
 
-  private static final long LEAST_BYTES = 64 << 20;
+  private static final long MIN_BYTES = 64 << 20;
   private static final long BLOCKING_ABOVE_BYTES = 128 << 20;
-  private static final long MOST_BYTES_COPIED = 256 << 20;
+  private static final long MAX_BYTES_COPIED = 256 << 20;
   private static final long BYTES_READ_IN_A_SECOND = 256 << 20;
   private static final int PAGES_FOR_EACH_USED = 4;
 
@@ -83,19 +83,19 @@ final class Compaction {
   }
 
   void trimUndo(String undo, TableStatistics statistics) throws SQLException, InterruptedException {
-    if (statistics.bytes() < LEAST_BYTES || isResting(undo)) {
+    if (statistics.bytes() < MIN_BYTES || isBackingOff(undo)) {
       return;
     }
     if (statistics.bytes() > BLOCKING_ABOVE_BYTES && !blockingLimits.limit().isZero()) {
-      rest(undo, PAUSE);
+      pauseCompacting(undo, PAUSE);
       if (isSparse(undo, blockingLimits)) {
         compactBlocking(undo, byIndex(undo));
       }
     } else if (readersFinish(undo, NONBLOCKING_LIMITS)) {
       if (!isSparse(undo, NONBLOCKING_LIMITS)) {
-        rest(undo, PAUSE);
+        pauseCompacting(undo, PAUSE);
       } else if (readersFinish(undo, NONBLOCKING_LIMITS)) {
-        rest(undo, PAUSE);
+        pauseCompacting(undo, PAUSE);
         rewrite(undo, byIndex(undo), NONBLOCKING_LIMITS);
       }
     }
@@ -104,7 +104,7 @@ final class Compaction {
   void trimCurrent(String current, TableStatistics statistics)
       throws SQLException, InterruptedException {
     long before = scansAtLastLook.computeIfAbsent(current, name -> statistics.scans());
-    if (Math.abs(statistics.scans() - before) < MIN_SCANS || isResting(current)) {
+    if (Math.abs(statistics.scans() - before) < MIN_SCANS || isBackingOff(current)) {
       return;
     }
     scansAtLastLook.put(current, statistics.scans());
@@ -114,18 +114,18 @@ final class Compaction {
         BLOCKING_ABOVE_BYTES,
         mostBytes,
         PAGES_FOR_EACH_USED,
-        MOST_BYTES_COPIED,
+        MAX_BYTES_COPIED,
         current)) {
       compactBlocking(current, "VACUUM FULL " + current);
     }
   }
 
-  private boolean isResting(String table) {
+  private boolean isBackingOff(String table) {
     long now = System.nanoTime();
     return now - caughtUpNanos < 0 || now - restUntilNanos.getOrDefault(table, now) < 0;
   }
 
-  private void rest(String table, Duration pause) {
+  private void pauseCompacting(String table, Duration pause) {
     restUntilNanos.put(table, System.nanoTime() + pause.toNanos());
   }
 
@@ -139,12 +139,12 @@ final class Compaction {
       rewrite(table, statement, blockingLimits);
       caughtUpNanos = System.nanoTime() + PAUSE.toNanos();
     } else {
-      rest(table, blockingLimits.watch().multipliedBy(3));
+      pauseCompacting(table, blockingLimits.watch().multipliedBy(3));
     }
   }
 
   private void rewrite(String table, String statement, Limits limits) throws SQLException {
-    if (!PastSnapshot.keepOut(session)) {
+    if (!PastSnapshot.tryExcludeSnapshots(session)) {
       return;
     }
     long started = System.nanoTime();
@@ -175,7 +175,7 @@ final class Compaction {
    * rare, whatever the reason.
    */
   private void backOff(String table) {
-    rest(table, pauseAfterFailure);
+    pauseCompacting(table, pauseAfterFailure);
     if (pauseAfterFailure.toHours() < 4) {
       pauseAfterFailure = pauseAfterFailure.multipliedBy(2);
     }

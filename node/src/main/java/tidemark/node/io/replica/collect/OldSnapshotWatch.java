@@ -18,7 +18,7 @@ final class OldSnapshotWatch {
   private static final int USUAL_FILLFACTOR = 85;
 
   private static final int ROUNDS_UNTIL_LONG = 3;
-  private static final long LEAST_UPDATES = 10_000;
+  private static final long MIN_UPDATES = 10_000;
 
   /**
    * Inserted rows would get the same free space and not use it, so updates must dominate by this
@@ -38,7 +38,7 @@ final class OldSnapshotWatch {
   private int rounds;
 
   /** Call once in each pass of the {@link OldVersionCollector}. */
-  void look(Session session, Map<String, TableStatistics> statistics) throws SQLException {
+  void observe(Session session, Map<String, TableStatistics> statistics) throws SQLException {
     Optional<String> before = horizon;
     horizon = session.first(OLDEST_SNAPSHOT, row -> row.getString(1));
     rounds = horizon.isPresent() && horizon.equals(before) ? rounds + 1 : 0;
@@ -49,7 +49,7 @@ final class OldSnapshotWatch {
    * Whether the oldest snapshot is the same as in the last pass, so that a vacuum would free
    * nothing.
    */
-  boolean holds() {
+  boolean isUnchanged() {
     return rounds > 0;
   }
 
@@ -61,7 +61,7 @@ final class OldSnapshotWatch {
     TableStatistics then = atStart.getOrDefault(table, now);
     long updates = now.updates() - then.updates();
     long inserts = now.inserts() - then.inserts();
-    if (rounds < ROUNDS_UNTIL_LONG || updates < LEAST_UPDATES + UPDATES_FOR_EACH_INSERT * inserts) {
+    if (rounds < ROUNDS_UNTIL_LONG || updates < MIN_UPDATES + UPDATES_FOR_EACH_INSERT * inserts) {
       return USUAL_FILLFACTOR;
     }
     return updates < now.rows() ? 50 : updates < 3 * now.rows() ? 25 : 10;

@@ -86,15 +86,16 @@ public final class OldVersionCollector {
       Bounds bounds = allowed.get();
       Lsn versions = bounds.versions().min(removableUpTo(consistent));
       readStatistics();
-      snapshotWatch.look(session, statistics);
-      List<?> state = List.of(consistent, versions, bounds.handovers(), snapshotWatch.holds());
+      snapshotWatch.observe(session, statistics);
+      List<?> state =
+          List.of(consistent, versions, bounds.handovers(), snapshotWatch.isUnchanged());
       if (!state.equals(last)) {
         last = state;
         emptyAt.values().removeIf(inserts -> inserts < 0);
         raiseFloor(versions);
         session.execute(
             "VACUUM (SKIP_LOCKED) tidemark.consistent"
-                + (snapshotWatch.holds() ? "" : ", tidemark_data.channel"));
+                + (snapshotWatch.isUnchanged() ? "" : ", tidemark_data.channel"));
       }
       catalogNumber = catalogVersions.latestAfter(catalogNumber.number()).orElse(catalogNumber);
       sweep(versions, bounds.handovers());
@@ -130,7 +131,7 @@ public final class OldVersionCollector {
     if (statistics.containsKey(layout.name("undo"))) {
       collect(layout.name("undo"), bound);
       if (statistics.get(layout.name("undo")).seemsEmpty()) {
-        seemFilled(layout.undo()); // After an autovacuum.
+        inflateRowEstimate(layout.undo()); // After an autovacuum.
       }
       analyze(layout);
       setFillfactor(layout);
@@ -169,19 +170,19 @@ public final class OldVersionCollector {
   private void collect(String name, Lsn bound) throws SQLException {
     TableStatistics now = statistics.get(name);
     long known = emptyAt.getOrDefault(name, Long.MAX_VALUE);
-    boolean vacuumIsDue = !snapshotWatch.holds() && unvacuumed.remove(name);
+    boolean vacuumIsDue = !snapshotWatch.isUnchanged() && unvacuumed.remove(name);
     if ((known == now.inserts() || known < 0) && !vacuumIsDue) {
       return;
     }
     String table = "tidemark_data." + name;
     // While nothing can be removed the table grows at its end, and the rest need not be read again.
-    String from = snapshotWatch.holds() ? firstLive.getOrDefault(name, FIRST_ROW) : FIRST_ROW;
+    String from = snapshotWatch.isUnchanged() ? firstLive.getOrDefault(name, FIRST_ROW) : FIRST_ROW;
     String rest =
-        snapshotWatch.holds()
+        snapshotWatch.isUnchanged()
             ? "%s WHERE ctid >= '%s'".formatted(table, from)
             : table + " WHERE true";
     tolerateLock("DELETE FROM " + rest + " AND _tm_to <= " + bound.bits());
-    if (snapshotWatch.holds()) {
+    if (snapshotWatch.isUnchanged()) {
       unvacuumed.add(name);
     } else {
       boolean isUndo = name.startsWith("undo_");
@@ -189,7 +190,7 @@ public final class OldVersionCollector {
       tolerateLock(
           "VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, TRUNCATE %s) %s".formatted(shrink, table));
       if (isUndo) {
-        seemFilled(table);
+        inflateRowEstimate(table);
       }
     }
     Optional<String> left = firstRow(rest);
@@ -200,7 +201,7 @@ public final class OldVersionCollector {
   }
 
   /** Call after anything that updates the planner's row count of an undo table. See install.sql. */
-  private void seemFilled(String undo) throws SQLException {
+  private void inflateRowEstimate(String undo) throws SQLException {
     tolerateLock("SELECT tidemark_data.inflate_row_estimate('" + undo + "')");
   }
 
@@ -215,7 +216,7 @@ public final class OldVersionCollector {
 
   private void compact(TableLayout layout) throws SQLException, InterruptedException {
     try {
-      if (!snapshotWatch.holds()) {
+      if (!snapshotWatch.isUnchanged()) {
         compaction.trimCurrent(layout.current(), statistics.get(layout.name("current")));
         compaction.trimUndo(layout.undo(), statistics.get(layout.name("undo")));
       }
@@ -246,7 +247,7 @@ public final class OldVersionCollector {
     TableStatistics then = analyzedAt.computeIfAbsent(layout.name("current"), name -> now);
     if (Math.abs(now.writes() - then.writes()) > ANALYZE_AFTER_WRITES + 2 * then.rows()) {
       tolerateLock("ANALYZE (SKIP_LOCKED) " + layout.versions());
-      seemFilled(layout.undo());
+      inflateRowEstimate(layout.undo());
       analyzedAt.put(layout.name("current"), now);
     }
   }

@@ -34,10 +34,10 @@ public final class PastSnapshot {
    *
    * @param begin starts a transaction in it
    * @param catalog as it was at the LSN
-   * @param overtaken the tables and parents that are no longer as that describes them
+   * @param changedSince the tables and parents that are no longer as that describes them
    * @param consistent the copy's consistent LSN in the snapshot
    */
-  public record Taken(String begin, Catalog catalog, Set<Integer> overtaken, Lsn consistent) {}
+  public record Taken(String begin, Catalog catalog, Set<Integer> changedSince, Lsn consistent) {}
 
   private record Window(Lsn collected, Lsn consistent) {}
 
@@ -53,7 +53,7 @@ public final class PastSnapshot {
    * Whether compaction may move rows: true if no such snapshot exists. None can then begin until
    * the session releases its advisory locks.
    */
-  static boolean keepOut(Session collector) throws SQLException {
+  static boolean tryExcludeSnapshots(Session collector) throws SQLException {
     return collector.queryBoolean("SELECT pg_try_advisory_lock(?)", PLACES_LOCK);
   }
 
@@ -89,15 +89,15 @@ public final class PastSnapshot {
     String name = holder.text("SELECT pg_export_snapshot()");
     CatalogVersions catalogVersions = new CatalogVersions(holder);
     CatalogVersions.Entry then = catalogVersions.at(lsn);
-    Set<Integer> overtaken = new HashSet<>(catalogVersions.touchedSince(then));
+    Set<Integer> changedSince = new HashSet<>(catalogVersions.touchedSince(then));
     for (CatalogVersions.Entry later :
         List.of(catalogVersions.at(window.consistent()), catalogVersions.latest())) {
       Sets.symmetricDifference(
               Set.copyOf(then.catalog().parents()), Set.copyOf(later.catalog().parents()))
-          .forEach(parent -> overtaken.add(parent.id()));
+          .forEach(parent -> changedSince.add(parent.id()));
     }
     return new Taken(
-        Sql.beginIn(name), catalogVersions.readableAt(lsn), overtaken, window.consistent());
+        Sql.beginIn(name), catalogVersions.readableAt(lsn), changedSince, window.consistent());
   }
 
   /** The relations that hold the versions of a table's rows. */

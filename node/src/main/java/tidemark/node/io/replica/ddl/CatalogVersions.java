@@ -282,23 +282,24 @@ public final class CatalogVersions {
     String forget =
         "UPDATE tidemark_data.catalog SET revert = '' WHERE %s; DELETE FROM tidemark_data.catalog WHERE %s"
             .formatted(due, replaced);
-    while (sweepSome(retired, forget) == RetiredObjects.Left.MORE) {
+    while (sweepSome(retired, forget) == RetiredObjects.Remaining.MORE) {
       // Each transaction takes only as many locks as the server has room for.
     }
   }
 
-  private RetiredObjects.Left sweepSome(Lsn retired, String afterTheLast) throws SQLException {
+  private RetiredObjects.Remaining sweepSome(Lsn retired, String afterTheLast) throws SQLException {
     // Readers queue behind a wait for a table's lock, so the timeout is very short.
     session.execute("BEGIN; SET LOCAL lock_timeout = '20ms'");
     try {
       session.execute(EXCLUSIVELY);
-      RetiredObjects.Left left =
+      RetiredObjects.Remaining left =
           RetiredObjects.sweep(
               session, latest().catalog(), retired, LockBudget.tablesOnCopy(session));
-      if (left == RetiredObjects.Left.NOTHING) {
+      if (left == RetiredObjects.Remaining.NOTHING) {
         new QuarantineTable(session).forgetEnded(retired);
       }
-      session.execute(left == RetiredObjects.Left.NOTHING ? afterTheLast + "; COMMIT" : "COMMIT");
+      session.execute(
+          left == RetiredObjects.Remaining.NOTHING ? afterTheLast + "; COMMIT" : "COMMIT");
       return left;
     } catch (SQLException e) {
       session.execute("ROLLBACK");

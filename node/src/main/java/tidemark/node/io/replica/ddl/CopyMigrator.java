@@ -226,7 +226,7 @@ public final class CopyMigrator {
 
   private ReducedCatalog make(Request request) throws SQLException {
     ReducedCatalog wanted =
-        present.restoring(request.released()).following(request.outcome().catalog());
+        present.restoring(request.released()).withSource(request.outcome().catalog());
     Optional<CatalogDiff> unshown = request.show() ? catalogVersions.unshown() : Optional.empty();
     return new ContainedChange(session, target -> migrate(request, target))
         .make(wanted, before.catalog(), () -> suspects(request, wanted, unshown));

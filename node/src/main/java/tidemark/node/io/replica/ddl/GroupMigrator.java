@@ -31,7 +31,7 @@ final class GroupMigrator {
   private static final Logger LOG = LoggerFactory.getLogger(GroupMigrator.class);
 
   /** Readers of a group's tables wait until it commits. This keeps that to some 300 ms. */
-  private static final int MOST_CHANGES = 64;
+  private static final int MAX_CHANGES = 64;
 
   /** A group holds many locks, so it hardly waits for one. */
   private static final String BEGIN = "SAVEPOINT together; SET LOCAL lock_timeout = '100ms'";
@@ -60,7 +60,7 @@ final class GroupMigrator {
     }
     SchemaChangeGroup group =
         new SchemaChangeGroup(
-            latest.source(), Math.min(MOST_CHANGES, LockBudget.tablesOnCopy(session)));
+            latest.source(), Math.min(MAX_CHANGES, LockBudget.tablesOnCopy(session)));
     for (StagedChanges.Barrier barrier : run) {
       if (!group.offer(
           (SchemaChange) SourceMessageCodec.CODEC.read(barrier.encodedChange()),

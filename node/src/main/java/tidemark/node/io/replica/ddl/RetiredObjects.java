@@ -54,7 +54,7 @@ public record RetiredObjects(Lsn since, long number) {
   }
 
   /** A new type is not dropped when its commit is taken back: a user's table may use it by then. */
-  private String takeBack(UserType type) {
+  private String revert(UserType type) {
     String schema = schemaFor(type.id()) + "_undone";
     return "CREATE SCHEMA IF NOT EXISTS %s; %s"
         .formatted(schema, move(type.keyword(), type.name(), schema));
@@ -70,7 +70,7 @@ public record RetiredObjects(Lsn since, long number) {
   }
 
   /** What a sweep has left undone. */
-  public enum Left {
+  public enum Remaining {
     NOTHING,
     MORE,
     /**
@@ -96,7 +96,7 @@ public record RetiredObjects(Lsn since, long number) {
       if (kept.containsKey(type.id())) {
         addLabels(kept.get(type.id()).labels(), type, steps);
       } else if (!type.statement().isEmpty()) {
-        steps.add(type.statement(), type.own() ? takeBack(type) : "");
+        steps.add(type.statement(), type.own() ? revert(type) : "");
       }
     }
   }
@@ -134,7 +134,7 @@ public record RetiredObjects(Lsn since, long number) {
    *
    * @param most how many objects to drop at most; each takes a dozen locks or more
    */
-  public static Left sweep(Session session, Catalog catalog, Lsn bound, int most)
+  public static Remaining sweep(Session session, Catalog catalog, Lsn bound, int most)
       throws SQLException {
     record Drop(int table, String column, String statement) {}
     List<Drop> drops =
@@ -160,8 +160,8 @@ public record RetiredObjects(Lsn since, long number) {
       }
     }
     if (!inUse.isEmpty()) {
-      return Left.COLUMNS_IN_USE;
+      return Remaining.COLUMNS_IN_USE;
     }
-    return drops.size() < most ? Left.NOTHING : Left.MORE;
+    return drops.size() < most ? Remaining.NOTHING : Remaining.MORE;
   }
 }

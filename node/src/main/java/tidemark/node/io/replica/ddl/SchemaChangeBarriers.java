@@ -97,9 +97,9 @@ public final class SchemaChangeBarriers {
    * The status's name for the schema change being applied. The end of a transaction keeps the name
    * of the change before it.
    */
-  private volatile String named = "the end of its transaction";
+  private volatile String displayName = "the end of its transaction";
 
-  private volatile Optional<String> making = Optional.empty();
+  private volatile Optional<String> currentChange = Optional.empty();
 
   public SchemaChangeBarriers(Config config, Copy copy) {
     behindHead = copy.behindHead();
@@ -111,8 +111,8 @@ public final class SchemaChangeBarriers {
   }
 
   /** The schema change that this node has begun and not yet finished. */
-  public Optional<String> making() {
-    return making;
+  public Optional<String> currentChange() {
+    return currentChange;
   }
 
   /** Called whenever a channel may have passed a barrier that this node has not seen. */
@@ -156,7 +156,7 @@ public final class SchemaChangeBarriers {
     }
     refresh(session);
     passed = arrivals.over();
-    making = Optional.empty();
+    currentChange = Optional.empty();
     return StagedChanges.BarrierState.OVER;
   }
 
@@ -184,12 +184,13 @@ public final class SchemaChangeBarriers {
     StagedChanges.Barrier first = step.run().get(0);
     BarrierArrivals arrivals = lookUp(session, first.name());
     if (!arrivals.over().isEmpty() || arrivals.commonRunLength() == 0) {
-      return; // One server that holds several shards' channels gets the revision on each first one.
+      return; // One server that holds several shards' channels gets the schema change on each first
+      // one.
     }
     List<StagedChanges.Barrier> run =
         step.run().stream().limit(Math.min(arrivals.commonRunLength(), groupLimit.get())).toList();
     rememberName(read(first));
-    making = Optional.of(named);
+    currentChange = Optional.of(displayName);
     int silence = session.connection().getNetworkTimeout();
     session.withNetworkTimeout(Duration.ZERO); // Rewriting a table takes as long as it takes.
     Scope evicting = eviction.clearWayFor(session);
@@ -219,7 +220,7 @@ public final class SchemaChangeBarriers {
 
   private void rememberName(SchemaChange schemaChange) {
     if (!(schemaChange instanceof SchemaChange.End)) {
-      named = name(schemaChange);
+      displayName = name(schemaChange);
     }
   }
 
@@ -301,8 +302,8 @@ public final class SchemaChangeBarriers {
       eviction.blocked(session, diff);
       return failure;
     }
-    making = Optional.empty();
-    return cannotFollow(named, failure);
+    currentChange = Optional.empty();
+    return cannotFollow(displayName, failure);
   }
 
   /** For a failure that closing tables does not get around, such as a full disk. */

@@ -89,7 +89,7 @@ final class HeadMigrator {
     Catalog next = last ? target : steps.advancing(independent.subList(0, most));
     ReducedCatalog present =
         ReducedCatalog.of(stored.source(), stored.held(), quarantine.inForce());
-    ReducedCatalog wanted = retry ? ReducedCatalog.of(next) : present.following(next);
+    ReducedCatalog wanted = retry ? ReducedCatalog.of(next) : present.withSource(next);
     ReducedCatalog made = make(stored.held(), wanted, catalogNumber.since());
     quarantine.removeAllBut(made.reductions().keySet());
     quarantine.addReductions(made, catalogNumber.since());

@@ -6,7 +6,7 @@ import tidemark.core.schema.Table;
 
 /** The SQL for a table's indexes: those of its key, and the source's others. */
 public record IndexLayout(TableLayout layout) {
-  private static final int MOST_INDEX_COLUMNS = 32;
+  private static final int MAX_INDEX_COLUMNS = 32;
 
   /**
    * The key is the only thing kept unique: any other constraint would order rows across channels.
@@ -23,7 +23,7 @@ public record IndexLayout(TableLayout layout) {
             .collect(Collectors.joining(", "));
     // Any other key may already be as long as an index allows.
     boolean hasRoom =
-        table.key().size() + 2 <= MOST_INDEX_COLUMNS
+        table.key().size() + 2 <= MAX_INDEX_COLUMNS
             && table.key().stream().allMatch(c -> layout.hasFixedLength(c.position()));
     // Undo's many versions of a busy row would make the key look far from unique, and joins large.
     String unique =

@@ -9,7 +9,7 @@ import tidemark.node.base.postgres.Sql;
 /** Conditions that lead from a write {@code n} to the stored row {@code s}, by the key's index. */
 public record KeyMatch(Table table) {
   /** An index's expression must fit into one page of {@code pg_index}. 600 columns do not. */
-  private static final int MOST_DIGESTED_COLUMNS = 100;
+  private static final int MAX_DIGESTED_COLUMNS = 100;
 
   /** Whether the two have the same identity: their key or, without one, all their values. */
   public String same() {
@@ -21,7 +21,7 @@ public record KeyMatch(Table table) {
 
   /** The columns by which a table without a key is indexed. */
   public List<Table.Column> digestedColumns() {
-    return table.columns().subList(0, Math.min(MOST_DIGESTED_COLUMNS, table.columns().size()));
+    return table.columns().subList(0, Math.min(MAX_DIGESTED_COLUMNS, table.columns().size()));
   }
 
   /** The indexed expression of a table without a key. It only narrows the search. */

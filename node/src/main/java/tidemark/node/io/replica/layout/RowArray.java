@@ -67,7 +67,7 @@ public final class RowArray extends PGobject implements PGBinaryObject {
       out.decimal(version.to().bits());
     }
     out.int8(',');
-    if (row.hasKept()) {
+    if (row.hasUnchangedToast()) {
       byte[] kept =
           IntStream.range(0, row.columns())
               .filter(row::isKept)

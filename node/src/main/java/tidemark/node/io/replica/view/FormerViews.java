@@ -21,7 +21,7 @@ import tidemark.node.base.postgres.Sql;
  */
 final class FormerViews {
   /** Dropping a view takes four locks. The rest, which nothing can reach, go at later changes. */
-  private static final int MOST_DROPPED_AT_ONCE = 300;
+  private static final int MAX_DROPPED_AT_ONCE = 300;
 
   /** The view that now has a relation's name, and its column names by their source numbers. */
   record Successor(String view, Map<Integer, String> columns) {}
@@ -71,7 +71,7 @@ final class FormerViews {
         formers.stream()
             .filter(former -> !former.used())
             .map(Former::view)
-            .limit(MOST_DROPPED_AT_ONCE)
+            .limit(MAX_DROPPED_AT_ONCE)
             .toList();
     if (!unused.isEmpty()) {
       session.execute("DROP VIEW " + String.join(", ", unused));

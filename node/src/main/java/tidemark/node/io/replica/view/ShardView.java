@@ -21,7 +21,7 @@ public record ShardView(Table table) {
       "_tm_from int8, _tm_to int8, _tm_lowest int8, _tm_highest int8, _tm_fence int8, _tm_refuse bool";
 
   /** PostgreSQL's limit, less those. No head has a wider table. */
-  private static final int MOST_COLUMNS = 1600 - 6;
+  private static final int MAX_COLUMNS = 1600 - 6;
 
   /**
    * The name has the table's shape in it, so that a head with an older catalog asks for another
@@ -112,7 +112,7 @@ public record ShardView(Table table) {
       return byName;
     }
     for (Table table : catalog.source().tables()) {
-      if (reduced.contains(table.id()) && table.visibleColumns().size() <= MOST_COLUMNS) {
+      if (reduced.contains(table.id()) && table.visibleColumns().size() <= MAX_COLUMNS) {
         byName.put(new ShardView(table).name(), table);
       }
     }

@@ -35,7 +35,7 @@ public final class SourceCatalog {
   /** The first key of the advisory lock that asks for a table to be unpublished: "tm" in ASCII. */
   private static final int REQUEST_LOCK = 0x746d;
 
-  private static final int MOST_READINGS = 10;
+  private static final int MAX_READINGS = 10;
 
   private final Map<String, String> values =
       new HashMap<>(
@@ -188,12 +188,12 @@ public final class SourceCatalog {
     for (int reading = 1; ; reading++) {
       try {
         SchemaChange.Ddl now = describeAll(session);
-        if (reading == MOST_READINGS || earlier.orElse(List.of()).equals(now.types())) {
+        if (reading == MAX_READINGS || earlier.orElse(List.of()).equals(now.types())) {
           return now;
         }
         earlier = Optional.of(now.types());
       } catch (SQLException e) {
-        if (reading == MOST_READINGS || Database.isUnavailable(e)) {
+        if (reading == MAX_READINGS || Database.isUnavailable(e)) {
           throw e;
         }
       }

@@ -74,7 +74,7 @@ public final class SourceCleanup {
     return describe(others);
   }
 
-  public void carryOut() throws SQLException {
+  public void execute() throws SQLException {
     for (Found found : ours) {
       SourceObjects.remove(session, found.name());
     }

@@ -17,7 +17,7 @@ public final class PhysicalDecodingAdvice {
   private static final long BUSY_ROWS_PER_SECOND = 30_000;
 
   /** No row takes less WAL, so a source that writes too little WAL need not be watched for long. */
-  private static final long LEAST_BYTES_PER_ROW = 20;
+  private static final long MIN_BYTES_PER_ROW = 20;
 
   private static final Duration WAL_SAMPLE = Duration.ofMillis(100);
 
@@ -39,7 +39,7 @@ public final class PhysicalDecodingAdvice {
     if (chosen == Decoding.PHYSICAL) {
       warnings.add(obstacle.isPresent() ? unusable(obstacle.get()) : everyDatabase(session));
     } else if (obstacle.isEmpty()
-        && rate(session, WAL_BYTES, WAL_SAMPLE) >= BUSY_ROWS_PER_SECOND * LEAST_BYTES_PER_ROW) {
+        && rate(session, WAL_BYTES, WAL_SAMPLE) >= BUSY_ROWS_PER_SECOND * MIN_BYTES_PER_ROW) {
       long rows = rate(session, ROWS_WRITTEN, ROWS_SAMPLE);
       if (rows >= BUSY_ROWS_PER_SECOND) {
         warnings.add(wouldHelp(rows));

@@ -139,7 +139,7 @@ public final class ApplySession implements StagedChanges {
    * For a batch that the server has rejected. Returns whether that was the fault of some tables or
    * indexes, which have now been closed or dropped.
    */
-  public boolean contain(Batch batch, List<ChannelPosition> positions) throws SQLException {
+  public boolean isolateFailure(Batch batch, List<ChannelPosition> positions) throws SQLException {
     try {
       return new FailedBatchAnalysis(session, barriers, epoch).removeCauses(batch, positions);
     } catch (SQLException e) {
@@ -150,7 +150,7 @@ public final class ApplySession implements StagedChanges {
     }
   }
 
-  public void contain(TableFailureException failure) throws SQLException {
+  public void isolateFailure(TableFailureException failure) throws SQLException {
     Problem problem = failure.problems().get(0);
     new FailedBatchAnalysis(session, barriers, epoch)
         .quarantine(

@@ -58,7 +58,7 @@ final class BatchScript {
 
   BatchScript write(Batch batch) throws SQLException {
     List<BulkInsert> bulkInserts = new ArrayList<>();
-    for (Batch.Ahead ahead : batch.fragments()) {
+    for (Batch.EarlyFragment ahead : batch.fragments()) {
       ValueFragment fragment = ahead.fragment();
       add(
           FragmentTable.INSERT,
@@ -69,7 +69,7 @@ final class BatchScript {
     }
     ByteWriter insertedKeys = new ByteWriter(0);
     for (TableWrites writes : batch.writes()) {
-      boolean bulk = BulkInsert.suits(writes.inserted());
+      boolean bulk = BulkInsert.isWorthwhile(writes.inserted());
       if (bulk) {
         bulkInserts.add(new BulkInsert(writes.table(), writes.inserted()));
       }
@@ -91,7 +91,7 @@ final class BatchScript {
       flush();
       insert.run(session);
     }
-    batch.spent().forEach(value -> add(FragmentTable.DELETE, value.name()));
+    batch.consumed().forEach(value -> add(FragmentTable.DELETE, value.name()));
     return this;
   }
 
@@ -182,7 +182,7 @@ final class BatchScript {
     for (RowArray list : lists) {
       arguments.add(list.placeholder());
     }
-    if (BulkUndo.suits(writes)) {
+    if (BulkUndo.isWorthwhile(writes)) {
       flush();
       BulkUndo.write(session, writes, arguments.toString(), List.of(lists));
     } else {

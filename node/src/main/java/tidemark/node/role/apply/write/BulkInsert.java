@@ -38,7 +38,7 @@ final class BulkInsert {
     rows = out.toArray();
   }
 
-  static boolean suits(List<TableWrites.Version> inserted) {
+  static boolean isWorthwhile(List<TableWrites.Version> inserted) {
     return inserted.size() >= WORTHWHILE_ROWS
         && inserted.stream().allMatch(version -> version.row().largeBytes() == 0);
   }

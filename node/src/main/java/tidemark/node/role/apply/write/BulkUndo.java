@@ -24,13 +24,13 @@ record BulkUndo(String statement, byte[] rows) {
    * Bounds memory (rule 8 in ARCHITECTURE.md): a small change can replace a large row. Such rows
    * are moved to the undo table on the server.
    */
-  private static final int MOST_BYTES = 2 << 20;
+  private static final int MAX_BYTES = 2 << 20;
 
   /**
    * Only for the writes of one large transaction. A backlog of small ones is limited by CPU and not
    * by the WAL, and this way takes more CPU.
    */
-  static boolean suits(TableWrites writes) {
+  static boolean isWorthwhile(TableWrites writes) {
     return count(writes) >= WORTHWHILE_ROWS
         && Stream.concat(writes.deleted().stream(), writes.updated().stream())
                 .map(TableWrites.Version::to)
@@ -47,7 +47,7 @@ record BulkUndo(String statement, byte[] rows) {
         "SELECT * FROM %s(%s, ?)"
             .formatted(new TableLayout(writes.table()).routines().applyInBulk(), arguments);
     Object[] parameters =
-        Stream.concat(lists.stream(), Stream.of(MOST_BYTES / count(writes))).toArray();
+        Stream.concat(lists.stream(), Stream.of(MAX_BYTES / count(writes))).toArray();
     session
         .list(query, row -> new BulkUndo(row.getString(1), row.getBytes(2)), parameters)
         .get(0)

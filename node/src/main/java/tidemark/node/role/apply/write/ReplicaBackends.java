@@ -43,7 +43,8 @@ public final class ReplicaBackends {
   /** Why one of our server processes is slow, if a lock or a schema change is the cause. */
   public Optional<Delay> explain(int pid) throws SQLException {
     List<String> holders = session.texts(BLOCKERS, pid, pid);
-    Optional<String> change = barriers.making().map(what -> "a schema change (" + what + ") is ");
+    Optional<String> change =
+        barriers.currentChange().map(what -> "a schema change (" + what + ") is ");
     ChannelProblem.Kind kind =
         change.isPresent() ? ChannelProblem.Kind.SCHEMA_CHANGE : ChannelProblem.Kind.OTHER;
     if (holders.isEmpty()) {

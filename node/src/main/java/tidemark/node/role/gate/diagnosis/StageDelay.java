@@ -11,7 +11,7 @@ import tidemark.core.log.Lsn;
  * is, and not where it has been waiting.
  */
 final class StageDelay {
-  private static final int MOST_SAMPLES = 1024;
+  private static final int MAX_SAMPLES = 1024;
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private record Sample(long nanos, Lsn handed) {}
@@ -31,7 +31,7 @@ final class StageDelay {
 
   private boolean isWorthAdding(long nowNanos, Lsn handed) {
     Sample last = pending.getLast();
-    return pending.size() < MOST_SAMPLES
+    return pending.size() < MAX_SAMPLES
         && nowNanos - last.nanos() >= SAMPLE_NANOS
         && !last.handed().covers(handed);
   }

@@ -24,7 +24,7 @@ class SequenceMoveTest {
     SequenceMove move = new SequenceMove(USUAL, reading(100, 0), 99_000, Optional.empty(), false);
 
     assertThat(move.last()).isGreaterThan(100 + 1000 * 33);
-    assertThat(move.isSure()).isTrue();
+    assertThat(move.isSafe()).isTrue();
   }
 
   @Test
@@ -45,7 +45,7 @@ class SequenceMoveTest {
   void aMarginThatHadToBeCutShortIsNotCalledSure() {
     Sequence small = sequence(1, 1, 5000, false, "bigint");
 
-    assertThat(new SequenceMove(small, reading(9, 0), 99_000, Optional.empty(), false).isSure())
+    assertThat(new SequenceMove(small, reading(9, 0), 99_000, Optional.empty(), false).isSafe())
         .isFalse();
   }
 
