@@ -34,11 +34,15 @@ BEGIN
   END IF;
 END $$;
 
--- Runs a statement as the role, in such a way that the role's code cannot get our rights back. SET ROLE could be undone
--- by that code. A SECURITY DEFINER function cannot, but could leave a deferred trigger, a held cursor or a setting
--- behind, for us to trigger. The refresh of a materialized view runs as its owner and forbids all these. The role owns
--- "tables" meanwhile, since partitions can have other owners than their parent, and may refer to "referenced". If there
--- is an owner that we cannot act as, no other role's "code" is made at all, and so the rest is safe to run ourselves.
+-- Runs a statement as the role, in such a way that the role's code cannot get our rights back.
+--
+-- SET ROLE could be undone by that code. A SECURITY DEFINER function cannot, but could leave a deferred trigger, a held
+-- cursor or a setting behind, for us to trigger. The refresh of a materialized view runs as its owner and forbids all
+-- these.
+--
+-- The role owns "tables" meanwhile, since partitions can have other owners than their parent, and may refer to
+-- "referenced". If there is an owner that we cannot act as, no other role's "code" is created at all, and so the rest
+-- is safe to run ourselves.
 CREATE FUNCTION tidemark.run_as(role name, object text, statement text, tables text[] DEFAULT '{}', code bool DEFAULT false,
                                 referenced text DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE

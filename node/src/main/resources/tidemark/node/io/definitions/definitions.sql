@@ -1,6 +1,8 @@
 -- All that a promoted replica needs beside the rows, as the JSON of a Definitions record. Run it with search_path =
--- pg_catalog, so that every name comes out qualified. Printing a definition takes a share lock on the tables that it
--- mentions. So whatever is locked exclusively is skipped, and listed as "busy".
+-- pg_catalog, so that every name comes out qualified.
+--
+-- Printing a definition takes a share lock on the tables that it mentions. So whatever is locked exclusively is
+-- skipped, and listed as "busy".
 WITH locked AS MATERIALIZED (
   SELECT relation AS oid FROM pg_locks
   WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND relation IN (SELECT oid FROM pg_class WHERE relpersistence <> 't')
