@@ -86,7 +86,7 @@ class DestroyTest {
 
       first.run().kill();
       PathUtils.delete(first.cluster().dataFolder("run"));
-      assertThat(destroy(0, byFile)).contains("Stays", second.replica().name());
+      assertThat(destroy(0, byFile)).contains("Not removed", second.replica().name());
       second.assertSameAfter("UPDATE keyless SET v = 2");
 
       second.run().kill();

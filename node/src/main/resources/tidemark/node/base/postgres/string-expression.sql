@@ -4,6 +4,12 @@
 -- since each session reads one according to its standard_conforming_strings.
 SELECT expression
 FROM regexp_replace(prosrc, '(''[^'']*''|"[^"]*")|--[^\n\r]*', '\1', 'g') uncommented,
-     LATERAL (SELECT (regexp_match(uncommented, CASE lanname WHEN 'sql' THEN '^\s*select\M(.*[^;\s])[;\s]*$'
-                                                             WHEN 'plpgsql' THEN '^\s*begin\s+return\M(.*);\s*end[;\s]*$' END, 'i'))[1]) body(expression)
+  LATERAL (
+    SELECT (
+      regexp_match(
+        uncommented,
+        CASE lanname
+          WHEN 'sql' THEN '^\s*select\M(.*[^;\s])[;\s]*$'
+          WHEN 'plpgsql' THEN '^\s*begin\s+return\M(.*);\s*end[;\s]*$' END,
+        'i'))[1]) body(expression)
 WHERE strpos(prosrc, chr(92)) = 0 AND expression ~ '^(?:[^;''"$/-]|''[^'']*''|"[^"]*"|[$][0-9]|-(?!-)|/(?![*]))+$'

@@ -3,30 +3,38 @@
 -- and the owner of a function that a partition key, an index, a check or a statistics object calls, or a generated
 -- column that a sync has to check.
 SELECT author::regrole::text, pg_has_role(author, current_user, 'USAGE'), reader::regrole::text,
-       reader = relowner AND NOT relforcerowsecurity
-         AND has_schema_privilege(relowner, relnamespace, 'USAGE') AND has_table_privilege(relowner, c.oid, 'SELECT'),
-       (SELECT rolcreaterole FROM pg_roles WHERE rolname = current_user) AND has_database_privilege('public', d.oid, 'TEMP')
-FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_database d ON datname = current_database(),
-LATERAL (
-  SELECT author FROM (
-    SELECT relowner, 1
-    UNION ALL SELECT above.relowner, 2 FROM pg_partition_ancestors(c.oid) JOIN pg_class above ON above.oid = relid
-    UNION ALL SELECT CASE nspowner WHEN 'pg_database_owner'::regrole THEN datdba ELSE nspowner END, 3
-    UNION ALL SELECT (SELECT proowner FROM pg_proc WHERE oid = called.refobjid), 4
-    FROM (SELECT c.oid UNION SELECT relid FROM pg_partition_ancestors(c.oid)) tables(id),
-      LATERAL (SELECT c.tableoid, id
-               UNION SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (c.tableoid, id) AND deptype = 'a'
-                 AND classid IN (c.tableoid, 'pg_constraint'::regclass, 'pg_statistic_ext'::regclass)
-               UNION SELECT d.tableoid, d.oid FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum, attgenerated) = (adrelid, adnum, 's')
-               WHERE adrelid = id AND current_setting('server_version_num')::int < 180000) parts(catalog, part),
-      LATERAL (SELECT refobjid FROM pg_depend WHERE (classid, objid, refclassid) = (catalog, part, 'pg_proc'::regclass) OFFSET 0) called
-    ) candidates(author, rank)
-  ORDER BY pg_has_role(author, current_user, 'USAGE'), rank LIMIT 1) authors
+  reader = relowner AND NOT relforcerowsecurity
+    AND has_schema_privilege(relowner, relnamespace, 'USAGE') AND has_table_privilege(relowner, c.oid, 'SELECT'),
+  (SELECT rolcreaterole FROM pg_roles WHERE rolname = current_user) AND has_database_privilege('public', d.oid, 'TEMP')
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+JOIN pg_database d ON datname = current_database(),
+  LATERAL (
+    SELECT author
+    FROM (
+      SELECT relowner, 1
+      UNION ALL SELECT above.relowner, 2 FROM pg_partition_ancestors(c.oid) JOIN pg_class above ON above.oid = relid
+      UNION ALL SELECT CASE nspowner WHEN 'pg_database_owner'::regrole THEN datdba ELSE nspowner END, 3
+      UNION ALL SELECT (SELECT proowner FROM pg_proc WHERE oid = called.refobjid), 4
+      FROM (SELECT c.oid UNION SELECT relid FROM pg_partition_ancestors(c.oid)) tables(id),
+        LATERAL (
+          SELECT c.tableoid, id
+          UNION SELECT classid, objid FROM pg_depend
+          WHERE (refclassid, refobjid) = (c.tableoid, id) AND deptype = 'a'
+            AND classid IN (c.tableoid, 'pg_constraint'::regclass, 'pg_statistic_ext'::regclass)
+          UNION SELECT d.tableoid, d.oid
+          FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum, attgenerated) = (adrelid, adnum, 's')
+          WHERE adrelid = id AND current_setting('server_version_num')::int < 180000) parts(catalog, part),
+        LATERAL (
+          SELECT refobjid FROM pg_depend WHERE (classid, objid, refclassid) = (catalog, part, 'pg_proc'::regclass)
+          OFFSET 0) called) candidates(author, rank)
+    ORDER BY pg_has_role(author, current_user, 'USAGE'), rank LIMIT 1) authors
 LEFT JOIN LATERAL (
   SELECT r.oid AS reader FROM pg_roles r
   WHERE (r.oid = author OR rolname = (current_user || '_sandbox')::name) AND rolname <> current_user
     AND pg_has_role(r.oid, CASE WHEN current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END)
-    AND (current_setting('is_superuser')::bool
-         OR has_database_privilege(current_database(), 'TEMP') AND has_database_privilege(r.oid, current_database(), 'TEMP'))
+    AND (
+      current_setting('is_superuser')::bool
+        OR has_database_privilege(current_database(), 'TEMP')
+          AND has_database_privilege(r.oid, current_database(), 'TEMP'))
   ORDER BY r.oid <> author LIMIT 1) readers ON true
 WHERE c.oid = to_regclass(?)

@@ -17,4 +17,5 @@ END $$;
 -- Every Tidemark session checks this row before it writes, and a rebuild begins by changing it. So clearing the row and
 -- forbidding further changes fences them all.
 UPDATE {identity} SET queues = NULL{attempt};
-CREATE TRIGGER promoted BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON {identity} EXECUTE FUNCTION tidemark.refuse_feeding();
+CREATE TRIGGER promoted BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON {identity}
+  EXECUTE FUNCTION tidemark.refuse_feeding();

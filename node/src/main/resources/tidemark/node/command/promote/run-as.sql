@@ -8,11 +8,13 @@ END $$;
 
 -- Runs a statement while the role may create in the object's schema, and use the schemas that a text mentions.
 -- On the source, a superuser may have made the object on the role's behalf.
-CREATE FUNCTION tidemark.with_schemas(role name, object text, mentions text, statement text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark.with_schemas(role name, object text, mentions text, statement text) RETURNS void
+  LANGUAGE plpgsql AS $$
 DECLARE
   loans text[] := ARRAY(
     SELECT format('%s ON SCHEMA %I', privilege, nspname) FROM pg_namespace, unnest(ARRAY['USAGE', 'CREATE']) privilege
-    WHERE (nspname = (parse_ident(object))[1] OR privilege = 'USAGE' AND strpos(mentions, quote_ident(nspname) || '.') > 0)
+    WHERE (
+        nspname = (parse_ident(object))[1] OR privilege = 'USAGE' AND strpos(mentions, quote_ident(nspname) || '.') > 0)
       AND nspname !~ '^(pg_|tidemark(_|$))' AND NOT has_schema_privilege(role, oid, privilege));
 BEGIN
   PERFORM tidemark.run(format('GRANT %s TO %I', loan, role)) FROM unnest(loans) loan;
@@ -26,7 +28,8 @@ CREATE FUNCTION tidemark.unassumable_owners() RETURNS text LANGUAGE sql STABLE A
 -- role which the statement triggers. So this event trigger counts the DDL commands in progress and allows only two: the
 -- refresh, and the statement itself.
 CREATE TABLE tidemark.ddl_depth AS SELECT 0 AS depth;
-CREATE FUNCTION tidemark.limit_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION tidemark.limit_ddl() RETURNS event_trigger
+  LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   UPDATE tidemark.ddl_depth SET depth = depth + CASE tg_event WHEN 'ddl_command_start' THEN 1 ELSE -1 END;
   IF (SELECT depth FROM tidemark.ddl_depth) > 2 THEN
@@ -43,8 +46,11 @@ END $$;
 -- The role owns "tables" meanwhile, since partitions can have other owners than their parent, and may refer to
 -- "referenced". If there is an owner that we cannot act as, no other role's "code" is created at all, and so the rest
 -- is safe to run ourselves.
-CREATE FUNCTION tidemark.run_as(role name, object text, statement text, tables text[] DEFAULT '{}', code bool DEFAULT false,
-                                referenced text DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark.run_as(
+      role name, object text, statement text, tables text[] DEFAULT '{}', code bool DEFAULT false,
+      referenced text DEFAULT NULL)
+    RETURNS void
+  LANGUAGE plpgsql AS $$
 DECLARE
   id oid := (SELECT oid FROM pg_roles WHERE rolname = role);
   unassumable text := tidemark.unassumable_owners();
@@ -56,14 +62,27 @@ BEGIN
     EXECUTE statement;
     RETURN;
   ELSIF unassumable IS NOT NULL THEN
-    RAISE 'the owner''s code would run with Tidemark''s rights. Have a superuser run "GRANT % TO %", and promote again', unassumable, quote_ident(current_user)
+    RAISE 'the owner''s code would run with Tidemark''s rights. Have a superuser run "GRANT % TO %", and promote again',
+        unassumable, quote_ident(current_user)
       USING ERRCODE = '42501';
   END IF;
   -- A change of owner absorbs the new owner's existing grants, so they are granted again afterwards.
-  SELECT string_agg(format('SELECT tidemark.with_schemas(%L, %L, '''', %L);', role, name, format('ALTER TABLE %s OWNER TO %I', name, role)), ''),
-         string_agg(format('ALTER TABLE %s OWNER TO %s;', name, relowner::regrole) || coalesce((
-           SELECT string_agg(format('GRANT %s ON %s TO %I%s;', privilege_type, name, role, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), '')
-           FROM aclexplode(relacl) WHERE grantee = id), ''), '')
+  SELECT string_agg(
+      format(
+        'SELECT tidemark.with_schemas(%L, %L, '''', %L);', role, name,
+        format('ALTER TABLE %s OWNER TO %I', name, role)),
+      ''),
+    string_agg(
+      format('ALTER TABLE %s OWNER TO %s;', name, relowner::regrole)
+        || coalesce(
+          (SELECT string_agg(
+             format(
+               'GRANT %s ON %s TO %I%s;', privilege_type, name, role,
+               CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END),
+             '')
+           FROM aclexplode(relacl) WHERE grantee = id),
+          ''),
+      '')
   INTO lend, take_back FROM unnest(tables) name JOIN pg_class ON oid = to_regclass(name) WHERE relowner <> id;
   -- A head's foreign tables never change owner: their owner could point them at any table of a shard.
   SELECT concat(lend, string_agg(format('GRANT %s ON %s TO %I;', privilege, target, role), '')),

@@ -7,9 +7,9 @@ BEGIN
     HINT = 'Try again shortly. If "tidemark promote" has ended, run it again.';
 END $$;
 
--- Marks a NOT VALID check as valid, and returns whether it could. The source has checked these very rows, so a superuser
--- can say so in the catalog. Anyone else has to scan them, and so does everyone if the tables may have changed since the
--- definitions were read, or once writers have been let in.
+-- Marks a NOT VALID check as valid, and returns whether it could. The source has checked these very rows, so a
+-- superuser can say so in the catalog. Anyone else has to scan them, and so does everyone if the tables may have
+-- changed since the definitions were read, or once writers have been let in.
 CREATE FUNCTION tidemark.mark_check_valid(kind text, target text, called text) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
   tables oid[];
@@ -17,11 +17,16 @@ BEGIN
   IF NOT current_setting('is_superuser')::bool OR NOT (SELECT trusted FROM tidemark.promotion) THEN
     RETURN false;
   ELSIF kind = 'DOMAIN' THEN
-    UPDATE pg_constraint SET convalidated = true WHERE contypid = target::regtype AND conname = called AND contype = 'c';
+    UPDATE pg_constraint SET convalidated = true
+    WHERE contypid = target::regtype AND conname = called AND contype = 'c';
   ELSE
     tables := ARRAY[target::regclass];
     IF (SELECT relhassubclass FROM pg_class WHERE oid = tables[1]) THEN
-      tables := ARRAY(WITH RECURSIVE tree(oid) AS (SELECT tables[1] UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = tree.oid) TABLE tree);
+      tables := ARRAY(
+        WITH RECURSIVE tree(oid) AS (
+          SELECT tables[1] UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = tree.oid
+        )
+        TABLE tree);
     END IF;
     UPDATE pg_constraint SET convalidated = true
     WHERE conrelid = ANY (tables) AND conname = called AND contype = 'c' AND (conrelid = tables[1] OR coninhcount > 0);
@@ -41,7 +46,9 @@ BEGIN
   EXECUTE format('CREATE TABLE %s_fact AS SELECT pg_get_partition_constraintdef(%1$L::regclass)', trial);
   EXECUTE format('TABLE %s_fact', trial) INTO fact;
   fact := coalesce(fact, 'true');
-  EXECUTE format('DROP TABLE %1$s, %1$s_fact; ALTER TABLE %2$s ADD CONSTRAINT _tm_given CHECK (%3$s) NO INHERIT NOT VALID', trial, child, fact);
+  EXECUTE format(
+    'DROP TABLE %1$s, %1$s_fact; ALTER TABLE %2$s ADD CONSTRAINT _tm_given CHECK (%3$s) NO INHERIT NOT VALID', trial,
+    child, fact);
 END $$;
 
 -- Frees a table's name, if one of Tidemark's views has it.
@@ -55,8 +62,8 @@ BEGIN
   END IF;
 END $$;
 
--- Removes the view of a table that the promoted database does not get. If users have built on the view or on its row type,
--- it becomes a former view whose table is missing.
+-- Removes the view of a table that the promoted database does not get. If users have built on the view or on its row
+-- type, it becomes a former view whose table is missing.
 CREATE FUNCTION tidemark.withdraw_view(called text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   old regclass := to_regclass(called);
@@ -65,9 +72,18 @@ BEGIN
     EXECUTE format('DROP VIEW %s', old);
   END IF;
 EXCEPTION WHEN dependent_objects_still_exist THEN
-  EXECUTE format('CREATE OR REPLACE VIEW %1$s AS SELECT %2$s FROM tidemark_retired_views.missing_table(%3$L) WHERE tidemark_retired_views.missing_table(%3$L)',
-    old, (SELECT string_agg(concat('NULL::', format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation, ' AS ', quote_ident(attname)),
-                            ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = old AND attnum > 0), called);
+  EXECUTE format(
+    'CREATE OR REPLACE VIEW %1$s AS SELECT %2$s FROM tidemark_retired_views.missing_table(%3$L) WHERE '
+    'tidemark_retired_views.missing_table(%3$L)',
+    old,
+    (SELECT string_agg(
+       concat(
+         'NULL::', format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation, ' AS ',
+         quote_ident(attname)),
+       ', '
+       ORDER BY attnum)
+     FROM pg_attribute WHERE attrelid = old AND attnum > 0),
+    called);
   PERFORM tidemark_data.set_view_aside(called, 'former_' || old::oid, called);
 END $$;
 
@@ -82,19 +98,26 @@ BEGIN
     RETURN;
   END IF;
   FOR statement IN
-    SELECT format('GRANT SELECT %s ON %s TO %s', columns, heir, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
-    FROM (SELECT relacl, '' FROM pg_class WHERE oid = old
-          UNION ALL SELECT attacl, format('(%I)', attname) FROM pg_attribute
-          WHERE attrelid = old AND attname IN (SELECT attname FROM pg_attribute WHERE attrelid = heir)) granted(acl, columns), aclexplode(acl)
-    WHERE privilege_type = 'SELECT'
+  SELECT format(
+    'GRANT SELECT %s ON %s TO %s', columns, heir, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+  FROM (
+      SELECT relacl, '' FROM pg_class WHERE oid = old
+      UNION ALL SELECT attacl, format('(%I)', attname) FROM pg_attribute
+      WHERE attrelid = old
+        AND attname IN (SELECT attname FROM pg_attribute WHERE attrelid = heir)) granted(acl, columns),
+    aclexplode(acl)
+  WHERE privilege_type = 'SELECT'
   LOOP
     EXECUTE statement;
   END LOOP;
   BEGIN
     EXECUTE format('DROP VIEW %s', old);
   EXCEPTION WHEN dependent_objects_still_exist THEN
-    EXECUTE format('CREATE OR REPLACE VIEW %s AS SELECT %s FROM %s; REVOKE ALL ON %1$s FROM PUBLIC', old,
-      (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = old AND attnum > 0), heir);
+    EXECUTE format(
+      'CREATE OR REPLACE VIEW %s AS SELECT %s FROM %s; REVOKE ALL ON %1$s FROM PUBLIC', old,
+      (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
+       WHERE attrelid = old AND attnum > 0),
+      heir);
   END;
 END $$;
 
@@ -104,14 +127,16 @@ DECLARE
   change text;
 BEGIN
   FOR change IN
-    SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = storage AND (NOT indisvalid OR pg_get_indexdef(indexrelid) ~ '\(tidemark_data\.')
+  SELECT indexrelid::regclass::text FROM pg_index
+  WHERE indrelid = storage AND (NOT indisvalid OR pg_get_indexdef(indexrelid) ~ '\(tidemark_data\.')
   LOOP
     EXECUTE 'DROP INDEX ' || change;
   END LOOP;
   FOR change IN
-    SELECT 'NO INHERIT ' || inhparent::regclass FROM pg_inherits WHERE inhrelid = storage
-    UNION ALL SELECT format('DROP COLUMN %I', attname) FROM pg_attribute WHERE attrelid = storage AND attname ~ '^_tm_'
-    UNION ALL VALUES ('RESET (fillfactor, vacuum_truncate)'), (format('SET SCHEMA %I', schema)), (format('RENAME TO %I', called))
+  SELECT 'NO INHERIT ' || inhparent::regclass FROM pg_inherits WHERE inhrelid = storage
+  UNION ALL SELECT format('DROP COLUMN %I', attname) FROM pg_attribute WHERE attrelid = storage AND attname ~ '^_tm_'
+  UNION ALL VALUES ('RESET (fillfactor, vacuum_truncate)'), (format('SET SCHEMA %I', schema)),
+    (format('RENAME TO %I', called))
   LOOP
     EXECUTE format('ALTER TABLE %s %s', storage, change);
   END LOOP;
@@ -119,7 +144,9 @@ END $$;
 
 -- On a shard: a role as which the head reads and writes these tables (see ShardLogins). If all their code has one
 -- owner, the login also gets that owner's rights, which that code may need.
-CREATE FUNCTION tidemark.create_head_login(login name, password text, heads name, author name, tables regclass[]) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark.create_head_login(login name, password text, heads name, author name, tables regclass[])
+    RETURNS void
+  LANGUAGE plpgsql AS $$
 DECLARE
   target regclass;
 BEGIN
@@ -130,7 +157,9 @@ BEGIN
   EXCEPTION WHEN duplicate_object OR unique_violation THEN
     NULL; -- Another shard is in the same server.
   END;
-  EXECUTE format('CREATE ROLE %I LOGIN PASSWORD %L IN ROLE %I; GRANT CONNECT ON DATABASE %I TO %1$I', login, password, heads, current_database());
+  EXECUTE format(
+    'CREATE ROLE %I LOGIN PASSWORD %L IN ROLE %I; GRANT CONNECT ON DATABASE %I TO %1$I', login, password, heads,
+    current_database());
   FOREACH target IN ARRAY tables LOOP
     EXECUTE format('GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON %s TO %I; GRANT USAGE ON SCHEMA %s TO %2$I',
                    target, login, (SELECT relnamespace::regnamespace FROM pg_class WHERE oid = target));
@@ -147,5 +176,6 @@ BEGIN
   EXECUTE format('SELECT FROM %s LIMIT 0', remote);
 EXCEPTION WHEN connection_exception THEN
   GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL;
-  RAISE 'the head cannot log in. Admit +% in the shard''s pg_hba.conf, and promote again. %', heads, detail USING ERRCODE = '28000';
+  RAISE 'the head cannot log in. Admit +% in the shard''s pg_hba.conf, and promote again. %', heads, detail
+    USING ERRCODE = '28000';
 END $$;

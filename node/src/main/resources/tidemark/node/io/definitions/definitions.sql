@@ -5,16 +5,18 @@
 -- skipped, and listed as "busy".
 WITH locked AS MATERIALIZED (
   SELECT relation AS oid FROM pg_locks
-  WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND relation IN (SELECT oid FROM pg_class WHERE relpersistence <> 't')
+  WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
+    AND relation IN (SELECT oid FROM pg_class WHERE relpersistence <> 't')
     AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
 ), busy AS MATERIALIZED (
   SELECT oid FROM locked
   UNION
   SELECT indrelid FROM pg_index WHERE indexrelid IN (TABLE locked)
   UNION
-  SELECT CASE classid WHEN 'pg_proc'::regclass THEN objid
-           WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = objid)
-           ELSE (SELECT polrelid FROM pg_policy WHERE oid = objid) END
+  SELECT CASE classid
+    WHEN 'pg_proc'::regclass THEN objid
+    WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = objid)
+    ELSE (SELECT polrelid FROM pg_policy WHERE oid = objid) END
   FROM locked JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = locked.oid
   WHERE classid IN ('pg_proc'::regclass, 'pg_rewrite'::regclass, 'pg_policy'::regclass)
 ), foreign_to_us AS MATERIALIZED (
@@ -25,17 +27,26 @@ WITH locked AS MATERIALIZED (
   WHERE nspname !~ '^(pg_|information_schema$|tidemark$|tidemark_data$|tidemark_[0-9a-f]+_[0-9]+$|tidemark_grants_)'
 ), rel AS MATERIALIZED (
   SELECT c.oid, c.oid::regclass::text AS name, relkind, relpersistence, relowner, relacl, relispartition, relpartbound,
-         relrowsecurity, relforcerowsecurity, relreplident, relispopulated, reltype,
-         (SELECT string_agg(format('%s = %L', option_name, option_value), ', ') FROM pg_options_to_table(reloptions)) AS options,
-         CASE relkind WHEN 'v' THEN 'VIEW' WHEN 'm' THEN 'MATERIALIZED VIEW' WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END AS word
+    relrowsecurity, relforcerowsecurity, relreplident, relispopulated, reltype,
+    (SELECT string_agg(format('%s = %L', option_name, option_value), ', ')
+     FROM pg_options_to_table(reloptions)) AS options,
+    CASE relkind
+      WHEN 'v' THEN 'VIEW' WHEN 'm' THEN 'MATERIALIZED VIEW' WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END AS word
   FROM pg_class c
-  WHERE relkind IN ('r', 'p', 'v', 'm', 'S') AND relnamespace IN (SELECT oid FROM space) AND c.oid NOT IN (SELECT oid FROM foreign_to_us)
+  WHERE relkind IN ('r', 'p', 'v', 'm', 'S') AND relnamespace IN (SELECT oid FROM space)
+    AND c.oid NOT IN (SELECT oid FROM foreign_to_us)
 ), col AS MATERIALIZED (
-  SELECT r.oid, r.name AS of, r.relkind, attnum, quote_ident(attname) AS name, attnotnull, attgenerated, attacl, atttypid,
-         nullif(attstattarget, -1) AS statistics, nullif(attstorage, typstorage) AS storage, attcompression,
-         format_type(atttypid, atttypmod) || CASE WHEN attcollation <> typcollation THEN ' COLLATE ' || attcollation::regcollation ELSE '' END AS type,
-         CASE WHEN atthasdef THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)) END AS expression
-  FROM rel r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped JOIN pg_type y ON y.oid = atttypid
+  SELECT r.oid, r.name AS of, r.relkind, attnum, quote_ident(attname) AS name, attnotnull, attgenerated, attacl,
+    atttypid,
+    nullif(attstattarget, -1) AS statistics, nullif(attstorage, typstorage) AS storage, attcompression,
+    format_type(atttypid, atttypmod)
+      || CASE WHEN attcollation <> typcollation THEN ' COLLATE ' || attcollation::regcollation ELSE '' END AS type,
+    CASE
+      WHEN atthasdef THEN (
+        SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
+        WHERE (adrelid, adnum) = (attrelid, attnum)) END AS expression
+  FROM rel r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped
+  JOIN pg_type y ON y.oid = atttypid
   WHERE relkind <> 'S'
 ), typ AS MATERIALIZED (
   SELECT y.*, y.oid::regtype::text AS name, CASE typtype WHEN 'd' THEN 'DOMAIN' ELSE 'TYPE' END AS word
@@ -43,271 +54,447 @@ WITH locked AS MATERIALIZED (
   WHERE typnamespace IN (SELECT oid FROM space) AND y.oid NOT IN (SELECT oid FROM foreign_to_us)
     AND (typtype IN ('e', 'd', 'r') OR typtype = 'c' AND (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c')
 ), routine AS MATERIALIZED (
-  SELECT p.oid, prokind, proowner, proacl, prosqlbody IS NOT NULL AS parsed, pronargdefaults > 0 AS has_defaults, prosecdef,
-         proleakproof OR prosupport::oid <> 0 OR prokind <> 'a' AND NOT (SELECT lanpltrusted FROM pg_language WHERE oid = prolang) AS by_superuser,
-         format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)) AS name,
-         format('%s.%I', pronamespace::regnamespace, proname) AS bare_name,
-         EXISTS (SELECT FROM pg_depend d WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND (refclassid = 'pg_class'::regclass
-           OR refclassid = 'pg_type'::regclass AND EXISTS (SELECT FROM pg_type y JOIN pg_type e ON e.oid IN (y.oid, y.typelem)
-                                                           WHERE y.oid = refobjid AND e.typtype = 'c'))) AS needs_tables
+  SELECT p.oid, prokind, proowner, proacl, prosqlbody IS NOT NULL AS parsed, pronargdefaults > 0 AS has_defaults,
+    prosecdef,
+    proleakproof OR prosupport::oid <> 0
+      OR prokind <> 'a' AND NOT (SELECT lanpltrusted FROM pg_language WHERE oid = prolang) AS by_superuser,
+    format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)) AS name,
+    format('%s.%I', pronamespace::regnamespace, proname) AS bare_name,
+    EXISTS (
+      SELECT FROM pg_depend d
+      WHERE classid = 'pg_proc'::regclass AND objid = p.oid
+        AND (
+          refclassid = 'pg_class'::regclass
+            OR refclassid = 'pg_type'::regclass
+              AND EXISTS (
+                SELECT FROM pg_type y JOIN pg_type e ON e.oid IN (y.oid, y.typelem)
+                WHERE y.oid = refobjid AND e.typtype = 'c'))) AS needs_tables
   FROM pg_proc p
   WHERE p.oid >= 16384 AND pronamespace IN (SELECT oid FROM space) AND p.oid NOT IN (SELECT oid FROM foreign_to_us)
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i')
 ), seq AS MATERIALIZED (
-  SELECT r.oid, r.name, r.relpersistence, s.*, d.deptype, d.refobjid AS of, quote_ident(a.attname) AS owning_column, a.attidentity,
-         format('INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s%s', seqincrement, seqmin, seqmax, seqstart, seqcache,
-                CASE WHEN seqcycle THEN ' CYCLE' END) AS options
+  SELECT r.oid, r.name, r.relpersistence, s.*, d.deptype, d.refobjid AS of, quote_ident(a.attname) AS owning_column,
+    a.attidentity,
+    format(
+      'INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s%s', seqincrement, seqmin, seqmax, seqstart, seqcache,
+      CASE WHEN seqcycle THEN ' CYCLE' END) AS options
   FROM rel r JOIN pg_sequence s ON seqrelid = r.oid
-  LEFT JOIN pg_depend d ON classid = 'pg_class'::regclass AND objid = r.oid AND refclassid = 'pg_class'::regclass AND deptype IN ('a', 'i')
+  LEFT JOIN pg_depend d ON classid = 'pg_class'::regclass AND objid = r.oid AND refclassid = 'pg_class'::regclass
+    AND deptype IN ('a', 'i')
   LEFT JOIN pg_attribute a ON (attrelid, attnum) = (refobjid, refobjsubid)
 ), owned(owner, word, grant_word, name, role, acl, initial) AS (
-  SELECT 0::oid, 'SCHEMA', 'SCHEMA', quote_ident(nspname), nspowner, coalesce(nspacl, acldefault('n', nspowner)), acldefault('n', nspowner) FROM space
+  SELECT 0::oid, 'SCHEMA', 'SCHEMA', quote_ident(nspname), nspowner, coalesce(nspacl, acldefault('n', nspowner)),
+    acldefault('n', nspowner)
+  FROM space
   UNION ALL SELECT oid, word, CASE relkind WHEN 'S' THEN word ELSE 'TABLE' END, name, relowner, relacl,
-                   acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner) FROM rel
+    acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)
+  FROM rel
   UNION ALL SELECT oid, word, word, name, typowner, typacl, acldefault('T', typowner) FROM typ
   UNION ALL SELECT oid, 'ROUTINE', 'ROUTINE', name, proowner, proacl, acldefault('f', proowner) FROM routine
 ), object(catalog, id, role, name, word, signature, has_code, takes_code) AS MATERIALIZED (
   SELECT 'pg_class'::regclass::oid, oid, relowner, name, word, name, relkind = 'v', true FROM rel
-  UNION ALL SELECT 'pg_type'::regclass, oid, typowner, name, word, name, oid IN (SELECT contypid FROM pg_constraint), true FROM typ
-  UNION ALL SELECT 'pg_proc'::regclass, oid, proowner, bare_name, 'ROUTINE', name, true, parsed OR has_defaults FROM routine WHERE NOT by_superuser
+  UNION ALL SELECT 'pg_type'::regclass, oid, typowner, name, word, name, oid IN (SELECT contypid FROM pg_constraint),
+    true
+  FROM typ
+  UNION ALL SELECT 'pg_proc'::regclass, oid, proowner, bare_name, 'ROUTINE', name, true, parsed OR has_defaults
+  FROM routine WHERE NOT by_superuser
 ), used_code AS (
   -- Each object that may run a function, a view or a domain's check of a less privileged role, however indirectly.
   WITH RECURSIVE reached(catalog, id, role) AS (
     SELECT catalog, id, role FROM object WHERE has_code AND NOT pg_has_role(role, current_user, 'USAGE')
     UNION
-    SELECT next.*, role FROM reached, LATERAL (
-      -- A promotion fires no trigger, and foreign keys are judged by the tables at their ends.
-      SELECT classid, objid FROM pg_depend WHERE refclassid = catalog AND refobjid = id AND (deptype = 'n' OR classid = 'pg_type'::regclass)
-        AND (classid <> 'pg_trigger'::regclass OR catalog = 'pg_type'::regclass) AND (classid <> 'pg_constraint'::regclass OR catalog <> 'pg_class'::regclass)
-      UNION ALL
-      SELECT refclassid, refobjid FROM pg_depend WHERE classid = catalog AND objid = id AND deptype IN ('a', 'i') OFFSET 0) next)
+    SELECT next.*, role
+    FROM reached,
+      LATERAL (
+        -- A promotion fires no trigger, and foreign keys are judged by the tables at their ends.
+        SELECT classid, objid FROM pg_depend
+        WHERE refclassid = catalog AND refobjid = id AND (deptype = 'n' OR classid = 'pg_type'::regclass)
+          AND (classid <> 'pg_trigger'::regclass OR catalog = 'pg_type'::regclass)
+          AND (classid <> 'pg_constraint'::regclass OR catalog <> 'pg_class'::regclass)
+        UNION ALL
+        SELECT refclassid, refobjid FROM pg_depend WHERE classid = catalog AND objid = id AND deptype IN ('a', 'i')
+        OFFSET 0) next
+  )
   TABLE reached
 ), author AS (
-  SELECT id AS owner, role, name, true AS owns, '' AS target, role AS owning_role FROM object WHERE NOT pg_has_role(role, current_user, 'USAGE')
+  SELECT id AS owner, role, name, true AS owns, '' AS target, role AS owning_role FROM object
+  WHERE NOT pg_has_role(role, current_user, 'USAGE')
   UNION ALL
-  SELECT id, u.role, name, false, word || ' ' || signature, o.role FROM used_code u JOIN object o USING (catalog, id) WHERE u.role <> o.role AND takes_code
+  SELECT id, u.role, name, false, word || ' ' || signature, o.role FROM used_code u JOIN object o USING (catalog, id)
+  WHERE u.role <> o.role AND takes_code
 ), printed_routine AS (
   -- Until its owner and its grants are right, a function is SECURITY INVOKER.
   SELECT *, CASE WHEN needs_tables THEN 'CODE' ELSE 'FUNCTION' END AS stage,
-         CASE WHEN prosecdef THEN format('; ALTER ROUTINE %s SECURITY INVOKER', name) ELSE '' END AS suffix
+    CASE WHEN prosecdef THEN format('; ALTER ROUTINE %s SECURITY INVOKER', name) ELSE '' END AS suffix
   FROM routine WHERE prokind <> 'a'
 ), statement(stage, owner, rank, subject, sql) AS (
-  SELECT 'FOUNDATION', 0::oid, 0::oid, 'schema ' || quote_ident(nspname), format('CREATE SCHEMA IF NOT EXISTS %I', nspname) FROM space
+  SELECT 'FOUNDATION', 0::oid, 0::oid, 'schema ' || quote_ident(nspname),
+    format('CREATE SCHEMA IF NOT EXISTS %I', nspname)
+  FROM space
   UNION ALL
-  SELECT DISTINCT 'FOUNDATION', 0::oid, 0::oid, 'role ' || role::regrole, format('DO %L', format(
-    $$BEGIN IF to_regrole(%L) IS NULL THEN CREATE ROLE %1$s NOLOGIN;
-      IF NOT current_setting('is_superuser')::bool THEN GRANT %1$s TO CURRENT_USER; END IF; END IF; END$$, role::regrole))
+  SELECT DISTINCT 'FOUNDATION', 0::oid, 0::oid, 'role ' || role::regrole,
+    format(
+      'DO %L',
+      format(
+        $$BEGIN IF to_regrole(%L) IS NULL THEN CREATE ROLE %1$s NOLOGIN;
+          IF NOT current_setting('is_superuser')::bool THEN GRANT %1$s TO CURRENT_USER; END IF;
+        END IF; END$$,
+        role::regrole))
   FROM owned
   UNION ALL
   SELECT 'FOUNDATION', 0, oid, 'extension ' || extname,
-         format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
+    format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
   FROM pg_extension WHERE extname <> 'plpgsql'
   UNION ALL
   -- The column with the locale has another name in each version.
-  SELECT 'FOUNDATION', 0, oid, 'collation ' || oid::regcollation, format('CREATE COLLATION IF NOT EXISTS %s (%s)', oid::regcollation, concat_ws(', ',
-    'PROVIDER = ' || CASE collprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END, 'DETERMINISTIC = ' || collisdeterministic,
-    'LOCALE = ' || quote_literal(coalesce(fields ->> 'colllocale', fields ->> 'colliculocale')), 'RULES = ' || quote_literal(fields ->> 'collicurules'),
-    'LC_COLLATE = ' || quote_literal(collcollate), 'LC_CTYPE = ' || quote_literal(collctype)))
-  FROM pg_collation c, to_jsonb(c) fields WHERE collnamespace IN (SELECT oid FROM space) AND oid NOT IN (TABLE foreign_to_us)
+  SELECT 'FOUNDATION', 0, oid, 'collation ' || oid::regcollation,
+    format(
+      'CREATE COLLATION IF NOT EXISTS %s (%s)', oid::regcollation,
+      concat_ws(
+        ', ',
+        'PROVIDER = ' || CASE collprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END,
+        'DETERMINISTIC = ' || collisdeterministic,
+        'LOCALE = ' || quote_literal(coalesce(fields ->> 'colllocale', fields ->> 'colliculocale')),
+        'RULES = ' || quote_literal(fields ->> 'collicurules'),
+        'LC_COLLATE = ' || quote_literal(collcollate), 'LC_CTYPE = ' || quote_literal(collctype)))
+  FROM pg_collation c, to_jsonb(c) fields
+  WHERE collnamespace IN (SELECT oid FROM space) AND oid NOT IN (TABLE foreign_to_us)
   UNION ALL
-  SELECT 'FOUNDATION', y.oid, y.oid, 'type ' || name, CASE typtype
-    WHEN 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', name,
-      (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = y.oid))
-    WHEN 'd' THEN format('CREATE DOMAIN %s AS %s%s', name, format_type(typbasetype, typtypmod), ' COLLATE ' || nullif(typcollation, 0)::regcollation)
-    WHEN 'r' THEN (SELECT format('CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s%s)', name,
-      rngsubtype::regtype, rngmultitypid::regtype, ', COLLATION = ' || nullif(rngcollation, 0)::regcollation) FROM pg_range WHERE rngtypid = y.oid)
-    ELSE format('CREATE TYPE %s AS (%s)', name, (SELECT string_agg(format('%I %s%s', attname, format_type(atttypid, atttypmod),
-      ' COLLATE ' || nullif(nullif(attcollation, 0), 100)::regcollation), ', ' ORDER BY attnum)
-      FROM pg_attribute WHERE attrelid = typrelid AND NOT attisdropped)) END
+  SELECT 'FOUNDATION', y.oid, y.oid, 'type ' || name,
+    CASE typtype
+      WHEN 'e' THEN format(
+        'CREATE TYPE %s AS ENUM (%s)', name,
+        (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = y.oid))
+      WHEN 'd' THEN format(
+        'CREATE DOMAIN %s AS %s%s', name, format_type(typbasetype, typtypmod),
+        ' COLLATE ' || nullif(typcollation, 0)::regcollation)
+      WHEN 'r' THEN (
+        SELECT format(
+          'CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s%s)', name,
+          rngsubtype::regtype, rngmultitypid::regtype, ', COLLATION = ' || nullif(rngcollation, 0)::regcollation)
+        FROM pg_range WHERE rngtypid = y.oid)
+      ELSE format(
+        'CREATE TYPE %s AS (%s)', name,
+        (SELECT string_agg(
+           format(
+             '%I %s%s', attname, format_type(atttypid, atttypmod),
+             ' COLLATE ' || nullif(nullif(attcollation, 0), 100)::regcollation),
+           ', '
+           ORDER BY attnum)
+         FROM pg_attribute WHERE attrelid = typrelid AND NOT attisdropped)) END
   FROM typ y
   UNION ALL
   SELECT 'FOUNDATION', oid, oid, 'sequence ' || name,
-         format('CREATE %sSEQUENCE %s AS %s %s', CASE relpersistence WHEN 'u' THEN 'UNLOGGED ' END, name, seqtypid::regtype, options)
+    format(
+      'CREATE %sSEQUENCE %s AS %s %s', CASE relpersistence WHEN 'u' THEN 'UNLOGGED ' END, name, seqtypid::regtype,
+      options)
   FROM seq WHERE deptype IS DISTINCT FROM 'i'
   UNION ALL
   SELECT stage, oid, oid, 'function ' || name, pg_get_functiondef(oid) || suffix FROM printed_routine WHERE NOT parsed
   UNION ALL
-  SELECT 'CODE', oid, oid, 'aggregate ' || name, format('CREATE AGGREGATE %s(%s) (%s)', bare_name,
-    coalesce(nullif(pg_get_function_arguments(oid), ''), '*'), concat_ws(', ', 'SFUNC = ' || aggtransfn, 'STYPE = ' || aggtranstype::regtype,
-    'FINALFUNC = ' || nullif(aggfinalfn::oid, 0)::regproc, CASE WHEN aggfinalextra THEN 'FINALFUNC_EXTRA' END,
-    'INITCOND = ' || quote_literal(agginitval), CASE aggkind WHEN 'h' THEN 'HYPOTHETICAL' END))
+  SELECT 'CODE', oid, oid, 'aggregate ' || name,
+    format(
+      'CREATE AGGREGATE %s(%s) (%s)', bare_name,
+      coalesce(nullif(pg_get_function_arguments(oid), ''), '*'),
+      concat_ws(
+        ', ', 'SFUNC = ' || aggtransfn, 'STYPE = ' || aggtranstype::regtype,
+        'FINALFUNC = ' || nullif(aggfinalfn::oid, 0)::regproc, CASE WHEN aggfinalextra THEN 'FINALFUNC_EXTRA' END,
+        'INITCOND = ' || quote_literal(agginitval), CASE aggkind WHEN 'h' THEN 'HYPOTHETICAL' END))
   FROM routine JOIN pg_aggregate ON aggfnoid = oid
   UNION ALL
-  SELECT 'DEFAULT', oid, oid, 'the default of ' || name, format('ALTER DOMAIN %s SET DEFAULT %s', name, pg_get_expr(typdefaultbin, 0))
+  SELECT 'DEFAULT', oid, oid, 'the default of ' || name,
+    format('ALTER DOMAIN %s SET DEFAULT %s', name, pg_get_expr(typdefaultbin, 0))
   FROM typ WHERE typdefaultbin IS NOT NULL
   UNION ALL
-  SELECT 'DEFAULT', oid, oid, format('the default of %s.%s', of, name), format('ALTER TABLE ONLY %s ALTER %s SET DEFAULT %s', of, name, expression)
+  SELECT 'DEFAULT', oid, oid, format('the default of %s.%s', of, name),
+    format('ALTER TABLE ONLY %s ALTER %s SET DEFAULT %s', of, name, expression)
   FROM col WHERE expression IS NOT NULL AND attgenerated = ''
   UNION ALL
-  SELECT 'IDENTITY', of, oid, 'sequence ' || name, CASE deptype
-    WHEN 'a' THEN format('ALTER SEQUENCE %s OWNED BY %s.%s', name, of::regclass, owning_column)
-    ELSE format('ALTER TABLE %s ALTER %s SET NOT NULL; ALTER TABLE %1$s ALTER %2$s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)', of::regclass, owning_column,
-                CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, name, options) END
+  SELECT 'IDENTITY', of, oid, 'sequence ' || name,
+    CASE deptype
+      WHEN 'a' THEN format('ALTER SEQUENCE %s OWNED BY %s.%s', name, of::regclass, owning_column)
+      ELSE format(
+        'ALTER TABLE %s ALTER %s SET NOT NULL; ALTER TABLE %1$s ALTER %2$s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME '
+        '%s %s)',
+        of::regclass, owning_column,
+        CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, name, options) END
   FROM seq WHERE of IN (SELECT oid FROM rel)
   UNION ALL
-  SELECT 'TRIGGER', r.oid, t.oid, format('trigger %I on %s', tgname, name), concat(pg_get_triggerdef(t.oid), CASE WHEN tgenabled <> 'O' THEN
-         format('; ALTER TABLE %s %s TRIGGER %I', name, CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, tgname) END)
+  SELECT 'TRIGGER', r.oid, t.oid, format('trigger %I on %s', tgname, name),
+    concat(
+      pg_get_triggerdef(t.oid),
+      CASE
+        WHEN tgenabled <> 'O' THEN format(
+          '; ALTER TABLE %s %s TRIGGER %I', name,
+          CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, tgname) END)
   FROM rel r JOIN pg_trigger t ON tgrelid = r.oid WHERE NOT tgisinternal AND tgparentid = 0
   UNION ALL
-  SELECT 'TRIGGER', oid, 0, 'row security on ' || name, format('ALTER TABLE %s %s', name, concat_ws(', ',
-         CASE WHEN relrowsecurity THEN 'ENABLE ROW LEVEL SECURITY' END, CASE WHEN relforcerowsecurity THEN 'FORCE ROW LEVEL SECURITY' END))
+  SELECT 'TRIGGER', oid, 0, 'row security on ' || name,
+    format(
+      'ALTER TABLE %s %s', name,
+      concat_ws(
+        ', ',
+        CASE WHEN relrowsecurity THEN 'ENABLE ROW LEVEL SECURITY' END,
+        CASE WHEN relforcerowsecurity THEN 'FORCE ROW LEVEL SECURITY' END))
   FROM rel WHERE relrowsecurity OR relforcerowsecurity
   UNION ALL
   -- If a restrictive policy cannot be made, this one stays in its place.
-  SELECT 'TRIGGER', r.oid, 0, format('the stand-in for policy %I on %s', polname, name), format('CREATE POLICY %I ON %s AS RESTRICTIVE USING (false)', polname, name)
+  SELECT 'TRIGGER', r.oid, 0, format('the stand-in for policy %I on %s', polname, name),
+    format('CREATE POLICY %I ON %s AS RESTRICTIVE USING (false)', polname, name)
   FROM rel r JOIN pg_policy ON polrelid = r.oid WHERE NOT polpermissive
   UNION ALL
-  SELECT CASE WHEN word IN ('TABLE', 'SEQUENCE', 'TYPE', 'DOMAIN') THEN 'OWNER' ELSE 'ACCESS' END, owner, 1, 'the owner of ' || name,
-         format('ALTER %s %s OWNER TO %s', word, name, role::regrole)
+  SELECT CASE WHEN word IN ('TABLE', 'SEQUENCE', 'TYPE', 'DOMAIN') THEN 'OWNER' ELSE 'ACCESS' END, owner, 1,
+    'the owner of ' || name,
+    format('ALTER %s %s OWNER TO %s', word, name, role::regrole)
   FROM owned WHERE owner NOT IN (SELECT oid FROM seq WHERE deptype = 'i')
   UNION ALL
   -- The default privileges of an object that the source has revoked. A new database's schema "public" is open to all.
   SELECT 'ACCESS', owner, 2, 'a revocation on ' || name,
-         format('REVOKE %s ON %s %s FROM %s', privilege_type, grant_word, name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
-  FROM owned, LATERAL (SELECT grantee, privilege_type FROM aclexplode(initial)
-                       UNION SELECT 0, unnest(ARRAY['USAGE', 'CREATE']) WHERE (word, name) = ('SCHEMA', 'public')
-                       EXCEPT SELECT grantee, privilege_type FROM aclexplode(acl)) revoked
+    format(
+      'REVOKE %s ON %s %s FROM %s', privilege_type, grant_word, name,
+      CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+  FROM owned,
+    LATERAL (
+      SELECT grantee, privilege_type FROM aclexplode(initial)
+      UNION SELECT 0, unnest(ARRAY['USAGE', 'CREATE']) WHERE (word, name) = ('SCHEMA', 'public')
+      EXCEPT SELECT grantee, privilege_type FROM aclexplode(acl)) revoked
   WHERE acl IS NOT NULL AND privilege_type <> 'MAINTAIN'
   UNION ALL
   -- The same for the functions that come with PostgreSQL or an extension. This server's version may lack one.
-  SELECT 'ACCESS', 0, 2, 'a revocation on ' || oid::regprocedure, format('SELECT tidemark.run(%L) WHERE to_regprocedure(%L) IS NOT NULL',
-         format('REVOKE EXECUTE ON ROUTINE %s FROM PUBLIC', oid::regprocedure), oid::regprocedure)
-  FROM pg_proc p WHERE proacl IS NOT NULL AND (oid < 16384 OR oid IN (TABLE foreign_to_us) AND oid NOT IN (TABLE busy))
+  SELECT 'ACCESS', 0, 2, 'a revocation on ' || oid::regprocedure,
+    format(
+      'SELECT tidemark.run(%L) WHERE to_regprocedure(%L) IS NOT NULL',
+      format('REVOKE EXECUTE ON ROUTINE %s FROM PUBLIC', oid::regprocedure), oid::regprocedure)
+  FROM pg_proc p
+  WHERE proacl IS NOT NULL AND (oid < 16384 OR oid IN (TABLE foreign_to_us) AND oid NOT IN (TABLE busy))
     AND 0 NOT IN (SELECT grantee FROM aclexplode(proacl))
-    AND NOT EXISTS (SELECT FROM pg_init_privs WHERE (objoid, classoid) = (p.oid, p.tableoid) AND 0 NOT IN (SELECT grantee FROM aclexplode(initprivs)))
+    AND NOT EXISTS (
+      SELECT FROM pg_init_privs
+      WHERE (objoid, classoid) = (p.oid, p.tableoid) AND 0 NOT IN (SELECT grantee FROM aclexplode(initprivs)))
   UNION ALL
-  SELECT 'ACCESS', oid, 4, 'SECURITY DEFINER of ' || name, format('ALTER ROUTINE %s SECURITY DEFINER', name) FROM routine WHERE prosecdef
+  SELECT 'ACCESS', oid, 4, 'SECURITY DEFINER of ' || name, format('ALTER ROUTINE %s SECURITY DEFINER', name)
+  FROM routine WHERE prosecdef
   UNION ALL
   -- MAINTAIN gets a statement of its own, since older servers do not know it.
-  SELECT 'ACCESS', owner, 3, 'a grant on ' || name, format('GRANT %s ON %s %s TO %s%s', string_agg(DISTINCT concat(privilege_type, columns), ', '),
-         grant_word, name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
-  FROM (SELECT owner, grant_word, name, role, acl, NULL FROM owned WHERE acl IS NOT NULL
-        UNION ALL SELECT oid, 'TABLE', of, NULL, attacl, ' (' || name || ')' FROM col WHERE attacl IS NOT NULL
-       ) granted(owner, grant_word, name, role, acl, columns), aclexplode(acl)
+  SELECT 'ACCESS', owner, 3, 'a grant on ' || name,
+    format(
+      'GRANT %s ON %s %s TO %s%s', string_agg(DISTINCT concat(privilege_type, columns), ', '),
+      grant_word, name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
+      CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
+  FROM (
+      SELECT owner, grant_word, name, role, acl, NULL FROM owned WHERE acl IS NOT NULL
+      UNION ALL SELECT oid, 'TABLE', of, NULL, attacl, ' (' || name || ')' FROM col WHERE attacl IS NOT NULL)
+      granted(owner, grant_word, name, role, acl, columns),
+    aclexplode(acl)
   WHERE grantee IS DISTINCT FROM role
   GROUP BY owner, grant_word, name, grantee, is_grantable, privilege_type = 'MAINTAIN'
   UNION ALL
-  SELECT 'TUNING', oid, oid, 'the options of ' || name, format('ALTER TABLE %s SET (%s)', name, options) FROM rel WHERE relkind = 'r' AND options IS NOT NULL
+  SELECT 'TUNING', oid, oid, 'the options of ' || name, format('ALTER TABLE %s SET (%s)', name, options) FROM rel
+  WHERE relkind = 'r' AND options IS NOT NULL
   UNION ALL
-  SELECT 'TUNING', oid, oid, 'the replica identity of ' || name, format('ALTER TABLE %s REPLICA IDENTITY %s', name, CASE relreplident WHEN 'f' THEN 'FULL'
-         ELSE coalesce((SELECT 'USING INDEX ' || quote_ident(relname) FROM pg_index JOIN pg_class x ON x.oid = indexrelid
-                        WHERE indrelid = rel.oid AND indisreplident), 'NOTHING') END)
+  SELECT 'TUNING', oid, oid, 'the replica identity of ' || name,
+    format(
+      'ALTER TABLE %s REPLICA IDENTITY %s', name,
+      CASE relreplident
+        WHEN 'f' THEN 'FULL'
+        ELSE coalesce(
+          (SELECT 'USING INDEX ' || quote_ident(relname) FROM pg_index JOIN pg_class x ON x.oid = indexrelid
+           WHERE indrelid = rel.oid AND indisreplident),
+          'NOTHING') END)
   FROM rel WHERE relkind IN ('r', 'p') AND relreplident <> 'd'
   UNION ALL
-  SELECT 'TUNING', oid, oid, format('the options of %s.%s', of, name), format('ALTER TABLE ONLY %s ALTER %s SET %s', of, name, setting)
-  FROM col, unnest(ARRAY['STATISTICS ' || statistics,
-    'STORAGE ' || CASE storage WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' WHEN 'x' THEN 'EXTENDED' END,
-    'COMPRESSION ' || CASE attcompression WHEN 'l' THEN 'lz4' WHEN 'p' THEN 'pglz' END]) setting
-  WHERE relkind IN ('r', 'p') AND (statistics IS NOT NULL OR storage IS NOT NULL OR attcompression <> '') AND setting IS NOT NULL
+  SELECT 'TUNING', oid, oid, format('the options of %s.%s', of, name),
+    format('ALTER TABLE ONLY %s ALTER %s SET %s', of, name, setting)
+  FROM col,
+    unnest(
+      ARRAY[
+        'STATISTICS ' || statistics,
+        'STORAGE '
+          || CASE storage
+            WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' WHEN 'x' THEN 'EXTENDED' END,
+        'COMPRESSION ' || CASE attcompression WHEN 'l' THEN 'lz4' WHEN 'p' THEN 'pglz' END]) setting
+  WHERE relkind IN ('r', 'p') AND (statistics IS NOT NULL OR storage IS NOT NULL OR attcompression <> '')
+    AND setting IS NOT NULL
   UNION ALL
-  SELECT 'TUNING', r.oid, s.oid, format('statistics %I', stxname), pg_get_statisticsobjdef(s.oid) FROM rel r JOIN pg_statistic_ext s ON stxrelid = r.oid
+  SELECT 'TUNING', r.oid, s.oid, format('statistics %I', stxname), pg_get_statisticsobjdef(s.oid)
+  FROM rel r JOIN pg_statistic_ext s ON stxrelid = r.oid
   UNION ALL
-  SELECT CASE WHEN word IN ('INDEX', 'CONSTRAINT') THEN 'TUNING' ELSE 'COMMENT' END, owner, 0, 'the comment on ' || name, format('COMMENT ON %s %s IS %L', word, name, description)
-  FROM pg_description d JOIN (
+  SELECT CASE WHEN word IN ('INDEX', 'CONSTRAINT') THEN 'TUNING' ELSE 'COMMENT' END, owner, 0,
+    'the comment on ' || name, format('COMMENT ON %s %s IS %L', word, name, description)
+  FROM pg_description d
+  JOIN (
     SELECT 'pg_namespace'::regclass, oid, 0, 0::oid, 'SCHEMA', quote_ident(nspname) FROM space WHERE oid >= 16384
     UNION ALL SELECT 'pg_class', oid, 0, oid, word, name FROM rel
     UNION ALL SELECT 'pg_class', oid, attnum, oid, 'COLUMN', of || '.' || name FROM col
     UNION ALL SELECT 'pg_type', oid, 0, oid, word, name FROM typ
     UNION ALL SELECT 'pg_proc', oid, 0, oid, 'ROUTINE', name FROM routine
-    UNION ALL SELECT 'pg_class', indexrelid, 0, oid, 'INDEX', indexrelid::regclass::text FROM rel JOIN pg_index ON indrelid = oid
-    UNION ALL SELECT 'pg_constraint', c.oid, 0, r.oid, 'CONSTRAINT', format('%I ON %s', conname, name) FROM rel r JOIN pg_constraint c ON conrelid = r.oid
-    UNION ALL SELECT 'pg_trigger', t.oid, 0, r.oid, 'TRIGGER', format('%I ON %s', tgname, name) FROM rel r JOIN pg_trigger t ON tgrelid = r.oid WHERE NOT tgisinternal
-    UNION ALL SELECT 'pg_policy', p.oid, 0, r.oid, 'POLICY', format('%I ON %s', polname, name) FROM rel r JOIN pg_policy p ON polrelid = r.oid
-  ) described(class, oid, part, owner, word, name) ON (classoid, objoid, objsubid) = (class, described.oid, part)
+    UNION ALL SELECT 'pg_class', indexrelid, 0, oid, 'INDEX', indexrelid::regclass::text
+    FROM rel JOIN pg_index ON indrelid = oid
+    UNION ALL SELECT 'pg_constraint', c.oid, 0, r.oid, 'CONSTRAINT', format('%I ON %s', conname, name)
+    FROM rel r JOIN pg_constraint c ON conrelid = r.oid
+    UNION ALL SELECT 'pg_trigger', t.oid, 0, r.oid, 'TRIGGER', format('%I ON %s', tgname, name)
+    FROM rel r JOIN pg_trigger t ON tgrelid = r.oid WHERE NOT tgisinternal
+    UNION ALL SELECT 'pg_policy', p.oid, 0, r.oid, 'POLICY', format('%I ON %s', polname, name)
+    FROM rel r JOIN pg_policy p ON polrelid = r.oid)
+    described(class, oid, part, owner, word, name)
+    ON (classoid, objoid, objsubid) = (class, described.oid, part)
   WHERE objoid >= 16384
   UNION ALL
-  SELECT 'REFRESH', oid, oid, 'the rows of ' || name, 'REFRESH MATERIALIZED VIEW ' || name FROM rel WHERE relkind = 'm' AND relispopulated
+  SELECT 'REFRESH', oid, oid, 'the rows of ' || name, 'REFRESH MATERIALIZED VIEW ' || name FROM rel
+  WHERE relkind = 'm' AND relispopulated
   UNION ALL
-  SELECT 'UNSUPPORTED', 0, oid, pg_describe_object(class, oid, 0), '' FROM (
-    SELECT tableoid, oid FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT tableoid, oid FROM pg_opclass WHERE oid >= 16384
+  SELECT 'UNSUPPORTED', 0, oid, pg_describe_object(class, oid, 0), ''
+  FROM (
+    SELECT tableoid, oid FROM pg_operator WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid FROM pg_opclass WHERE oid >= 16384
     UNION ALL SELECT tableoid, oid FROM pg_cast WHERE oid >= 16384 AND castsource NOT IN (SELECT rngtypid FROM pg_range)
-    UNION ALL SELECT tableoid, oid FROM pg_ts_config WHERE oid >= 16384 UNION ALL SELECT tableoid, oid FROM pg_default_acl
+    UNION ALL SELECT tableoid, oid FROM pg_ts_config WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid FROM pg_default_acl
     UNION ALL SELECT 'pg_class'::regclass, ftrelid FROM pg_foreign_table
     UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname !~ '^tidemark_'
     UNION ALL SELECT tableoid, oid FROM pg_publication WHERE pubname !~ '^tidemark_') other(class, oid)
   WHERE oid NOT IN (SELECT oid FROM foreign_to_us)
   UNION ALL
   SELECT 'UNSUPPORTED', 0, 0, format('the revocation of %s on the database from PUBLIC', privilege), ''
-  FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege WHERE NOT has_database_privilege('public', current_database(), privilege)
+  FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege
+  WHERE NOT has_database_privilege('public', current_database(), privilege)
 ), deferred(stage, owner, rank, subject, query) AS (
-  -- Printing a query keeps its tables locked until the transaction ends. So each of these is left to a query of its own.
-  SELECT stage, oid, oid, 'function ' || name, format('SELECT pg_get_functiondef(%s) || %L', oid, suffix) FROM printed_routine WHERE parsed
+  -- Printing a query keeps its tables locked until the transaction ends. So each of these is left to a query of its
+  -- own.
+  SELECT stage, oid, oid, 'function ' || name, format('SELECT pg_get_functiondef(%s) || %L', oid, suffix)
+  FROM printed_routine WHERE parsed
   UNION ALL
-  SELECT 'CODE', oid, oid, lower(word) || ' ' || name, format($$SELECT %L || rtrim(pg_get_viewdef(%s::oid), ';') || %L$$,
-         format('CREATE %s %s%s AS ', word, name, ' WITH (' || options || ')'), oid, CASE relkind WHEN 'm' THEN ' WITH NO DATA' ELSE '' END)
+  SELECT 'CODE', oid, oid, lower(word) || ' ' || name,
+    format(
+      $$SELECT %L || rtrim(pg_get_viewdef(%s::oid), ';') || %L$$,
+      format('CREATE %s %s%s AS ', word, name, ' WITH (' || options || ')'), oid,
+      CASE relkind WHEN 'm' THEN ' WITH NO DATA' ELSE '' END)
   FROM rel WHERE relkind IN ('v', 'm')
   UNION ALL
-  SELECT 'RULE', r.oid, w.oid, format('rule %I on %s', rulename, name), format('SELECT pg_get_ruledef(%s) || %L', w.oid, CASE ev_enabled WHEN 'O' THEN '' ELSE
-         format(' ALTER TABLE %s %s RULE %I', name, CASE ev_enabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, rulename) END)
+  SELECT 'RULE', r.oid, w.oid, format('rule %I on %s', rulename, name),
+    format(
+      'SELECT pg_get_ruledef(%s) || %L', w.oid,
+      CASE ev_enabled
+        WHEN 'O' THEN ''
+        ELSE format(
+          ' ALTER TABLE %s %s RULE %I', name,
+          CASE ev_enabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END,
+          rulename) END)
   FROM rel r JOIN pg_rewrite w ON ev_class = r.oid WHERE rulename <> '_RETURN'
   UNION ALL
-  SELECT 'TRIGGER', r.oid, p.oid, format('policy %I on %s', polname, name), format(
-    $$SELECT (SELECT concat(%L, ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
+  SELECT 'TRIGGER', r.oid, p.oid, format('policy %I on %s', polname, name),
+    format(
+      $$SELECT (SELECT concat(%L, ' USING (' || pg_get_expr(polqual, polrelid) || ')',
+                            ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
               FROM pg_policy WHERE oid = %s)$$,
-    format('DROP POLICY IF EXISTS %I ON %s; CREATE POLICY %1$I ON %2$s AS %s FOR %s TO %s', polname, name, CASE WHEN polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END,
-      CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,
-      (SELECT string_agg(CASE role WHEN 0 THEN 'PUBLIC' ELSE role::regrole::text END, ', ') FROM unnest(polroles) role)), p.oid)
+      format(
+        'DROP POLICY IF EXISTS %I ON %s; CREATE POLICY %1$I ON %2$s AS %s FOR %s TO %s', polname, name,
+        CASE WHEN polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END,
+        CASE polcmd
+          WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,
+        (SELECT string_agg(CASE role WHEN 0 THEN 'PUBLIC' ELSE role::regrole::text END, ', ')
+         FROM unnest(polroles) role)),
+      p.oid)
   FROM rel r JOIN pg_policy p ON polrelid = r.oid
 )
 SELECT json_build_object(
   'busy', ARRAY(SELECT oid::int4 FROM busy WHERE oid IS NOT NULL),
-  'authors', ARRAY(SELECT json_build_object('owner', owner::int4, 'role', pg_get_userbyid(role), 'name', name, 'owns', owns,
-                                            'target', target, 'owning_role', owning_role::regrole::text)
-                   FROM author ORDER BY owner, owns DESC, role),
+  'authors', ARRAY(
+    SELECT json_build_object(
+      'owner', owner::int4, 'role', pg_get_userbyid(role), 'name', name, 'owns', owns,
+      'target', target, 'owning_role', owning_role::regrole::text)
+    FROM author ORDER BY owner, owns DESC, role),
   'relations', ARRAY(
-    SELECT json_build_object('owner', oid::int4, 'name', name, 'unlogged', relpersistence = 'u',
+    SELECT json_build_object(
+      'owner', oid::int4, 'name', name, 'unlogged', relpersistence = 'u',
       'columns', coalesce(columns, '[]'),
       'partition_key', CASE relkind WHEN 'p' THEN pg_get_partkeydef(oid) ELSE '' END,
       'parents', ARRAY(SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = oid ORDER BY inhseqno),
       'bound', coalesce(pg_get_expr(relpartbound, 0), ''))
-    FROM rel LEFT JOIN (
-      SELECT oid, json_agg(json_build_object('number', attnum, 'name', name, 'type', type,
-        'not_null', attnotnull AND (oid, attnum) NOT IN (SELECT conrelid, conkey[1] FROM pg_constraint WHERE contype = 'n' AND NOT convalidated),
-        'generated', CASE attgenerated WHEN '' THEN '' ELSE coalesce(expression, '') END, 'virtual', attgenerated = 'v') ORDER BY attnum) AS columns
+    FROM rel
+    LEFT JOIN (
+      SELECT oid,
+        json_agg(
+          json_build_object(
+            'number', attnum, 'name', name, 'type', type,
+            'not_null', attnotnull
+              AND (oid, attnum) NOT IN (
+                SELECT conrelid, conkey[1] FROM pg_constraint WHERE contype = 'n' AND NOT convalidated),
+            'generated', CASE attgenerated WHEN '' THEN '' ELSE coalesce(expression, '') END,
+            'virtual', attgenerated = 'v')
+          ORDER BY attnum) AS columns
       FROM col GROUP BY oid) listed USING (oid)
     WHERE relkind IN ('r', 'p') ORDER BY oid),
   'indexes', ARRAY(
-    SELECT json_build_object('owner', r.oid::int4, 'table', r.name, 'name', quote_ident(x.relname), 'qualified_name', indexrelid::regclass::text,
+    SELECT json_build_object(
+      'owner', r.oid::int4, 'table', r.name, 'name', quote_ident(x.relname),
+      'qualified_name', indexrelid::regclass::text,
       'unique', indisunique, 'exclusion', indisexclusion,
-      'method', substr(pg_get_indexdef(indexrelid), 1 + length(format('CREATE %sINDEX %I ON %s%s USING ',
-        CASE WHEN indisunique THEN 'UNIQUE ' END, x.relname, CASE r.relkind WHEN 'p' THEN 'ONLY ' END, r.name))),
+      'method', substr(
+        pg_get_indexdef(indexrelid),
+        1 + length(
+          format(
+            'CREATE %sINDEX %I ON %s%s USING ',
+            CASE WHEN indisunique THEN 'UNIQUE ' END, x.relname, CASE r.relkind WHEN 'p' THEN 'ONLY ' END, r.name))),
       'constraint', coalesce(pg_get_constraintdef(c.oid), ''),
       'parent', coalesce((SELECT inhparent::regclass::text FROM pg_inherits WHERE inhrelid = indexrelid), ''),
-      'parses_own_type', EXISTS (SELECT FROM regexp_matches(concat(indexprs, indpred), ':consttype (\d+)', 'g') found
-                                 JOIN pg_type y ON y.oid = found[1]::oid WHERE y.oid >= 16384 AND typtype <> 'e'))
+      'parses_own_type', EXISTS (
+        SELECT FROM regexp_matches(concat(indexprs, indpred), ':consttype (\d+)', 'g') found
+        JOIN pg_type y ON y.oid = found[1]::oid
+        WHERE y.oid >= 16384 AND typtype <> 'e'))
     FROM rel r JOIN pg_index ON indrelid = r.oid JOIN pg_class x ON x.oid = indexrelid
     LEFT JOIN pg_constraint c ON conindid = indexrelid AND conrelid = r.oid AND contype IN ('p', 'u', 'x')
     WHERE indisvalid OR r.relkind = 'p' ORDER BY indexrelid),
   'constraints', ARRAY(
-    SELECT json_build_object('owner', owner::int4, 'kind', kind, 'target', target, 'name', name, 'definition', definition,
+    SELECT json_build_object(
+      'owner', owner::int4, 'kind', kind, 'target', target, 'name', name, 'definition', definition,
       'valid', valid, 'index', index, 'referenced', referenced::int4,
-      'calls_volatile', EXISTS (SELECT FROM regexp_matches(tree, ':(?:op)?funcid (\d+)', 'g') found
-                                JOIN pg_proc p ON p.oid = found[1]::oid WHERE provolatile = 'v')) FROM (
-      SELECT r.oid, CASE contype WHEN 'f' THEN 'FOREIGN_KEY' ELSE 'CHECK' END, r.name, conname::text, pg_get_constraintdef(c.oid), convalidated,
-             CASE contype WHEN 'f' THEN conindid::regclass::text ELSE '' END, confrelid, conbin::text
+      'calls_volatile', EXISTS (
+        SELECT FROM regexp_matches(tree, ':(?:op)?funcid (\d+)', 'g') found JOIN pg_proc p ON p.oid = found[1]::oid
+        WHERE provolatile = 'v'))
+    FROM (
+      SELECT r.oid, CASE contype WHEN 'f' THEN 'FOREIGN_KEY' ELSE 'CHECK' END, r.name, conname::text,
+        pg_get_constraintdef(c.oid), convalidated,
+        CASE contype WHEN 'f' THEN conindid::regclass::text ELSE '' END, confrelid, conbin::text
       FROM rel r JOIN pg_constraint c ON conrelid = r.oid
       WHERE contype = 'c' AND conislocal OR contype = 'n' AND NOT convalidated
-         -- A partition's part of its parent's foreign key is listed too: only there can it be added without a scan.
-         OR contype = 'f' AND (conparentid = 0 OR r.relkind = 'r' AND (SELECT p.conrelid FROM pg_constraint p WHERE p.oid = c.conparentid) <> r.oid)
+        -- A partition's part of its parent's foreign key is listed too: only there can it be added without a scan.
+        OR contype = 'f'
+          AND (
+            conparentid = 0
+              OR r.relkind = 'r' AND (SELECT p.conrelid FROM pg_constraint p WHERE p.oid = c.conparentid) <> r.oid)
       UNION ALL
       SELECT y.oid, 'DOMAIN', y.name, conname, pg_get_constraintdef(c.oid), convalidated, '', 0, conbin::text
       FROM typ y JOIN pg_constraint c ON contypid = y.oid WHERE contype = 'c'
       UNION ALL
-      SELECT oid, 'DOMAIN', name, left(typname, 50) || '_not_null', 'CHECK (VALUE IS DISTINCT FROM NULL)', true, '', 0, '' FROM typ WHERE typnotnull
-    ) listed(owner, kind, target, name, definition, valid, index, referenced, tree) ORDER BY target, name),
+      SELECT oid, 'DOMAIN', name, left(typname, 50) || '_not_null', 'CHECK (VALUE IS DISTINCT FROM NULL)', true, '', 0,
+        ''
+      FROM typ WHERE typnotnull)
+      listed(owner, kind, target, name, definition, valid, index, referenced, tree)
+    ORDER BY target, name),
   'sequences', ARRAY(
-    SELECT json_build_object('owner', oid::int4, 'name', name, 'start', seqstart, 'increment', seqincrement,
+    SELECT json_build_object(
+      'owner', oid::int4, 'name', name, 'start', seqstart, 'increment', seqincrement,
       'min', seqmin, 'max', seqmax, 'cache', seqcache, 'cycle', seqcycle, 'uses', coalesce(uses, '[]'))
-    FROM seq LEFT JOIN (
-      SELECT sequence AS oid, json_agg(json_build_object('table', col.oid::int4, 'column', col.name, 'type', col.type) ORDER BY col.oid, attnum) AS uses
-      FROM (SELECT objid, refobjid, refobjsubid FROM pg_depend
-            WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND objid IN (SELECT oid FROM seq)
-            UNION
-            SELECT refobjid, adrelid, adnum FROM pg_attrdef a JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = a.oid
-            WHERE refclassid = 'pg_class'::regclass AND refobjid <> adrelid) used(sequence, oid, attnum)
-      JOIN col USING (oid, attnum) WHERE relkind IN ('r', 'p') GROUP BY sequence) listed USING (oid)
+    FROM seq
+    LEFT JOIN (
+      SELECT sequence AS oid,
+        json_agg(
+          json_build_object('table', col.oid::int4, 'column', col.name, 'type', col.type)
+          ORDER BY col.oid, attnum) AS uses
+      FROM (
+        SELECT objid, refobjid, refobjsubid FROM pg_depend
+        WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND objid IN (SELECT oid FROM seq)
+        UNION
+        SELECT refobjid, adrelid, adnum
+        FROM pg_attrdef a JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = a.oid
+        WHERE refclassid = 'pg_class'::regclass AND refobjid <> adrelid) used(sequence, oid, attnum)
+      JOIN col USING (oid, attnum)
+      WHERE relkind IN ('r', 'p') GROUP BY sequence) listed USING (oid)
     ORDER BY oid),
   'statements', ARRAY(
     SELECT json_build_object('stage', stage, 'owner', owner::int4, 'subject', subject, 'sql', sql, 'query', query)
-    FROM (SELECT *, NULL AS query FROM statement UNION ALL SELECT stage, owner, rank, subject, NULL, query FROM deferred) listed
+    FROM (
+      SELECT *, NULL AS query FROM statement
+      UNION ALL SELECT stage, owner, rank, subject, NULL, query FROM deferred) listed
     ORDER BY rank, subject, sql))::text

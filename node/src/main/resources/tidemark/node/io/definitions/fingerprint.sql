@@ -3,11 +3,16 @@
 -- A changed catalog row is a new row version, with a new xmin. pg_class is hashed by its content instead, since
 -- TRUNCATE and VACUUM FULL replace its rows too. Temporary objects are skipped.
 WITH temporary_relation AS MATERIALIZED (SELECT oid FROM pg_class WHERE relpersistence = 't'),
-     temporary_schema AS MATERIALIZED (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast_)?temp_')
-SELECT concat_ws(' ', count(*), sum(xmin::text::int8), (
-  SELECT sum(hashtextextended(concat_ws(' ', oid, relname, relnamespace, relowner, relacl, reloptions, relpersistence, relispartition,
-                                        relpartbound, relrowsecurity, relforcerowsecurity, relreplident, relispopulated) COLLATE "C", 0))
-  FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind <> 't'))
+temporary_schema AS MATERIALIZED (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast_)?temp_')
+SELECT concat_ws(
+  ' ', count(*), sum(xmin::text::int8),
+  (SELECT sum(
+     hashtextextended(
+       concat_ws(
+         ' ', oid, relname, relnamespace, relowner, relacl, reloptions, relpersistence, relispartition,
+         relpartbound, relrowsecurity, relforcerowsecurity, relreplident, relispopulated) COLLATE "C",
+       0))
+   FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind <> 't'))
 FROM (
   SELECT xmin FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND attrelid NOT IN (TABLE temporary_relation)
   UNION ALL SELECT xmin FROM pg_attrdef WHERE adrelid NOT IN (TABLE temporary_relation)
@@ -18,11 +23,13 @@ FROM (
   UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid NOT IN (TABLE temporary_relation)
   UNION ALL SELECT xmin FROM pg_constraint WHERE connamespace NOT IN (TABLE temporary_schema)
   UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typnamespace NOT IN (TABLE temporary_schema)
-  UNION ALL SELECT xmin FROM pg_proc WHERE (oid >= 16384 OR proacl IS NOT NULL) AND pronamespace NOT IN (TABLE temporary_schema)
+  UNION ALL SELECT xmin FROM pg_proc
+  WHERE (oid >= 16384 OR proacl IS NOT NULL) AND pronamespace NOT IN (TABLE temporary_schema)
   UNION ALL SELECT xmin FROM pg_namespace WHERE oid NOT IN (TABLE temporary_schema)
   UNION ALL SELECT xmin FROM pg_description WHERE objoid >= 16384
   -- ALTER SEQUENCE ... OWNED BY changes nothing else.
-  UNION ALL SELECT xmin FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid IN (SELECT seqrelid FROM pg_sequence EXCEPT TABLE temporary_relation)
+  UNION ALL SELECT xmin FROM pg_depend
+  WHERE classid = 'pg_class'::regclass AND objid IN (SELECT seqrelid FROM pg_sequence EXCEPT TABLE temporary_relation)
   UNION ALL SELECT xmin FROM pg_enum
   UNION ALL SELECT xmin FROM pg_policy
   UNION ALL SELECT xmin FROM pg_statistic_ext
@@ -37,5 +44,5 @@ FROM (
   UNION ALL SELECT xmin FROM pg_ts_config WHERE oid >= 16384
   UNION ALL SELECT xmin FROM pg_database WHERE datname = current_database()
   UNION ALL SELECT hashtext(concat_ws(' ', oid, rolname, rolsuper) COLLATE "C")::oid::text::xid FROM pg_roles
-            WHERE oid IN (SELECT refobjid FROM pg_shdepend JOIN pg_database d ON d.oid = dbid WHERE datname = current_database())
-) versions
+  WHERE oid IN (
+    SELECT refobjid FROM pg_shdepend JOIN pg_database d ON d.oid = dbid WHERE datname = current_database())) versions

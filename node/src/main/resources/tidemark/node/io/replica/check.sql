@@ -1,17 +1,21 @@
 -- The reasons why this database cannot become a replica, each as message, detail and hint. The parameter is the number
 -- of connections needed.
 SELECT message, detail, hint
-FROM (SELECT ?::int AS needed, current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
-       - (SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend' AND application_name !~ '^tidemark ') AS free) c,
-LATERAL (VALUES
-  (pg_is_in_recovery(), 'the replica is a standby', 'Tidemark has to write to it.', 'Name a writable database.'),
-  (NOT has_database_privilege(current_database(), 'CREATE'),
-   format('user %I may not create schemas on the replica', current_user), '',
-   format('Run: ALTER DATABASE %I OWNER TO %I;', current_database(), current_user)),
-  (EXISTS (SELECT FROM pg_namespace WHERE nspname = 'public' AND NOT has_schema_privilege(oid, 'CREATE')),
-   format('user %I may not create views in the replica''s schema public', current_user), '',
-   format('Run: GRANT CREATE ON SCHEMA public TO %I;', current_user)),
-  (free < needed, 'the replica has too few free connections', format('The server has %s free, and Tidemark needs %s.', free, needed),
-   'Raise max_connections, or lower "connections" under [apply].')
-) checks(failed, message, detail, hint)
+FROM (
+    SELECT ?::int AS needed,
+      current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int - (
+        SELECT count(*) FROM pg_stat_activity
+        WHERE backend_type = 'client backend' AND application_name !~ '^tidemark ') AS free) c,
+  LATERAL (
+    VALUES (
+        pg_is_in_recovery(), 'the replica is a standby', 'Tidemark has to write to it.', 'Name a writable database.'),
+      (NOT has_database_privilege(current_database(), 'CREATE'),
+       format('user %I may not create schemas on the replica', current_user), '',
+       format('Run: ALTER DATABASE %I OWNER TO %I;', current_database(), current_user)),
+      (EXISTS (SELECT FROM pg_namespace WHERE nspname = 'public' AND NOT has_schema_privilege(oid, 'CREATE')),
+       format('user %I may not create views in the replica''s schema public', current_user), '',
+       format('Run: GRANT CREATE ON SCHEMA public TO %I;', current_user)),
+      (free < needed, 'the replica has too few free connections',
+       format('The server has %s free, and Tidemark needs %s.', free, needed),
+       'Raise max_connections, or lower "connections" under [apply].')) checks(failed, message, detail, hint)
 WHERE failed

@@ -1,17 +1,23 @@
-SELECT message, detail, hint FROM (VALUES
-  -- From 19 on, wal_level = replica will do: the server raises its effective_wal_level while there is a logical slot.
-  (current_setting('wal_level') = 'minimal'
-     OR current_setting('wal_level') = 'replica' AND current_setting('effective_wal_level', true) IS NULL,
-   'the source''s wal_level is not "logical"', format('The current setting is "%s".', current_setting('wal_level')),
-   'Run: ALTER SYSTEM SET wal_level = logical; and restart the server. A hosted service has a setting in its console instead:'
-     || ' rds.logical_replication on RDS and Aurora, cloudsql.logical_decoding on Cloud SQL, wal_level on Azure.'),
-  (pg_is_in_recovery(),
-   'the source is a standby', 'Tidemark has to create a publication there.', 'Name the primary as the source.'),
-  (NOT ? AND (SELECT count(*) FROM pg_replication_slots) >= current_setting('max_replication_slots')::int,
-   'the source has no free replication slot', format('max_replication_slots is %s.', current_setting('max_replication_slots')),
-   'Drop an unused slot, or raise max_replication_slots (on a hosted service, in its console) and restart the server.'),
-  ((SELECT count(*) FROM pg_stat_replication) >= current_setting('max_wal_senders')::int,
-   'the source has no free walsender', format('max_wal_senders is %s.', current_setting('max_wal_senders')),
-   'Raise max_wal_senders (on a hosted service, in its console) and restart the server.')
-) checks(failed, message, detail, hint)
+SELECT message, detail, hint
+FROM (
+  VALUES
+      -- From 19 on, wal_level = replica will do: the server raises its effective_wal_level while there is a logical
+      -- slot.
+      (current_setting('wal_level') = 'minimal'
+         OR current_setting('wal_level') = 'replica' AND current_setting('effective_wal_level', true) IS NULL,
+       'the source''s wal_level is not "logical"', format('The current setting is "%s".', current_setting('wal_level')),
+       'Run: ALTER SYSTEM SET wal_level = logical; and restart the server. '
+       'A hosted service has a setting in its console instead:'
+         || ' rds.logical_replication on RDS and Aurora, cloudsql.logical_decoding on Cloud SQL, wal_level on Azure.'),
+    (pg_is_in_recovery(),
+     'the source is a standby', 'Tidemark has to create a publication there.', 'Name the primary as the source.'),
+    (NOT ? AND (SELECT count(*) FROM pg_replication_slots) >= current_setting('max_replication_slots')::int,
+     'the source has no free replication slot',
+     format('max_replication_slots is %s.', current_setting('max_replication_slots')),
+     'Drop an unused slot, or raise max_replication_slots (on a hosted service, '
+     'in its console) and restart the server.'),
+    ((SELECT count(*) FROM pg_stat_replication) >= current_setting('max_wal_senders')::int,
+     'the source has no free walsender', format('max_wal_senders is %s.', current_setting('max_wal_senders')),
+     'Raise max_wal_senders (on a hosted service, in its console) and restart the '
+     'server.')) checks(failed, message, detail, hint)
 WHERE failed

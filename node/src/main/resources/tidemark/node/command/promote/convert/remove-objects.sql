@@ -8,8 +8,10 @@ BEGIN
     SELECT 'SCHEMA', quote_ident(nspname) FROM pg_namespace WHERE nspname ~ '^tidemark_(retired_|portions$)'
     UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent}'::text[])
     UNION ALL SELECT 'FOREIGN TABLE', 'tidemark.fence'
-    UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest('{guard, guard_planning, lsn, floor, is_long_transaction, refuse_newer_plan, readable, readable_planning, matches_lsn, matches_lsn_planning,
-      uptime, not_quarantined, fan_out, fanned_out, permitted, permitted_planning, refuse_feeding}'::text[])
+    UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest(
+      '{guard, guard_planning, lsn, floor, is_long_transaction, refuse_newer_plan, readable, readable_planning,
+        matches_lsn, matches_lsn_planning, uptime, not_quarantined, fan_out, fanned_out, permitted,
+        permitted_planning, refuse_feeding}'::text[])
   LOOP
     IF tidemark.users_dependent(kind, target) IS NULL THEN
       PERFORM tidemark.safe_drop(kind, target);

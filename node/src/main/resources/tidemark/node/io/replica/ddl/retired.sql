@@ -1,17 +1,21 @@
 -- Statements that drop the columns, views and schemas that schema changes retired at or below an LSN, each with the
 -- table and the column that it drops, if any. Whatever a user's own object depends on stays, until a later pass finds
 -- it unused.
-SELECT id, name, format('SELECT tidemark.safe_drop(%L, %L, %L)', kind, target, nullif(name, '')) FROM (
-  SELECT * FROM (
-    SELECT 1, substring(relname FROM '_(\d+)$')::int8, attname::text, substring(attname FROM '^_tm_dropped_(\d+)_')::int8, 'TABLE', c.oid::regclass::text
+SELECT id, name, format('SELECT tidemark.safe_drop(%L, %L, %L)', kind, target, nullif(name, ''))
+FROM (
+  SELECT *
+  FROM (
+    SELECT 1, substring(relname FROM '_(\d+)$')::int8, attname::text,
+      substring(attname FROM '^_tm_dropped_(\d+)_')::int8, 'TABLE', c.oid::regclass::text
     FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
-    WHERE relnamespace = 'tidemark_data'::regnamespace AND relname ~ '^versions_' AND relkind = 'r' AND attname ~ '^_tm_dropped_'
+    WHERE relnamespace = 'tidemark_data'::regnamespace AND relname ~ '^versions_' AND relkind = 'r'
+      AND attname ~ '^_tm_dropped_'
     UNION ALL
-    SELECT 2, 0, '', substring(obj_description(oid, 'pg_class') FROM '^retired at (\d+)$')::int8, 'VIEW', oid::regclass::text
+    SELECT 2, 0, '', substring(obj_description(oid, 'pg_class') FROM '^retired at (\d+)$')::int8, 'VIEW',
+      oid::regclass::text
     FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'v'
     UNION ALL
     SELECT 3, 0, '', substring(nspname FROM '^tidemark_retired_(\d+)_')::int8, 'SCHEMA', quote_ident(nspname)
-    FROM pg_namespace WHERE nspname ~ '^tidemark_retired_\d'
-  ) retired(turn, id, name, since, kind, target)
+    FROM pg_namespace WHERE nspname ~ '^tidemark_retired_\d') retired(turn, id, name, since, kind, target)
   WHERE since <= ? ORDER BY turn, id OFFSET 0) due
 WHERE tidemark.users_dependent(kind, target, nullif(name, '')) IS NULL LIMIT ?

@@ -21,11 +21,12 @@ BEGIN
   IF $3 IS NOT NULL THEN
     WITH gone AS (
       UPDATE {current} t SET {assignments}_tm_from = n._tm_from
-      FROM unnest($3::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid, s.* FROM {current} s WHERE {newest_of_key} LIMIT 1) b
+      FROM unnest($3::{write}[]) n,
+        LATERAL (SELECT s.ctid AS _tm_tid, s.* FROM {current} s WHERE {newest_of_key} LIMIT 1) b
       WHERE t.ctid = b._tm_tid
-      RETURNING {b_columns}, n._tm_to)
-    {save_undo}
-    IF _tm_done <> cardinality($3) THEN
+      RETURNING {b_columns}, n._tm_to
+    ) {save_undo}
+      IF _tm_done <> cardinality($3) THEN
       PERFORM tidemark_data.raise_missing_rows({name}, cardinality($3) - _tm_done);
     END IF;
   END IF;

@@ -13,7 +13,8 @@ GRANT SELECT ON tidemark.quarantined TO PUBLIC;
 
 -- Called in the view of each table and parent. A quarantine is committed before the first change is skipped, so a
 -- snapshot that sees a consistent LSN at or above that change sees the quarantine too.
-CREATE FUNCTION tidemark.not_quarantined(name text, relations int4[]) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+CREATE FUNCTION tidemark.not_quarantined(name text, relations int4[]) RETURNS boolean
+  LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF EXISTS (SELECT FROM tidemark.quarantined
              WHERE relation OPERATOR(pg_catalog.=) ANY (relations) AND lsn OPERATOR(pg_catalog.<=) tidemark.lsn()) THEN

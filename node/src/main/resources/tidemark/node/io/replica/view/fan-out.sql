@@ -18,12 +18,15 @@ BEGIN
   FROM pg_attribute WHERE attrelid = whole AND attnum > 0 AND NOT attisdropped;
   RETURN coalesce(
     (SELECT string_agg(format(branch, columns, portion.oid::regclass, query), ' UNION ALL ' ORDER BY portion.relname)
-     FROM (SELECT DISTINCT refobjid AS versions FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
-           WHERE ev_class = whole AND refclassid = 'pg_class'::regclass) members
+     FROM (
+       SELECT DISTINCT refobjid AS versions
+       FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
+       WHERE ev_class = whole AND refclassid = 'pg_class'::regclass) members
      LEFT JOIN pg_inherits ON inhparent = versions
      JOIN pg_class remote ON remote.oid = coalesce(inhrelid, versions) AND remote.relkind = 'f'
-                         AND remote.relnamespace = 'tidemark_data'::regnamespace
-     JOIN pg_class portion ON portion.relname = remote.relname AND portion.relnamespace = to_regnamespace('tidemark_portions')),
+       AND remote.relnamespace = 'tidemark_data'::regnamespace
+     JOIN pg_class portion ON portion.relname = remote.relname
+       AND portion.relnamespace = to_regnamespace('tidemark_portions')),
     -- Not a head. The catalogs may be older in our snapshot than the view is, so only its name is used.
     format(branch, '*', name, query));
 END $$;
@@ -32,8 +35,8 @@ END $$;
 -- has the caller's rights and the calling statement's snapshot, so the text can do nothing that the caller cannot. Work
 -- on the head is given a high cost: a planner that expects many groups would otherwise fetch the rows and add them up
 -- here.
-CREATE FUNCTION tidemark.fan_out(whole regclass, query text) RETURNS SETOF record LANGUAGE plpgsql STABLE STRICT ROWS 100
-  SET cpu_operator_cost = {operator_cost} SET jit = off AS $$
+CREATE FUNCTION tidemark.fan_out(whole regclass, query text) RETURNS SETOF record
+  LANGUAGE plpgsql STABLE STRICT ROWS 100 SET cpu_operator_cost = {operator_cost} SET jit = off AS $$
 BEGIN
   RETURN QUERY EXECUTE tidemark.fanned_out(whole, query);
 END $$;

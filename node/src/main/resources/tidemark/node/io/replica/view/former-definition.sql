@@ -1,15 +1,23 @@
 -- The statement that redefines a former view (see FormerViews). The parameters: the view; its table's name, for
 -- messages; its successor, or ''; and for each of its columns, the name that it has in the successor, or ''.
-SELECT format('CREATE OR REPLACE VIEW %s AS SELECT %s %s', former,
+SELECT format(
+  'CREATE OR REPLACE VIEW %s AS SELECT %s %s', former,
   (SELECT string_agg(
-     CASE WHEN (new.atttypid, new.atttypmod, new.attcollation) = (old.atttypid, old.atttypmod, old.attcollation)
-          THEN quote_ident(new.attname)
-          ELSE format('tidemark_retired_views.missing_column(NULL::%1$s, %2$L, %3$L)::%1$s%4$s',
-                      format_type(old.atttypid, old.atttypmod), table_name, old.attname,
-                      ' COLLATE ' || nullif(old.attcollation, 0)::regcollation)
-     END || ' AS ' || quote_ident(old.attname), ', ' ORDER BY old.attnum)
-   FROM pg_attribute old LEFT JOIN pg_attribute new ON new.attrelid = successor AND new.attname = names[old.attnum]::name
+     CASE
+         WHEN (new.atttypid, new.atttypmod, new.attcollation) = (old.atttypid, old.atttypmod, old.attcollation)
+           THEN quote_ident(new.attname)
+         ELSE format(
+           'tidemark_retired_views.missing_column(NULL::%1$s, %2$L, %3$L)::%1$s%4$s',
+           format_type(old.atttypid, old.atttypmod), table_name, old.attname,
+           ' COLLATE ' || nullif(old.attcollation, 0)::regcollation) END
+       || ' AS ' || quote_ident(old.attname),
+     ', '
+     ORDER BY old.attnum)
+   FROM pg_attribute old
+   LEFT JOIN pg_attribute new ON new.attrelid = successor AND new.attname = names[old.attnum]::name
    WHERE old.attrelid = former AND old.attnum > 0),
-  CASE WHEN successor IS NULL THEN format('FROM tidemark_retired_views.missing_table(%1$L) WHERE tidemark_retired_views.missing_table(%1$L)', table_name)
-       ELSE format('FROM %1$s WHERE (SELECT tidemark_retired_views.still_permitted(%2$L, %1$L))', successor, former) END)
+  CASE
+    WHEN successor IS NULL THEN format(
+      'FROM tidemark_retired_views.missing_table(%1$L) WHERE tidemark_retired_views.missing_table(%1$L)', table_name)
+    ELSE format('FROM %1$s WHERE (SELECT tidemark_retired_views.still_permitted(%2$L, %1$L))', successor, former) END)
 FROM (SELECT ?::regclass, ?::text, nullif(?, '')::regclass, ?::text[]) given(former, table_name, successor, names)

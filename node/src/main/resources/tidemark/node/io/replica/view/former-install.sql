@@ -17,12 +17,14 @@ END $$;
 CREATE FUNCTION tidemark_retired_views.missing_column(anyelement, table_name text, column_name text) RETURNS anyelement
   LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  RAISE 'column % of table % has been dropped, or has changed its type', column_name, table_name USING ERRCODE = '42703',
-    DETAIL = 'A view or function that was created on the replica before that change uses the column.',
-    HINT = 'Drop that view or function, and create it again.';
+  RAISE 'column % of table % has been dropped, or has changed its type', column_name, table_name
+    USING ERRCODE = '42703',
+      DETAIL = 'A view or function that was created on the replica before that change uses the column.',
+      HINT = 'Drop that view or function, and create it again.';
 END $$;
 
-CREATE FUNCTION tidemark_retired_views.missing_table(table_name text) RETURNS bool LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+CREATE FUNCTION tidemark_retired_views.missing_table(table_name text) RETURNS bool
+  LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   RAISE 'table % has been dropped, or is no longer replicated', table_name USING ERRCODE = '42P01',
     DETAIL = 'A view or function that was created on the replica before that change uses the table.',
@@ -36,9 +38,10 @@ DECLARE
   revoked regclass := (
     SELECT c.oid FROM pg_depend d JOIN pg_rewrite r ON r.oid = d.objid JOIN pg_class c ON c.oid = r.ev_class
     WHERE (d.classid, d.refclassid, d.refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, former)
-      AND (has_table_privilege(relowner, former, 'SELECT') AND NOT has_table_privilege(relowner, successor, 'SELECT')
-           OR has_any_column_privilege(relowner, former, 'SELECT') AND NOT has_any_column_privilege(relowner, successor, 'SELECT'))
-    LIMIT 1);
+      AND (
+        has_table_privilege(relowner, former, 'SELECT') AND NOT has_table_privilege(relowner, successor, 'SELECT')
+          OR has_any_column_privilege(relowner, former, 'SELECT')
+            AND NOT has_any_column_privilege(relowner, successor, 'SELECT')) LIMIT 1);
 BEGIN
   IF revoked IS NOT NULL THEN
     RAISE 'permission denied for view %', successor USING ERRCODE = '42501',

@@ -5,9 +5,11 @@ BEGIN
   IF tidemark.lsn() OPERATOR(pg_catalog.>=) since THEN
     RETURN true;
   ELSIF since OPERATOR(pg_catalog.=) 9223372036854775807 THEN
-    RAISE 'table % is closed until it has been resynced', name USING ERRCODE = '40001',
-      DETAIL = 'Tidemark could not follow a change to it or to one of its partitions, or "tidemark resync" was run for it.',
-      HINT = 'Try again later. "tidemark status" and the view tidemark.closed_tables give the reason and the fix.';
+    RAISE 'table % is closed until it has been resynced', name
+      USING ERRCODE = '40001',
+        DETAIL = 'Tidemark could not follow a change to it or to one of its partitions, '
+          'or "tidemark resync" was run for it.',
+        HINT = 'Try again later. "tidemark status" and the view tidemark.closed_tables give the reason and the fix.';
   END IF;
   RAISE 'table % has been changed or truncated since this snapshot', name USING ERRCODE = '40001',
     HINT = 'Try again, in a new transaction.';
@@ -30,11 +32,13 @@ END $$;
 
 CREATE FUNCTION tidemark.refuse_newer_plan() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  RAISE 'this statement was planned under a later snapshot' USING ERRCODE = '40001', HINT = 'Run DISCARD PLANS, and try again.';
+  RAISE 'this statement was planned under a later snapshot'
+    USING ERRCODE = '40001', HINT = 'Run DISCARD PLANS, and try again.';
 END $$;
 
 -- What a view selects from while its storage is changing under it, or while it has none.
 CREATE FUNCTION tidemark_data.refusal() RETURNS SETOF record LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RAISE 'a table has been changed or truncated since this snapshot' USING ERRCODE = '40001', HINT = 'Try again, in a new transaction.';
+  RAISE 'a table has been changed or truncated since this snapshot'
+    USING ERRCODE = '40001', HINT = 'Try again, in a new transaction.';
 END $$;

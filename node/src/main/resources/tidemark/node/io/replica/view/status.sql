@@ -12,38 +12,46 @@ WHERE posted_at > clock_timestamp() - interval '5 s' AND EXISTS (SELECT FROM pg_
 
 -- Always one row. Without a fresh status its state is "down", and its lag goes on growing.
 CREATE VIEW tidemark.status AS
-SELECT CASE WHEN f.document IS NULL THEN 'down' WHEN closed THEN 'waiting' ELSE f.document ->> 'state' END AS state,
-       CASE WHEN f.document IS NULL THEN 'Tidemark is not reporting to this server.'
-            WHEN closed THEN 'This server is not open for reading.'
-            ELSE f.document ->> 'summary' END AS summary,
-       readable,
-       -- A server that refuses readers may have an old disk, or be a spare head, so its own LSN may be too low.
-       CASE WHEN readable THEN '0/0'::pg_lsn + nullif(c.lsn, 0) ELSE (f.document ->> 'consistent_lsn')::pg_lsn END AS consistent_lsn,
-       (f.document ->> 'gate_lsn')::pg_lsn AS gate_lsn,
-       (f.document #>> '{source,lsn}')::pg_lsn AS source_lsn,
-       CASE WHEN f.document IS NOT NULL THEN (f.document ->> 'lag_ms')::int8 * interval '1 ms'
-            ELSE date_trunc('milliseconds', least(
-              (n.document::json ->> 'lag_ms')::int8 * interval '1 ms' + (clock_timestamp() - n.posted_at),
-              clock_timestamp() - to_timestamp(nullif(c.micros, 0) / 1e6))) END AS lag,
-       (f.document ->> 'lag_bytes')::int8 AS lag_bytes,
-       f.document #>> '{waiting_for,cause}' AS wait_cause,
-       (f.document #>> '{waiting_for,channel}')::int AS wait_channel,
-       (SELECT array_agg(name) FROM json_array_elements_text(f.document #> '{waiting_for,tables}') name) AS wait_tables,
-       f.document #>> '{waiting_for,reason}' AS wait_reason,
-       f.document ->> 'throttled' AS throttled,
-       (f.document #>> '{queues,bytes}')::int8 AS queued_bytes,
-       (f.document #>> '{source,retained_bytes}')::int8 AS retained_bytes,
-       (f.document #>> '{source,limit_bytes}')::int8 AS retained_limit_bytes,
-       (SELECT array_agg(warning) FROM json_array_elements_text(f.document -> 'warnings') warning) AS warnings,
-       coalesce((n.document::json #>> '{closed,count}')::int, CASE WHEN f.document IS NOT NULL THEN 0 END) AS closed_tables,
-       CASE WHEN n.document::json ->> 'closed' IS NOT NULL THEN n.document::json #>> '{closed,whole_lsn}'
-            WHEN readable OR f.document IS NOT NULL THEN n.document::json ->> 'consistent_lsn' END::pg_lsn AS whole_lsn,
-       n.posted_at AS reported_at
-FROM (SELECT EXISTS (SELECT FROM tidemark.serving s WHERE since = pg_postmaster_start_time(){leased})) here(readable)
-LEFT JOIN tidemark.consistent c ON true
-LEFT JOIN tidemark_data.posted_status n ON true
-LEFT JOIN (SELECT * FROM tidemark_data.fresh_status OFFSET 0) f ON true,
-LATERAL (SELECT NOT readable AND f.document ->> 'state' IN ('following', 'degraded', 'behind')) verdict(closed);
+  SELECT CASE WHEN f.document IS NULL THEN 'down' WHEN closed THEN 'waiting' ELSE f.document ->> 'state' END AS state,
+    CASE
+      WHEN f.document IS NULL THEN 'Tidemark is not reporting to this server.'
+      WHEN closed THEN 'This server is not open for reading.'
+      ELSE f.document ->> 'summary' END AS summary,
+    readable,
+    -- A server that refuses readers may have an old disk, or be a spare head, so its own LSN may be too low.
+    CASE
+      WHEN readable THEN '0/0'::pg_lsn + nullif(c.lsn, 0)
+      ELSE (f.document ->> 'consistent_lsn')::pg_lsn END AS consistent_lsn,
+    (f.document ->> 'gate_lsn')::pg_lsn AS gate_lsn,
+    (f.document #>> '{source,lsn}')::pg_lsn AS source_lsn,
+    CASE
+      WHEN f.document IS NOT NULL THEN (f.document ->> 'lag_ms')::int8 * interval '1 ms'
+      ELSE date_trunc(
+        'milliseconds',
+        least(
+          (n.document::json ->> 'lag_ms')::int8 * interval '1 ms' + (clock_timestamp() - n.posted_at),
+          clock_timestamp() - to_timestamp(nullif(c.micros, 0) / 1e6))) END AS lag,
+    (f.document ->> 'lag_bytes')::int8 AS lag_bytes,
+    f.document #>> '{waiting_for,cause}' AS wait_cause,
+    (f.document #>> '{waiting_for,channel}')::int AS wait_channel,
+    (SELECT array_agg(name) FROM json_array_elements_text(f.document #> '{waiting_for,tables}') name) AS wait_tables,
+    f.document #>> '{waiting_for,reason}' AS wait_reason,
+    f.document ->> 'throttled' AS throttled,
+    (f.document #>> '{queues,bytes}')::int8 AS queued_bytes,
+    (f.document #>> '{source,retained_bytes}')::int8 AS retained_bytes,
+    (f.document #>> '{source,limit_bytes}')::int8 AS retained_limit_bytes,
+    (SELECT array_agg(warning) FROM json_array_elements_text(f.document -> 'warnings') warning) AS warnings,
+    coalesce(
+      (n.document::json #>> '{closed,count}')::int, CASE WHEN f.document IS NOT NULL THEN 0 END) AS closed_tables,
+    CASE
+      WHEN n.document::json ->> 'closed' IS NOT NULL THEN n.document::json #>> '{closed,whole_lsn}'
+      WHEN readable OR f.document IS NOT NULL THEN n.document::json ->> 'consistent_lsn' END::pg_lsn AS whole_lsn,
+    n.posted_at AS reported_at
+  FROM (SELECT EXISTS (SELECT FROM tidemark.serving s WHERE since = pg_postmaster_start_time(){leased})) here(readable)
+    LEFT JOIN tidemark.consistent c ON true
+    LEFT JOIN tidemark_data.posted_status n ON true
+    LEFT JOIN (SELECT * FROM tidemark_data.fresh_status OFFSET 0) f ON true,
+      LATERAL (SELECT NOT readable AND f.document ->> 'state' IN ('following', 'degraded', 'behind')) verdict(closed);
 
 -- A table stays closed while Tidemark is down, so the last posted status counts however old it is.
 CREATE VIEW tidemark.closed_tables AS
@@ -53,11 +61,13 @@ FROM tidemark_data.posted_status, json_to_recordset(document::json #> '{closed,t
 
 -- The other views have no rows without a fresh status.
 CREATE VIEW tidemark.channels AS
-SELECT channel, lag_ms * interval '1 ms' AS lag, queued_bytes, watermark_lsn, resolved_lsn, node, tables, problem,
-       channels_at AS reported_at
-FROM tidemark_data.fresh_status, json_to_recordset(channels::json)
-  AS each_one(channel int, lag_ms int8, queued_bytes int8, watermark_lsn pg_lsn, resolved_lsn pg_lsn, node text, tables text[], problem text)
-ORDER BY problem IS NULL, resolved_lsn, channel;
+  SELECT channel, lag_ms * interval '1 ms' AS lag, queued_bytes, watermark_lsn, resolved_lsn, node, tables, problem,
+    channels_at AS reported_at
+  FROM tidemark_data.fresh_status,
+    json_to_recordset(channels::json) AS each_one(
+      channel int, lag_ms int8, queued_bytes int8, watermark_lsn pg_lsn, resolved_lsn pg_lsn, node text, tables text[],
+      problem text)
+  ORDER BY problem IS NULL, resolved_lsn, channel;
 
 CREATE VIEW tidemark.nodes AS
 SELECT name, host, up, roles, leads, each_one.channels, problem
@@ -77,4 +87,5 @@ FROM tidemark_data.fresh_status, json_to_recordset(document -> 'copies')
 ORDER BY state = 'following', problem IS NULL, name;
 
 -- These views name tables, hosts and sessions, so they are for those who may see pg_stat_activity.
-GRANT SELECT ON tidemark.status, tidemark.closed_tables, tidemark.channels, tidemark.nodes, tidemark.sites, tidemark.copies TO pg_monitor;
+GRANT SELECT ON tidemark.status, tidemark.closed_tables, tidemark.channels, tidemark.nodes, tidemark.sites,
+  tidemark.copies TO pg_monitor;

@@ -1,6 +1,7 @@
--- The event trigger on sql_drop and ddl_command_end. It writes a SchemaChange.Ddl into the WAL, inside the user's transaction,
--- with the state of all that the command may have changed. What that means for the replica is decided by CatalogUpdater.
--- It never makes the command fail: a relation that cannot be described is reported as invisible, and so is closed.
+-- The event trigger on sql_drop and ddl_command_end. It writes a SchemaChange.Ddl into the WAL, inside the user's
+-- transaction, with the state of all that the command may have changed. What that means for the replica is decided by
+-- CatalogUpdater. It never makes the command fail: a relation that cannot be described is reported as invisible, and so
+-- is closed.
 #variable_conflict use_column
 DECLARE
   _named oid[];          -- The relations that the command names. NULL if it may have reached others too.
@@ -34,55 +35,76 @@ BEGIN
     END IF;
     IF tg_event = 'sql_drop' THEN
       PERFORM {name}.report_objects(tg_event, tg_tag);
-      SELECT CASE WHEN tg_tag <> 'ALTER TABLE' AND bool_or(object_type IN ('index', 'table column') AND (original OR normal)
-                                                           OR object_type = 'composite type column' AND NOT _fresh
-                                                           OR object_type = 'publication relation' AND tg_tag = 'ALTER PUBLICATION')
-                  THEN NULL ELSE '{}'::oid[] END,
-             array_agg(objid) FILTER (WHERE object_type IN ('table', 'foreign table')),
-             array_agg(objid) FILTER (WHERE object_type IN ('type', 'collation') AND tg_tag !~ '^DROP (TABLE|VIEW|MATERIALIZED VIEW)$'),
-             array_agg(objid) FILTER (WHERE object_type = 'schema'),
-             array_agg((SELECT reltype FROM pg_class WHERE oid = objid)) FILTER (WHERE object_type = 'composite type column'),
-             bool_or(object_type = 'publication')
+      SELECT CASE
+          WHEN tg_tag <> 'ALTER TABLE'
+              AND bool_or(
+                object_type IN ('index', 'table column') AND (original OR normal)
+                  OR object_type = 'composite type column' AND NOT _fresh
+                  OR object_type = 'publication relation' AND tg_tag = 'ALTER PUBLICATION')
+            THEN NULL
+          ELSE '{}'::oid[] END,
+        array_agg(objid) FILTER (WHERE object_type IN ('table', 'foreign table')),
+        array_agg(objid) FILTER (
+          WHERE object_type IN ('type', 'collation') AND tg_tag !~ '^DROP (TABLE|VIEW|MATERIALIZED VIEW)$'),
+        array_agg(objid) FILTER (WHERE object_type = 'schema'),
+        array_agg((SELECT reltype FROM pg_class WHERE oid = objid))
+          FILTER (WHERE object_type = 'composite type column'),
+        bool_or(object_type = 'publication')
       INTO _named, _dropped, _dropped_types, _dropped_schemas, _types, _publication
       FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
     ELSE
-      SELECT CASE WHEN bool_or(object_type IN ('extension', 'publication relation', 'composite type', 'composite type column') AND command_tag ^@ 'ALTER'
-                               -- PostgreSQL does not list the commands that a function runs during a refresh.
-                               OR command_tag = 'REFRESH MATERIALIZED VIEW'
-                               OR classid = 'pg_class'::regclass AND (relkind IS NULL OR relhassubclass OR relkind = 'p'
-                                                                      -- An old snapshot may not know of the first child.
-                                                                      OR NOT _fresh AND command_tag ~ '^(ALTER|CREATE VIEW)'))
-                  THEN NULL ELSE coalesce(array_agg(oid) FILTER (WHERE relkind IN ('r', 'f')), '{}') END,
-             array_agg(objid) FILTER (WHERE object_type IN ('type', 'collation') AND command_tag ^@ 'ALTER'),
-             array_agg(oid) FILTER (WHERE relkind IN ('c', 'v', 'm') AND command_tag IN ('ALTER TYPE', 'ALTER TABLE', 'ALTER VIEW', 'CREATE VIEW')),
-             array_agg(objid) FILTER (WHERE object_type = 'schema'),
-             bool_or(object_type = 'publication'),
-             bool_or(objsubid = 0 AND object_type NOT IN ('table', 'schema'))
+      SELECT CASE
+          WHEN bool_or(
+              object_type IN ('extension', 'publication relation', 'composite type', 'composite type column')
+                  AND command_tag ^@ 'ALTER'
+                -- PostgreSQL does not list the commands that a function runs during a refresh.
+                OR command_tag = 'REFRESH MATERIALIZED VIEW'
+                OR classid = 'pg_class'::regclass
+                  AND (
+                    relkind IS NULL OR relhassubclass OR relkind = 'p'
+                      -- An old snapshot may not know of the first child.
+                      OR NOT _fresh AND command_tag ~ '^(ALTER|CREATE VIEW)'))
+            THEN NULL
+          ELSE coalesce(array_agg(oid) FILTER (WHERE relkind IN ('r', 'f')), '{}') END,
+        array_agg(objid) FILTER (WHERE object_type IN ('type', 'collation') AND command_tag ^@ 'ALTER'),
+        array_agg(oid) FILTER (
+          WHERE relkind IN ('c', 'v', 'm')
+            AND command_tag IN ('ALTER TYPE', 'ALTER TABLE', 'ALTER VIEW', 'CREATE VIEW')),
+        array_agg(objid) FILTER (WHERE object_type = 'schema'),
+        bool_or(object_type = 'publication'),
+        bool_or(objsubid = 0 AND object_type NOT IN ('table', 'schema'))
       INTO _named, _types, _row_types, _schemas, _publication, _other_objects
-      FROM pg_event_trigger_ddl_commands() LEFT JOIN LATERAL (
+      FROM pg_event_trigger_ddl_commands()
+      LEFT JOIN LATERAL (
         SELECT oid, relkind, relhassubclass FROM pg_class
-        WHERE classid = 'pg_class'::regclass AND oid = coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = objid LIMIT 1), objid)
-        LIMIT 1) c ON true
+        WHERE classid = 'pg_class'::regclass
+          AND oid = coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = objid LIMIT 1), objid) LIMIT 1) c ON true
       WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag NOT IN ('COMMENT', 'SECURITY LABEL');
-      IF _other_objects AND tg_tag ^@ 'ALTER' OR tg_tag IN ('CREATE FUNCTION', 'CREATE AGGREGATE', 'CREATE OPERATOR') THEN
+      IF _other_objects AND tg_tag ^@ 'ALTER'
+        OR tg_tag IN ('CREATE FUNCTION', 'CREATE AGGREGATE', 'CREATE OPERATOR') THEN
         PERFORM {name}.report_objects(tg_event, tg_tag);
       END IF;
       IF _row_types IS NOT NULL THEN
         _types := _types || (SELECT array_agg(reltype) FROM pg_class WHERE oid = ANY (_row_types) AND {is_column_type});
       ELSIF tg_tag = 'CREATE RULE' THEN
         -- On PostgreSQL 15 this rule turns a table into a view.
-        SELECT array_agg(ev_class) INTO _dropped FROM pg_event_trigger_ddl_commands() JOIN pg_rewrite ON oid = objid AND rulename = '_RETURN';
+        SELECT array_agg(ev_class) INTO _dropped
+        FROM pg_event_trigger_ddl_commands() JOIN pg_rewrite ON oid = objid AND rulename = '_RETURN';
       ELSIF tg_tag = 'ALTER EXTENSION' THEN
-        PERFORM set_config('{name}.reported', '', true); -- A table's version does not show that it has joined or left an extension.
-        _types := _types || ARRAY(
-          SELECT d.objid FROM pg_event_trigger_ddl_commands() c JOIN pg_depend d ON (refclassid, refobjid) = (c.classid, c.objid)
-          WHERE d.classid IN ('pg_type'::regclass, 'pg_collation'::regclass) AND deptype = 'e');
+        -- A table's version does not show that it has joined or left an extension.
+        PERFORM set_config('{name}.reported', '', true);
+        _types := _types
+          || ARRAY(
+            SELECT d.objid
+            FROM pg_event_trigger_ddl_commands() c JOIN pg_depend d ON (refclassid, refobjid) = (c.classid, c.objid)
+            WHERE d.classid IN ('pg_type'::regclass, 'pg_collation'::regclass) AND deptype = 'e');
       END IF;
     END IF;
   EXCEPTION WHEN OTHERS THEN
     _named := NULL;
   END;
-  IF _named = '{}' AND num_nonnulls(_types, _schemas, _dropped, _dropped_types, _dropped_schemas) = 0 AND _publication IS NOT TRUE THEN
+  IF _named = '{}' AND num_nonnulls(_types, _schemas, _dropped, _dropped_types, _dropped_schemas) = 0
+    AND _publication IS NOT TRUE THEN
     -- No table has changed, but a grant, a policy or a function may have. This message makes capture read those
     -- definitions (see UnreadDdl).
     IF tg_event = 'sql_drop' THEN
@@ -98,44 +120,56 @@ BEGIN
     RETURN;
   END IF;
 
-  -- A database that was restored from a dump has these triggers, but no slot. There they only keep the tables updatable.
+  -- A database that was restored from a dump has these triggers, but no slot. There they only keep the tables
+  -- updatable.
   _installed := EXISTS (SELECT FROM pg_get_replication_slots() WHERE slot_name = '{name}'
                         AND datoid = (SELECT oid FROM pg_database WHERE datname = current_database()));
   IF _installed THEN
-    PERFORM pg_logical_emit_message(true, '{name}', 'ddl'); -- For UnreadDdl. It also gives the savepoint a transaction id.
+    -- For UnreadDdl. It also gives the savepoint a transaction id.
+    PERFORM pg_logical_emit_message(true, '{name}', 'ddl');
   END IF;
 
   -- A command does not say which partitions, children or typed tables it went through, nor whose index it dropped.
   -- PostgreSQL alters no table without locking it, so the locks say where to look. They decide nothing.
-  SELECT array_agg(DISTINCT relation) FILTER (WHERE locktype = 'relation' AND relation >= 16384 AND coalesce(relation = ANY (_named), true)),
-         array_agg(relation) FILTER (WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND coalesce(relation = ANY (_named), true)),
-         max((transactionid::text::int8 - pg_current_xact_id()::text::int8) & 4294967295)
+  SELECT array_agg(DISTINCT relation) FILTER (
+      WHERE locktype = 'relation' AND relation >= 16384 AND coalesce(relation = ANY (_named), true)),
+    array_agg(relation) FILTER (
+      WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND coalesce(relation = ANY (_named), true)),
+    max((transactionid::text::int8 - pg_current_xact_id()::text::int8) & 4294967295)
   INTO _examined, _exclusive, _savepoint
-  FROM pg_lock_status() WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock');
+  FROM pg_lock_status()
+  WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock');
 
   BEGIN
     IF _named IS NULL THEN
       _examined := {name}.not_yet_reported(_examined);
       IF NOT _fresh THEN
         -- An old snapshot may not see a composite type, or that a column has come to use a table's row type.
-        _types := _types || ARRAY(
-          SELECT to_regtype(identity)::oid FROM unnest(_exclusive) id, pg_identify_object('pg_class'::regclass, id, 0)
-          WHERE type IN ('table', 'foreign table', 'composite type', 'view', 'materialized view') AND NOT schema ^@ 'pg_');
+        _types := _types
+          || ARRAY(
+            SELECT to_regtype(identity)::oid FROM unnest(_exclusive) id, pg_identify_object('pg_class'::regclass, id, 0)
+            WHERE type IN ('table', 'foreign table', 'composite type', 'view', 'materialized view')
+              AND NOT schema ^@ 'pg_');
       END IF;
     ELSIF current_setting('{name}.reported', true) <> '' THEN
       PERFORM set_config('{name}.reported', (current_setting('{name}.reported')::jsonb - _named::text[])::text, true);
     END IF;
     IF tg_tag = 'ALTER SCHEMA' OR _named IS NULL AND tg_tag ^@ 'ALTER' THEN
       IF NOT {name}.selects_everything() THEN
-        -- A new name or parent can take a table into or out of the selection, and with it those below it, which it does not lock.
-        -- A partitioned table's new name shows in its row type. What others have locked is left to the next comparison.
+        -- A new name or parent can take a table into or out of the selection, and with it those below it, which it does
+        -- not lock. A partitioned table's new name shows in its row type. What others have locked is left to the next
+        -- comparison.
         _examined := ARRAY(
           WITH RECURSIVE below(id) AS (
             SELECT oid FROM pg_class WHERE relnamespace = ANY (_schemas) AND relkind IN ('r', 'p', 'f')
-            UNION SELECT oid FROM pg_class WHERE oid = ANY (_examined) AND (relkind = 'r' OR (SELECT bool_or({is_own_row}) FROM pg_type WHERE oid = reltype))
-            UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id)) FROM below)
+            UNION SELECT oid FROM pg_class
+            WHERE oid = ANY (_examined)
+              AND (relkind = 'r' OR (SELECT bool_or({is_own_row}) FROM pg_type WHERE oid = reltype))
+            UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id)) FROM below
+          )
           SELECT id FROM below WHERE id::regclass::text <> id::text
-          EXCEPT SELECT relation FROM pg_lock_status() WHERE mode = 'AccessExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid()
+          EXCEPT SELECT relation FROM pg_lock_status()
+          WHERE mode = 'AccessExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid()
           UNION SELECT unnest(_examined));
       END IF;
     END IF;
@@ -153,7 +187,11 @@ BEGIN
         END IF;
         EXIT WHEN _round = 2 OR _described._unprepared IS NULL;
         -- A drop publishes nothing: it may be a second Tidemark that lets go of the table for SET UNLOGGED.
-        PERFORM {name}.prepare(id, _installed AND tg_event <> 'sql_drop' AND CASE WHEN id = ANY (_exclusive) THEN pg_relation_size(id) = 0 ELSE false END, false)
+        PERFORM {name}.prepare(
+          id,
+          _installed AND tg_event <> 'sql_drop'
+            AND CASE WHEN id = ANY (_exclusive) THEN pg_relation_size(id) = 0 ELSE false END,
+          false)
         FROM unnest(_described._unprepared) id;
       END LOOP;
       _relations := _described._relations;
@@ -178,14 +216,21 @@ BEGIN
   ELSIF _publication THEN
     IF (SELECT count(*) FROM pg_publication WHERE {is_sound_publication}) <> {publications}
         AND EXISTS (SELECT FROM pg_namespace WHERE nspname = '{name}') THEN
-      PERFORM {name}.announce('Obstacle', json_build_object('detail', format('The source ran %s on Tidemark''s own publication.', tg_tag)));
+      PERFORM {name}.announce(
+        'Obstacle', json_build_object('detail', format('The source ran %s on Tidemark''s own publication.', tg_tag)));
     END IF;
   END IF;
   IF _relations IS NOT NULL OR _types || _schemas || _dropped || _dropped_types || _dropped_schemas <> '{}' THEN
-    PERFORM {name}.write_message(_savepoint, 'Ddl', json_strip_nulls(json_build_object(
-      'origin', 'TRIGGER', 'command', tg_tag, 'snapshot', {snapshot}, 'relations', _relations, 'types', _described_types,
-      'altered_types', nullif(array_remove(_types, NULL), '{}')::int4[],
-      'schemas', (SELECT json_object_agg(id::int4, (parse_ident(id::regnamespace::text))[1]) FROM unnest(_schemas) id),
-      'dropped', _dropped::int4[], 'dropped_types', _dropped_types::int4[], 'dropped_schemas', _dropped_schemas::int4[])));
+    PERFORM {name}.write_message(
+      _savepoint, 'Ddl',
+      json_strip_nulls(
+        json_build_object(
+          'origin', 'TRIGGER', 'command', tg_tag, 'snapshot', {snapshot}, 'relations', _relations,
+          'types', _described_types,
+          'altered_types', nullif(array_remove(_types, NULL), '{}')::int4[],
+          'schemas', (
+            SELECT json_object_agg(id::int4, (parse_ident(id::regnamespace::text))[1]) FROM unnest(_schemas) id),
+          'dropped', _dropped::int4[], 'dropped_types', _dropped_types::int4[],
+          'dropped_schemas', _dropped_schemas::int4[])));
   END IF;
 END

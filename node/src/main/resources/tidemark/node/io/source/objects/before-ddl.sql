@@ -1,7 +1,7 @@
--- Runs at the start of ALTER TABLE and DROP INDEX, for the three commands that cannot wait for their end. $1 is the caller's
--- search path, $2 the command's tag, $3 the call stack, and $4 the caller's lock timeout.
--- A trigger is not told what such a command is about, so this reads its text. That only ever closes a table:
--- a wrong guess costs a resync, and never a wrong answer.
+-- Runs at the start of ALTER TABLE and DROP INDEX, for the three commands that cannot wait for their end. $1 is the
+-- caller's search path, $2 the command's tag, $3 the call stack, and $4 the caller's lock timeout. A trigger is not
+-- told what such a command is about, so this reads its text. That only ever closes a table: a wrong guess costs a
+-- resync, and never a wrong answer.
 #variable_conflict use_column
 DECLARE
   _text text := coalesce(substring($3 FROM '\n(.*)'), ''); -- The first line is the trigger itself.
@@ -13,77 +13,115 @@ DECLARE
   _fresh boolean := current_setting('transaction_isolation') = 'read committed';
   _until timestamptz := clock_timestamp() + interval '1 s';
 BEGIN
-  _text := CASE WHEN _text = '' THEN current_query()
-                WHEN _text ^@ 'SQL function "' THEN (SELECT string_agg(prosrc, ';') FROM pg_proc WHERE proname = split_part(_text, '"', 2))
-                ELSE regexp_replace(_text, '^SQL statement "(.*?)"\n(?:PL/|SQL function).*$', '\1') END;
+  _text := CASE
+    WHEN _text = '' THEN current_query()
+    WHEN _text ^@ 'SQL function "'
+      THEN (SELECT string_agg(prosrc, ';') FROM pg_proc WHERE proname = split_part(_text, '"', 2))
+    ELSE regexp_replace(_text, '^SQL statement "(.*?)"\n(?:PL/|SQL function).*$', '\1') END;
   IF {name}.is_own_ddl() THEN
     RETURN;
   END IF;
-  -- Comments and strings become blanks, and quoted names stay as they are. Each match is marked first, to tell the two apart.
-  _text := regexp_replace(_text, 
-    $pattern$("[^"]*")|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/|\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'$pattern$ || (
-      SELECT coalesce(string_agg(format('|[$]%1$s[$](?:[^$]|[$](?!%1$s[$]))*[$]%1$s[$]', tag), ''), '')
-      FROM (SELECT DISTINCT found[1] FROM regexp_matches(_text, '[$]([[:alpha:]_]\w*|)[$]', 'g') found LIMIT 50) dollar_quotes(tag)),
+  -- Comments and strings become blanks, and quoted names stay as they are. Each match is marked first, to tell the two
+  -- apart.
+  _text := regexp_replace(
+    _text,
+    $pattern$("[^"]*")|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/|\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'$pattern$
+      || (
+        SELECT coalesce(string_agg(format('|[$]%1$s[$](?:[^$]|[$](?!%1$s[$]))*[$]%1$s[$]', tag), ''), '')
+        FROM (
+          SELECT DISTINCT found[1] FROM regexp_matches(_text, '[$]([[:alpha:]_]\w*|)[$]', 'g') found
+          LIMIT 50) dollar_quotes(tag)),
     chr(1) || '\1', 'g');
   _text := replace(replace(_text, chr(1) || '"', '"'), chr(1), ' ');
 
   FOR _table, _action, _recurses IN
-    -- Both patterns capture the name second. Only for SET EXPRESSION does the first capture, ONLY, matter.
-    SELECT target, action, bool_or(action = 'expression' AND found[1] IS NULL)
-    FROM (SELECT regexp_matches(_text, '\malter\s+table\s+(?:if\s+exists\s+)?(only\M\s*\(?\s*)?((?:"[^"]*"|\s*\.\s*|[^\s"*;.()])+)[^;]*'
-                                       '\m(unlogged|expression(?=\s+as)|detach(?=[^;]*\mconcurrently))\M', 'gi')
-          UNION ALL SELECT regexp_matches(_text, '\mdrop\s+index\s+concurrently\s+(if\s+exists\s+)?((?:"[^"]*"|\s*\.\s*|[^\s";.])+)', 'gi')
-         ) matches(found), lower(coalesce(found[3], 'drop index')) action, parse_ident(found[2], false) parts, LATERAL (
+  -- Both patterns capture the name second. Only for SET EXPRESSION does the first capture, ONLY, matter.
+  SELECT target, action, bool_or(action = 'expression' AND found[1] IS NULL)
+  FROM (
+      SELECT regexp_matches(
+        _text,
+        '\malter\s+table\s+(?:if\s+exists\s+)?(only\M\s*\(?\s*)?((?:"[^"]*"|\s*\.\s*|[^\s"*;.()])+)[^;]*'
+        '\m(unlogged|expression(?=\s+as)|detach(?=[^;]*\mconcurrently))\M',
+        'gi')
+      UNION ALL SELECT regexp_matches(
+        _text, '\mdrop\s+index\s+concurrently\s+(if\s+exists\s+)?((?:"[^"]*"|\s*\.\s*|[^\s";.])+)',
+        'gi')) matches(found),
+    lower(coalesce(found[3], 'drop index')) action, parse_ident(found[2], false) parts,
+    LATERAL (
       -- The first of that name in the search path. Our own path has the wrong "$user", so that schema counts too.
-      SELECT oid, nspname, rank() OVER (ORDER BY array_position($1, nspname)) FROM (
+      SELECT oid, nspname, rank() OVER (ORDER BY array_position($1, nspname))
+      FROM (
         -- The command goes by the latest names. An old snapshot shows former ones, and lacks newer ones.
         SELECT c.oid, nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE relname = parts[cardinality(parts)]::name AND coalesce(nspname = parts[cardinality(parts) - 1]::name, true)
+        WHERE relname = parts[cardinality(parts)]::name
+          AND coalesce(nspname = parts[cardinality(parts) - 1]::name, true)
           AND (_fresh OR relpersistence = 't' OR c.oid::regclass::text = format('%I.%I', nspname, relname))
         UNION
-        SELECT latest, nspname FROM unnest(CASE WHEN cardinality(parts) > 1 THEN ARRAY[parts[cardinality(parts) - 1]::name] ELSE $1 END) nspname,
-          LATERAL (SELECT CASE WHEN NOT _fresh AND has_schema_privilege(to_regnamespace(quote_ident(nspname))::oid, 'USAGE')
-                               THEN to_regclass(format('%I.%I', nspname, parts[cardinality(parts)]))::oid END) resolved(latest)
+        SELECT latest, nspname
+        FROM unnest(
+            CASE WHEN cardinality(parts) > 1 THEN ARRAY[parts[cardinality(parts) - 1]::name] ELSE $1 END) nspname,
+          LATERAL (
+            SELECT CASE
+              WHEN NOT _fresh AND has_schema_privilege(to_regnamespace(quote_ident(nspname))::oid, 'USAGE')
+                THEN to_regclass(format('%I.%I', nspname, parts[cardinality(parts)]))::oid END) resolved(latest)
         WHERE latest IS NOT NULL) candidates) named,
-      coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = named.oid AND indisreplident LIMIT 1), named.oid) target
-      LEFT JOIN pg_class c ON c.oid = target
-    WHERE (rank = 1 OR nspname IN (session_user, current_setting('role')))
-      -- The command's own check of ownership comes later.
-      AND (pg_has_role(session_user, relowner, 'MEMBER') OR NOT _fresh AND has_table_privilege(session_user, target, 'TRUNCATE'))
-      AND (action = 'drop index') = ($2 = 'DROP INDEX')
-      AND CASE action WHEN 'detach' THEN relkind = 'p'
-                      WHEN 'drop index' THEN relkind = 'r' AND {published_as} <> 0
-                      WHEN 'expression' THEN current_setting('server_version_num')::int >= 180000 AND (
-                        NOT _fresh OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v')
-                        OR _text ~* '\mgenerated\M[^;]*\mexpression\s+as') -- The same command may add the column.
-                      ELSE relkind IS DISTINCT FROM 'p' AND pg_relation_is_publishable(target) END
-    GROUP BY 1, 2
+    coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = named.oid AND indisreplident LIMIT 1), named.oid) target
+  LEFT JOIN pg_class c ON c.oid = target
+  WHERE (rank = 1 OR nspname IN (session_user, current_setting('role')))
+    -- The command's own check of ownership comes later.
+    AND (
+      pg_has_role(session_user, relowner, 'MEMBER')
+        OR NOT _fresh AND has_table_privilege(session_user, target, 'TRUNCATE'))
+    AND (action = 'drop index') = ($2 = 'DROP INDEX')
+    AND CASE action
+      WHEN 'detach' THEN relkind = 'p'
+      WHEN 'drop index' THEN relkind = 'r' AND {published_as} <> 0
+      WHEN 'expression' THEN current_setting('server_version_num')::int >= 180000
+        AND (
+          NOT _fresh OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v')
+            -- The same command may add the column.
+            OR _text ~* '\mgenerated\M[^;]*\mexpression\s+as')
+      ELSE relkind IS DISTINCT FROM 'p' AND pg_relation_is_publishable(target) END
+  GROUP BY 1, 2
   LOOP
     IF _action = 'drop index' THEN
-      -- DROP INDEX CONCURRENTLY commits the loss of a replica identity long before its end, and refuses to run in a transaction
-      -- that has written anything. So this lock asks Tidemark's own connection to take the table out of the publication.
+      -- DROP INDEX CONCURRENTLY commits the loss of a replica identity long before its end, and refuses to run in a
+      -- transaction that has written anything. So this lock asks Tidemark's own connection to take the table out of the
+      -- publication.
       PERFORM pg_try_advisory_xact_lock_shared({request_lock}, _table::int4);
       WHILE clock_timestamp() < _until AND (SELECT {published_as} <> 0 FROM pg_class c WHERE oid = _table) LOOP
         PERFORM pg_sleep(0.01);
       END LOOP;
     ELSIF _action = 'detach' THEN
       -- The first transaction of DETACH CONCURRENTLY hides the partition, and ends without an event.
-      -- The first message keeps a description from before that commit from opening the parent again. The second gives the reason.
-      PERFORM {name}.announce('Ddl', json_build_object('origin', 'TRIGGER', 'command', $2, 'snapshot', {snapshot},
-        'relations', json_build_array(json_build_object('id', _table::int4, 'kind', 'INVISIBLE', 'parents', '{}'::int[]))));
-      PERFORM {name}.announce('Close', json_build_object('tables', ARRAY[_table::int4], 'cause', 'DETACHING', 'detail', ''));
+      -- The first message keeps a description from before that commit from opening the parent again. The second gives
+      -- the reason.
+      PERFORM {name}.announce(
+        'Ddl',
+        json_build_object(
+          'origin', 'TRIGGER', 'command', $2, 'snapshot', {snapshot},
+          'relations', json_build_array(
+            json_build_object('id', _table::int4, 'kind', 'INVISIBLE', 'parents', '{}'::int[]))));
+      PERFORM {name}.announce(
+        'Close', json_build_object('tables', ARRAY[_table::int4], 'cause', 'DETACHING', 'detail', ''));
     ELSE
       -- PostgreSQL refuses SET UNLOGGED for a published table, and SET EXPRESSION for its virtual columns.
-      -- First wait as the command would: for the same lock, under the same timeout, and for whichever table then has the name.
+      -- First wait as the command would: for the same lock, under the same timeout, and for whichever table then has
+      -- the name.
       _locked_before := ARRAY({exclusive_locks});
       _locking := _table::regclass;
       PERFORM set_config('lock_timeout', $4, true);
-      EXECUTE format('LOCK %s%s IN ACCESS EXCLUSIVE MODE /* as the command will */', CASE WHEN NOT _recurses THEN 'ONLY ' END, _locking);
+      EXECUTE format(
+        'LOCK %s%s IN ACCESS EXCLUSIVE MODE /* as the command will */', CASE WHEN NOT _recurses THEN 'ONLY ' END,
+        _locking);
       _table := _locking::regclass;
       _locking := NULL;
       -- The locks show the children that an old snapshot lacks, and which of those that it has are still children.
-      PERFORM {name}.suspend_publishing(id) FROM (
-        WITH RECURSIVE below(id) AS (SELECT _table UNION SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = id AND _recurses)
+      PERFORM {name}.suspend_publishing(id)
+      FROM (
+        WITH RECURSIVE below(id) AS (
+          SELECT _table UNION SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = id AND _recurses
+        )
         SELECT id FROM ({exclusive_locks}) locked(id)
         WHERE id IN (TABLE below) OR _recurses AND id <> ALL (_locked_before)) affected;
     END IF;

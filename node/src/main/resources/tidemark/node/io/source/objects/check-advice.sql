@@ -1,17 +1,24 @@
 -- Warnings that do not prevent a start, each as message, detail and hint.
 SELECT 'the source would retain WAL for Tidemark without limit',
-       'max_slot_wal_keep_size is -1, so a long stop or pause could fill its disk.',
-       'Choose what it can spare, as in: ALTER SYSTEM SET max_slot_wal_keep_size = ''100GB''; SELECT pg_reload_conf();'
-         || ' On a hosted service, set that parameter in the console.'
+  'max_slot_wal_keep_size is -1, so a long stop or pause could fill its disk.',
+  'Choose what it can spare, as in: ALTER SYSTEM SET max_slot_wal_keep_size = ''100GB''; SELECT pg_reload_conf();'
+    || ' On a hosted service, set that parameter in the console.'
 WHERE current_setting('max_slot_wal_keep_size') = '-1'
 UNION ALL
-SELECT message, format('The tables are: %s%s.', array_to_string(names[:5], ', '), ' and ' || nullif(greatest(cardinality(names) - 5, 0), 0) || ' more'), hint
-FROM (VALUES
-  ('some tables will be given a replica identity',
-   ARRAY(SELECT t.oid::regclass::text FROM ({tables}) t WHERE t.publishable AND NOT t.identified ORDER BY 1),
-   'Without a primary key that is FULL, which logs the whole old row at each update. "tidemark destroy" restores the former identity.'),
-  ('unlogged and foreign tables are not replicated',
-   ARRAY(SELECT c.oid::regclass::text FROM ({selected}) c WHERE c.relkind = 'f' OR c.relkind = 'r' AND c.relpersistence = 'u' ORDER BY 1),
-   'Make them logged, or name them in "exclude".')
-) advice(message, names, hint)
+SELECT message,
+  format(
+    'The tables are: %s%s.', array_to_string(names[:5], ', '),
+    ' and ' || nullif(greatest(cardinality(names) - 5, 0), 0) || ' more'),
+  hint
+FROM (
+  VALUES (
+      'some tables will be given a replica identity',
+      ARRAY(SELECT t.oid::regclass::text FROM ({tables}) t WHERE t.publishable AND NOT t.identified ORDER BY 1),
+      'Without a primary key that is FULL, which logs the whole old row at each update. '
+      '"tidemark destroy" restores the former identity.'),
+    ('unlogged and foreign tables are not replicated',
+     ARRAY(
+       SELECT c.oid::regclass::text FROM ({selected}) c
+       WHERE c.relkind = 'f' OR c.relkind = 'r' AND c.relpersistence = 'u' ORDER BY 1),
+     'Make them logged, or name them in "exclude".')) advice(message, names, hint)
 WHERE cardinality(names) > 0

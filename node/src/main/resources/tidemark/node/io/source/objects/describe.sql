@@ -1,87 +1,154 @@
--- The JSON of a RelationState for each of some relations. It runs inside users' DDL, so it consists of index probes, which
--- are quick to plan, and it locks no table that the transaction has not locked.
--- Where "thorough" is the constant false, the planner leaves out all that only rare columns need, which halves the time.
--- The result then counts only if it is "complete".
--- Of two versions of a catalog row it takes the one that the transaction wrote; see is-own-row.sql.
-SELECT id, json_build_object(
-    'id', id::int4, 'kind', coalesce(c.kind, {if_absent}), 'schema_id', c.relnamespace::int4, 'name', CASE WHEN described THEN c.relname END,
-    'parents', ARRAY(SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = id AND NOT inhdetachpending ORDER BY inhseqno),
+-- The JSON of a RelationState for each of some relations. It runs inside users' DDL, so it consists of index probes,
+-- which are quick to plan, and it locks no table that the transaction has not locked. Where "thorough" is the constant
+-- false, the planner leaves out all that only rare columns need, which halves the time. The result then counts only if
+-- it is "complete". Of two versions of a catalog row it takes the one that the transaction wrote; see is-own-row.sql.
+SELECT id,
+  json_build_object(
+    'id', id::int4, 'kind', coalesce(c.kind, {if_absent}), 'schema_id', c.relnamespace::int4,
+    'name', CASE WHEN described THEN c.relname END,
+    'parents', ARRAY(
+      SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = id AND NOT inhdetachpending ORDER BY inhseqno),
     'storage', json_build_array(c.relfilenode::int8, columns.version, c.published_as),
-    'flags', array_remove(ARRAY[
-      CASE WHEN is_empty THEN 'EMPTY' END,
-      CASE WHEN {in_trigger} AND age(c.xmin) BETWEEN -100000000 AND 0 THEN 'OWN_CLASS' END,
-      CASE WHEN {in_trigger} AND columns.own THEN 'OWN_COLUMNS' END,
-      CASE WHEN {in_trigger} AND CASE WHEN {thorough} AND current_setting('transaction_isolation') <> 'read committed'
-        THEN (SELECT age(xmin) BETWEEN -100000000 AND 0 FROM pg_attribute WHERE attrelid = id AND attnum = -1 LIMIT 1) ELSE true END THEN 'CURRENT' END,
-      CASE WHEN {thorough} AND columns.any_computed AND current_setting('server_version_num')::int < 160000 AND (
-        WITH RECURSIVE above(oid) AS (SELECT id UNION SELECT inhparent FROM above JOIN pg_inherits ON inhrelid = oid)
-        SELECT true FROM above JOIN pg_attribute plain ON plain.attrelid = oid AND plain.attgenerated = ''
-          JOIN pg_attribute own ON own.attrelid = id AND own.attname = plain.attname AND own.attgenerated <> '' LIMIT 1) THEN 'ASSIGNABLE_GENERATED' END,
-      CASE WHEN c.relhassubclass THEN 'HAS_CHILDREN' END,
-      CASE WHEN c.relreplident = 'f' THEN 'IDENTITY_FULL' END], NULL),
+    'flags', array_remove(
+      ARRAY[
+        CASE WHEN is_empty THEN 'EMPTY' END,
+        CASE WHEN {in_trigger} AND age(c.xmin) BETWEEN -100000000 AND 0 THEN 'OWN_CLASS' END,
+        CASE WHEN {in_trigger} AND columns.own THEN 'OWN_COLUMNS' END,
+        CASE
+          WHEN {in_trigger}
+              AND CASE
+                WHEN {thorough}
+                  AND current_setting('transaction_isolation') <> 'read committed' THEN (
+                    SELECT age(xmin) BETWEEN -100000000 AND 0 FROM pg_attribute WHERE attrelid = id AND attnum = -1
+                    LIMIT 1)
+                ELSE true END
+            THEN 'CURRENT' END,
+        CASE
+          WHEN {thorough} AND columns.any_computed AND current_setting('server_version_num')::int < 160000
+              AND (
+                WITH RECURSIVE above(oid) AS (
+                  SELECT id UNION SELECT inhparent FROM above JOIN pg_inherits ON inhrelid = oid
+                )
+                SELECT true
+                FROM above JOIN pg_attribute plain ON plain.attrelid = oid AND plain.attgenerated = ''
+                JOIN pg_attribute own ON own.attrelid = id AND own.attname = plain.attname AND own.attgenerated <> ''
+                LIMIT 1)
+            THEN 'ASSIGNABLE_GENERATED' END,
+        CASE WHEN c.relhassubclass THEN 'HAS_CHILDREN' END,
+        CASE WHEN c.relreplident = 'f' THEN 'IDENTITY_FULL' END],
+      NULL),
     'columns', columns.list, 'key', indexes.key, 'indexes', indexes.others, 'writes', {writes}) AS state,
-  {thorough} OR (c.relpersistence = 'p' AND c.relkind <> 'f' AND columns.common IS NOT FALSE AND indexes.common IS NOT FALSE) AS complete,
+  {thorough}
+    OR (
+      c.relpersistence = 'p' AND c.relkind <> 'f' AND columns.common IS NOT FALSE
+        AND indexes.common IS NOT FALSE) AS complete,
   columns.types,
   CASE WHEN {in_trigger} AND {is_column_type} THEN c.reltype END AS row_type,
   -- Whether prepare.sql may have something to do.
-  CASE WHEN c.published_as = 0 THEN is_empty AND c.kind = 'TABLE'
-       ELSE c.kind <> 'TABLE' OR columns.any_computed OR c.relreplident = 'n' OR (c.relreplident = 'f') = (indexes.key IS NOT NULL) END AS unprepared
+  CASE
+    WHEN c.published_as = 0 THEN is_empty AND c.kind = 'TABLE'
+    ELSE c.kind <> 'TABLE' OR columns.any_computed OR c.relreplident = 'n'
+      OR (c.relreplident = 'f') = (indexes.key IS NOT NULL) END AS unprepared
 FROM unnest({among}) id
 LEFT JOIN LATERAL (
-  SELECT c.xmin, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
-         {kind} AS kind, {published_as} AS published_as
-  FROM pg_class c WHERE c.oid = id AND (NOT {thorough} OR NOT {in_trigger} OR {has_latest_name})
-  ORDER BY {thorough} AND NOT {is_own_row} LIMIT 1) c ON true,
-LATERAL (SELECT c.kind <> 'NOT_REPLICATED', CASE WHEN id = ANY ({locked_exclusively}) THEN pg_relation_size(id) = 0 ELSE false END OFFSET 0)
-  facts(described, is_empty),
-LATERAL (
-  SELECT json_agg(json_build_array(
-           attnum, attname, atttypid::int4, atttypmod,
-           CASE WHEN {thorough} THEN {column} ->> 'type' ELSE format_type(atttypid, atttypmod) END,
-           CASE WHEN attcollation >= 16384 THEN attcollation::int4 ELSE 0 END,
-           CASE WHEN carried THEN 'WAL' WHEN attgenerated = 's' THEN 'STORED' ELSE 'VIRTUAL' END,
-           CASE WHEN {thorough} AND NOT carried THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) END,
-           CASE WHEN {thorough} AND NOT carried THEN ({locale}) END,
-           CASE WHEN {thorough} AND NOT carried THEN (
-             SELECT ({own_functions}) FROM (SELECT adbin::text FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) parsed(tree)) END,
-           CASE WHEN atthasmissing AND own THEN array_to_string(attmissingval, '') END)) AS list,
-         -- VACUUM FULL updates a column that has a missing value. Its default stays, which any change of type makes anew.
-         bit_xor(hashint8extended(attnum::int8 << 32 | coalesce(
-           CASE WHEN atthasdef THEN (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) END, xmin::text::int8), 0)) AS version,
-         bool_or(own) AS own, bool_or(NOT carried) AS any_computed,
-         -- Numbers, text, times, bytea, uuid, json, inet and the commonest arrays, in the default collation.
-         bool_and(attgenerated = '' AND attcollation IN (0, 100) AND atttypid = ANY (
-           '{16,17,20,21,23,25,26,114,700,701,869,1007,1009,1015,1016,1042,1043,1082,1083,1114,1184,1186,1700,2950,2951,3802}')) AS common,
-         -- The catalog already has the types of the columns that the transaction did not touch.
-         CASE WHEN {thorough} THEN array_agg(atttypid) FILTER (WHERE atttypid >= 16384 AND (own OR NOT {in_trigger}))
-           || array_agg(attcollation) FILTER (WHERE attcollation >= 16384 AND (own OR NOT {in_trigger})) END AS types
-  FROM (SELECT DISTINCT ON (attnum) xmin, age(xmin) BETWEEN -100000000 AND 0 AS own, {is_in_wal} AS carried, attnum, attname, atttypid, atttypmod,
-               attcollation, attgenerated, attisdropped, atthasdef, atthasmissing, attmissingval,
-               -- Printing a value of a row type locks the table that it belongs to. If that is taken, this table is closed instead.
-               CASE WHEN {in_trigger} AND atttypid >= 16384 AND atthasmissing THEN set_config('lock_timeout', '1ms', true) END
-        FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND described ORDER BY attnum, {thorough} AND NOT {is_own_row}) attribute
-  WHERE NOT attisdropped) columns,
-LATERAL (
-  SELECT (array_agg((
-           SELECT json_agg(json_build_array(
-             indkey[i],
-             CASE WHEN {thorough} AND indclass[i] >= 16384
-                  THEN (SELECT (SELECT nspname FROM pg_namespace WHERE oid = opcnamespace) FROM pg_opclass WHERE oid = indclass[i])
-                  ELSE 'pg_catalog' END,
-             CASE WHEN {thorough} THEN (
-               WITH RECURSIVE below(oid, depth) AS (
-                 SELECT atttypid, 0 FROM pg_attribute WHERE attrelid = id AND attnum = indkey[i]
-                 UNION ALL SELECT (SELECT typbasetype FROM pg_type WHERE oid = below.oid LIMIT 1), depth + 1 FROM below WHERE oid <> 0)
-               -- A domain's base type as the replica has it, which may be text.
-               SELECT CASE depth WHEN 0 THEN '' ELSE {column} ->> 'type' END
-               FROM (SELECT depth, 0 AS attnum, '' AS attname, oid AS atttypid, -1 AS atttypmod, 0::oid AS attcollation
-                     FROM below WHERE oid <> 0 ORDER BY depth DESC LIMIT 1) base) ELSE '' END))
+    SELECT c.xmin, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
+      {kind} AS kind, {published_as} AS published_as
+    FROM pg_class c WHERE c.oid = id AND (NOT {thorough} OR NOT {in_trigger} OR {has_latest_name})
+    ORDER BY {thorough} AND NOT {is_own_row} LIMIT 1) c ON true,
+  LATERAL (
+    SELECT c.kind <> 'NOT_REPLICATED',
+      CASE WHEN id = ANY ({locked_exclusively}) THEN pg_relation_size(id) = 0 ELSE false END
+    OFFSET 0) facts(described, is_empty),
+  LATERAL (
+    SELECT json_agg(
+        json_build_array(
+          attnum, attname, atttypid::int4, atttypmod,
+          CASE WHEN {thorough} THEN {column} ->> 'type' ELSE format_type(atttypid, atttypmod) END,
+          CASE WHEN attcollation >= 16384 THEN attcollation::int4 ELSE 0 END,
+          CASE WHEN carried THEN 'WAL' WHEN attgenerated = 's' THEN 'STORED' ELSE 'VIRTUAL' END,
+          CASE
+            WHEN {thorough}
+              AND NOT carried THEN (
+                SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) END,
+          CASE WHEN {thorough} AND NOT carried THEN ({locale}) END,
+          CASE
+            WHEN {thorough}
+              AND NOT carried THEN (
+                SELECT ({own_functions})
+                FROM (
+                  SELECT adbin::text FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) parsed(tree)) END,
+          CASE WHEN atthasmissing AND own THEN array_to_string(attmissingval, '') END)) AS list,
+      -- VACUUM FULL updates a column that has a missing value. Its default stays, which any change of type makes anew.
+      bit_xor(
+        hashint8extended(
+          attnum::int8 << 32 | coalesce(
+            CASE
+              WHEN atthasdef THEN (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) END,
+            xmin::text::int8),
+          0)) AS version,
+      bool_or(own) AS own, bool_or(NOT carried) AS any_computed,
+      -- Numbers, text, times, bytea, uuid, json, inet and the commonest arrays, in the default collation.
+      bool_and(
+        attgenerated = '' AND attcollation IN (0, 100)
+          AND atttypid = ANY (
+            '{16,17,20,21,23,25,26,114,700,701,869,1007,1009,1015,1016,
+              1042,1043,1082,1083,1114,1184,1186,1700,2950,2951,3802}')) AS common,
+      -- The catalog already has the types of the columns that the transaction did not touch.
+      CASE
+        WHEN {thorough} THEN array_agg(atttypid) FILTER (WHERE atttypid >= 16384 AND (own OR NOT {in_trigger}))
+          || array_agg(attcollation) FILTER (WHERE attcollation >= 16384 AND (own OR NOT {in_trigger})) END AS types
+    FROM (
+      SELECT DISTINCT ON (attnum) xmin, age(xmin) BETWEEN -100000000 AND 0 AS own, {is_in_wal} AS carried, attnum,
+        attname, atttypid, atttypmod,
+        attcollation, attgenerated, attisdropped, atthasdef, atthasmissing, attmissingval,
+        -- Printing a value of a row type locks the table that it belongs to. If that is taken, this table is closed
+        -- instead.
+        CASE WHEN {in_trigger} AND atttypid >= 16384 AND atthasmissing THEN set_config('lock_timeout', '1ms', true) END
+      FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND described
+      ORDER BY attnum, {thorough} AND NOT {is_own_row}) attribute
+    WHERE NOT attisdropped) columns,
+  LATERAL (
+    SELECT (
+        array_agg(
+          (SELECT json_agg(
+             json_build_array(
+               indkey[i],
+               CASE
+                 WHEN {thorough}
+                   AND indclass[i] >= 16384 THEN (
+                     SELECT (SELECT nspname FROM pg_namespace WHERE oid = opcnamespace) FROM pg_opclass
+                     WHERE oid = indclass[i])
+                 ELSE 'pg_catalog' END,
+               CASE
+                 WHEN {thorough} THEN (
+                   WITH RECURSIVE below(oid, depth) AS (
+                     SELECT atttypid, 0 FROM pg_attribute WHERE attrelid = id AND attnum = indkey[i]
+                     UNION ALL SELECT (SELECT typbasetype FROM pg_type WHERE oid = below.oid LIMIT 1), depth + 1
+                     FROM below WHERE oid <> 0
+                   )
+                   -- A domain's base type as the replica has it, which may be text.
+                   SELECT CASE depth WHEN 0 THEN '' ELSE {column} ->> 'type' END
+                   FROM (
+                     SELECT depth, 0 AS attnum, '' AS attname, oid AS atttypid, -1 AS atttypmod, 0::oid AS attcollation
+                     FROM below WHERE oid <> 0 ORDER BY depth DESC LIMIT 1) base)
+                 ELSE '' END))
            FROM generate_series(0, indnkeyatts - 1) i)) FILTER (WHERE is_key))[1] AS key,
-         bool_and(16384 > ALL (indclass::oid[])) FILTER (WHERE is_key) AS common,
-         array_remove(array_agg(substr(pg_get_indexdef(indexrelid), 1 + length(format('CREATE %sINDEX %I ON %s USING ',
-           CASE WHEN indisunique THEN 'UNIQUE ' END, (parse_ident(indexrelid::regclass::text))[2], id::regclass)))) FILTER (WHERE NOT is_key), NULL) AS others
-  FROM (SELECT indexrelid, indisunique, indkey, indclass, indnkeyatts,
-               indimmediate AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
-                 AND NOT ({thorough} AND {is_on_composite}) AS is_key
-        FROM pg_index WHERE indrelid = id AND indisvalid AND indislive AND c.kind = 'TABLE'
-          AND indexrelid::regclass::text <> indexrelid::text ORDER BY indexrelid) index) indexes
+      bool_and(16384 > ALL (indclass::oid[])) FILTER (WHERE is_key) AS common,
+      array_remove(
+        array_agg(
+          substr(
+            pg_get_indexdef(indexrelid),
+            1 + length(
+              format(
+                'CREATE %sINDEX %I ON %s USING ',
+                CASE WHEN indisunique THEN 'UNIQUE ' END, (parse_ident(indexrelid::regclass::text))[2],
+                id::regclass)))) FILTER (WHERE NOT is_key),
+        NULL) AS others
+    FROM (
+      SELECT indexrelid, indisunique, indkey, indclass, indnkeyatts,
+        indimmediate AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
+          AND NOT ({thorough} AND {is_on_composite}) AS is_key
+      FROM pg_index
+      WHERE indrelid = id AND indisvalid AND indislive AND c.kind = 'TABLE'
+        AND indexrelid::regclass::text <> indexrelid::text
+      ORDER BY indexrelid) index) indexes

@@ -1,5 +1,7 @@
 -- For a row c of pg_class: whether it is a table of the user's own that "include" and "exclude" select.
 (c.relkind IN ('r', 'p', 'f') AND c.relpersistence <> 't' AND c.relrewrite = 0
- AND NOT c.relnamespace::regnamespace::text ^@ 'pg_' AND c.relnamespace::regnamespace::text <> 'information_schema'
- AND (SELECT true FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e' LIMIT 1) IS NULL
- AND {is_selected})
+   AND NOT c.relnamespace::regnamespace::text ^@ 'pg_' AND c.relnamespace::regnamespace::text <> 'information_schema'
+   AND (
+     SELECT true FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'
+     LIMIT 1) IS NULL
+   AND {is_selected})

@@ -1,4 +1,5 @@
--- Lets {role} replicate this database. Run it there as a superuser, or as the administrator of a hosted service; it may be run again.
+-- Lets {role} replicate this database. Run it there as a superuser, or as the administrator of a hosted service; it may
+-- be run again.
 BEGIN;
 SET LOCAL search_path = pg_catalog, pg_temp;
 SET LOCAL standard_conforming_strings = on;
@@ -23,8 +24,10 @@ BEGIN
   IF objects_schema COLLATE "C" !~ '^tidemark_[0-9a-f]{12}_[0-9]{1,9}$' THEN
     RAISE 'that is not a name of Tidemark''s' USING ERRCODE = '42501';
   END IF;
-  removal := concat(format('DROP SCHEMA IF EXISTS %I CASCADE;', objects_schema),
-    (SELECT string_agg(format('DROP PUBLICATION %I;', pubname), ' ') FROM pg_publication WHERE pubname ~ ('^' || objects_schema || '(_[0-9]+)?$')));
+  removal := concat(
+    format('DROP SCHEMA IF EXISTS %I CASCADE;', objects_schema),
+    (SELECT string_agg(format('DROP PUBLICATION %I;', pubname), ' ') FROM pg_publication
+     WHERE pubname ~ ('^' || objects_schema || '(_[0-9]+)?$')));
   {silence_triggers}
   EXECUTE removal;
 END $delegated$;

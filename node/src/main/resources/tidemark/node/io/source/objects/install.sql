@@ -13,7 +13,8 @@ GRANT USAGE ON SCHEMA {name} TO PUBLIC;
 -- id of the top-level transaction. The message's prefix is a signature that is valid for this transaction alone (see
 -- MessageSignature). A message that cannot be converted to UTF-8 is written as "savepoint Unconverted hex", where hex
 -- encodes "kind json".
-CREATE FUNCTION {name}.write_message(int8, text, json) RETURNS pg_lsn LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+CREATE FUNCTION {name}.write_message(int8, text, json) RETURNS pg_lsn
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
   secret bytea := convert_to({name}.secret(), 'UTF8');
   payload bytea := convert_to(format('%s %s %s', $1, $2, $3), 'SQL_ASCII'); -- Not converted yet.
@@ -24,13 +25,15 @@ BEGIN
       payload := convert(payload, getdatabaseencoding(), 'UTF8');
     EXCEPTION WHEN untranslatable_character OR character_not_in_repertoire THEN
       -- The user's command must not fail for that. Capture converts what it can; see RowTranscoder.
-      payload := convert_to(format('%s Unconverted %s', $1, encode(convert_to(format('%s %s', $2, $3), 'SQL_ASCII'), 'hex')), 'UTF8');
+      payload := convert_to(
+        format('%s Unconverted %s', $1, encode(convert_to(format('%s %s', $2, $3), 'SQL_ASCII'), 'hex')), 'UTF8');
     END;
   END IF;
   IF secret IS NULL THEN
     RETURN pg_logical_emit_message(true, '{name}_unsigned', ''); -- Capture must not go on as if nothing had changed.
   END IF;
-  PERFORM pg_logical_emit_message(true, '{name}_' || encode(sha256(secret || sha256(secret || xid || payload)), 'hex'), payload);
+  PERFORM pg_logical_emit_message(
+    true, '{name}_' || encode(sha256(secret || sha256(secret || xid || payload)), 'hex'), payload);
   -- Logical decoding orders a message by where it ends, and a row by where it begins. If the next record is a row of
   -- another savepoint, the two tie and can change places. This empty message takes the real message's place in that
   -- tie.
@@ -38,7 +41,8 @@ BEGIN
 END $body$;
 
 -- The same for a caller that does not know its savepoint, which is the highest transaction id that it has locked.
-CREATE FUNCTION {name}.announce(text, json) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+CREATE FUNCTION {name}.announce(text, json) RETURNS pg_lsn
+  LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
   PERFORM pg_logical_emit_message(true, '{name}', ''); -- Gives the savepoint a transaction id.
   RETURN {name}.write_message(
@@ -46,16 +50,17 @@ BEGIN
      WHERE pid = pg_backend_pid() AND locktype = 'transactionid' AND mode = 'ExclusiveLock'), $1, $2);
 END $body$;
 
--- The selection of tables -----------------------------------------------------------------------------------------------
+-- The selection of tables ---------------------------------------------------------------------------------------------
 
 CREATE FUNCTION {name}.is_selected(oid) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
 CREATE FUNCTION {name}.selects_everything() RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
 CREATE FUNCTION {name}.select_tables(text[], text[]) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS {select_tables};
 
--- Publishing ------------------------------------------------------------------------------------------------------------
+-- Publishing ----------------------------------------------------------------------------------------------------------
 
--- While Tidemark's own DDL runs, a setting has this value, and Tidemark's triggers return at once. No user can compute it.
+-- While Tidemark's own DDL runs, a setting has this value, and Tidemark's triggers return at once. No user can compute
+-- it.
 CREATE FUNCTION {name}.own_ddl_marker() RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
   RETURN encode(sha256(convert_to(concat(pg_current_xact_id(), ' own DDL ', {name}.secret()), 'UTF8')), 'hex');
@@ -69,14 +74,21 @@ BEGIN
   RETURN coalesce(current_setting('{name}.own_ddl', true) = {name}.own_ddl_marker(), false);
 END $body$;
 
-CREATE FUNCTION {name}.run_own_ddl(text, boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {run_own_ddl};
+CREATE FUNCTION {name}.run_own_ddl(text, boolean) RETURNS void
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {run_own_ddl};
 
 -- The replica identity that a table had before Tidemark changed it, or NULL; see set-identity.sql.
-CREATE FUNCTION {name}.identity_note(oid) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $body$
+CREATE FUNCTION {name}.identity_note(oid) RETURNS text
+  LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
-  RETURN (SELECT substring(description FROM '^Before Tidemark, the replica identity of this table was (DEFAULT|NOTHING|USING INDEX .+)$') FROM pg_description
-          WHERE classoid = 'pg_type'::regclass AND objoid = (SELECT typarray FROM pg_type WHERE oid = (SELECT reltype FROM pg_class WHERE oid = $1 LIMIT 1) LIMIT 1)
-          LIMIT 1);
+  RETURN (
+    SELECT substring(
+      description FROM '^Before Tidemark, the replica identity of this table was (DEFAULT|NOTHING|USING INDEX .+)$')
+    FROM pg_description
+    WHERE classoid = 'pg_type'::regclass
+      AND objoid = (
+        SELECT typarray FROM pg_type WHERE oid = (SELECT reltype FROM pg_class WHERE oid = $1 LIMIT 1) LIMIT 1)
+    LIMIT 1);
 END $body$;
 
 CREATE FUNCTION {name}.lock_briefly(oid, text) RETURNS void LANGUAGE plpgsql
@@ -84,26 +96,40 @@ CREATE FUNCTION {name}.lock_briefly(oid, text) RETURNS void LANGUAGE plpgsql
 -- The table's lock is not enough: an open GRANT holds its row in pg_class, and takes no lock on it.
 CREATE FUNCTION {name}.set_identity(oid, text, text, boolean) RETURNS void LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp SET lock_timeout = '5ms' AS {set_identity};
-CREATE FUNCTION {name}.restore_identity(oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {restore_identity};
-CREATE FUNCTION {name}.unpublish(oid, boolean DEFAULT false, boolean DEFAULT true) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
-CREATE FUNCTION {name}.prepare(oid, boolean, boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {prepare};
-CREATE FUNCTION {name}.suspend_publishing(oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {suspend_publishing};
-CREATE FUNCTION {name}.resume_publishing() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {resume_publishing};
-CREATE FUNCTION {name}.withdraw() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER {settings} SET lock_timeout = '200ms' AS {withdraw};
+CREATE FUNCTION {name}.restore_identity(oid) RETURNS void
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {restore_identity};
+CREATE FUNCTION {name}.unpublish(oid, boolean DEFAULT false, boolean DEFAULT true) RETURNS void
+  LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
+CREATE FUNCTION {name}.prepare(oid, boolean, boolean) RETURNS void
+  LANGUAGE plpgsql SECURITY DEFINER {settings} AS {prepare};
+CREATE FUNCTION {name}.suspend_publishing(oid) RETURNS void
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {suspend_publishing};
+CREATE FUNCTION {name}.resume_publishing() RETURNS void
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {resume_publishing};
+CREATE FUNCTION {name}.withdraw() RETURNS boolean
+  LANGUAGE plpgsql SECURITY DEFINER {settings} SET lock_timeout = '200ms' AS {withdraw};
 
 -- Lets the calling role copy the table $1.
 CREATE FUNCTION {name}.grant_reading(oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS $body$
 BEGIN
-  PERFORM {name}.run_own_ddl(format('GRANT USAGE ON SCHEMA %1$s TO %3$I; GRANT SELECT ON %2$s TO %3$I', relnamespace::regnamespace, oid::regclass, session_user), true)
-  FROM pg_class c WHERE oid = $1 AND {kind} = 'TABLE'
-    AND NOT (has_table_privilege(session_user, oid, 'SELECT') AND has_schema_privilege(session_user, relnamespace, 'USAGE'));
+  PERFORM {name}.run_own_ddl(
+    format(
+      'GRANT USAGE ON SCHEMA %1$s TO %3$I; GRANT SELECT ON %2$s TO %3$I', relnamespace::regnamespace, oid::regclass,
+      session_user),
+    true)
+  FROM pg_class c
+  WHERE oid = $1 AND {kind} = 'TABLE'
+    AND NOT (
+      has_table_privilege(session_user, oid, 'SELECT') AND has_schema_privilege(session_user, relnamespace, 'USAGE'));
 END $body$;
 
--- The event triggers ----------------------------------------------------------------------------------------------------
+-- The event triggers --------------------------------------------------------------------------------------------------
 
-CREATE FUNCTION {name}.not_yet_reported(oid[]) RETURNS oid[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {not_yet_reported};
+CREATE FUNCTION {name}.not_yet_reported(oid[]) RETURNS oid[]
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {not_yet_reported};
 
-CREATE FUNCTION {name}.report_objects(text, text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {report_objects};
+CREATE FUNCTION {name}.report_objects(text, text) RETURNS void
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {report_objects};
 
 CREATE FUNCTION {name}.describe_common(oid[], oid[], {described}) LANGUAGE plpgsql AS {describe_common};
 CREATE FUNCTION {name}.describe_thoroughly(oid[], oid[], {described}) LANGUAGE plpgsql AS {describe_thoroughly};
@@ -116,14 +142,16 @@ CREATE FUNCTION {name}.after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURI
 CREATE FUNCTION {name}.examine_command(name[], text, text, text) RETURNS void LANGUAGE plpgsql
   {settings} AS {before_ddl};
 -- It runs under the user's search path, so every name in it is qualified. Most commands need no closer look.
-CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET client_min_messages = error AS $body$
+CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger
+  LANGUAGE plpgsql SECURITY DEFINER SET client_min_messages = error AS $body$
 DECLARE
   context pg_catalog.text;
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF pg_catalog.lower(pg_catalog.concat(context, pg_catalog.current_query()) COLLATE pg_catalog."C")
       OPERATOR(pg_catalog.~~) ANY (ARRAY['%unlogged%', '%expression%', '%concurrently%', '%sql function "%']) THEN
-    PERFORM {name}.examine_command(pg_catalog.current_schemas(true), tg_tag, context, pg_catalog.current_setting('lock_timeout'));
+    PERFORM {name}.examine_command(
+      pg_catalog.current_schemas(true), tg_tag, context, pg_catalog.current_setting('lock_timeout'));
   END IF;
 END $body$;
 
@@ -135,12 +163,16 @@ DECLARE
   publication name;
 BEGIN
   FOREACH publication IN ARRAY {publication_names} LOOP
-    EXECUTE pg_catalog.concat('CREATE PUBLICATION ', publication,
-      CASE WHEN pg_catalog.current_setting('server_version_num')::int >= 180000 THEN ' WITH (publish_generated_columns = stored)' END);
+    EXECUTE pg_catalog.concat(
+      'CREATE PUBLICATION ', publication,
+      CASE
+        WHEN pg_catalog.current_setting('server_version_num')::int >= 180000
+          THEN ' WITH (publish_generated_columns = stored)' END);
   END LOOP;
 END $publications$;
 
-CREATE EVENT TRIGGER {name}_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'DROP INDEX') EXECUTE FUNCTION {name}.before_ddl();
+CREATE EVENT TRIGGER {name}_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'DROP INDEX')
+  EXECUTE FUNCTION {name}.before_ddl();
 CREATE EVENT TRIGGER {name}_drop ON sql_drop EXECUTE FUNCTION {name}.after_ddl();
 CREATE EVENT TRIGGER {name}_end ON ddl_command_end EXECUTE FUNCTION {name}.after_ddl();
 ALTER EVENT TRIGGER {name}_start ENABLE ALWAYS;

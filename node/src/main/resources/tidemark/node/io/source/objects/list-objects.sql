@@ -1,17 +1,18 @@
 -- Tidemark's installation of this name on the source: the comment on its schema, whether its slot is being read, and a
 -- list of all its objects.
 SELECT coalesce(obj_description(n.oid, 'pg_namespace'), ''),
-       EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = name AND active)
-         OR EXISTS (SELECT FROM pg_stat_replication WHERE application_name = 'tidemark physical ' || name),
-       ARRAY(
-         SELECT 'replication slot ' || slot_name FROM pg_replication_slots WHERE slot_name = name
-         UNION ALL SELECT 'publication ' || pubname FROM pg_publication WHERE (pubname || '_') ^@ (name || '_')
-         UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid
-                   WHERE pronamespace = n.oid
-         UNION ALL SELECT 'function ' || oid::regproc FROM pg_proc WHERE pronamespace = n.oid
-         UNION ALL SELECT 'materialized view ' || oid::regclass FROM pg_class WHERE relnamespace = n.oid AND relkind = 'm'
-         UNION ALL SELECT 'schema ' || nspname WHERE n.oid IS NOT NULL
-         UNION ALL SELECT 'the replica identity that was given to table ' || c.oid::regclass
-                   FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid JOIN pg_type y ON y.oid = reltype
-                   WHERE (pubname || '_') ^@ (name || '_') AND obj_description(typarray, 'pg_type') ^@ 'Before Tidemark, ')
+  EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = name AND active)
+    OR EXISTS (SELECT FROM pg_stat_replication WHERE application_name = 'tidemark physical ' || name),
+  ARRAY(
+    SELECT 'replication slot ' || slot_name FROM pg_replication_slots WHERE slot_name = name
+    UNION ALL SELECT 'publication ' || pubname FROM pg_publication WHERE (pubname || '_') ^@ (name || '_')
+    UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid
+    WHERE pronamespace = n.oid
+    UNION ALL SELECT 'function ' || oid::regproc FROM pg_proc WHERE pronamespace = n.oid
+    UNION ALL SELECT 'materialized view ' || oid::regclass FROM pg_class WHERE relnamespace = n.oid AND relkind = 'm'
+    UNION ALL SELECT 'schema ' || nspname WHERE n.oid IS NOT NULL
+    UNION ALL SELECT 'the replica identity that was given to table ' || c.oid::regclass
+    FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
+    JOIN pg_type y ON y.oid = reltype
+    WHERE (pubname || '_') ^@ (name || '_') AND obj_description(typarray, 'pg_type') ^@ 'Before Tidemark, ')
 FROM (SELECT ?::name) given(name) LEFT JOIN pg_namespace n ON nspname = name

@@ -12,7 +12,9 @@ BEGIN
       PERFORM pg_sleep(0.005);
     END;
   END LOOP;
-  IF EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE relation = $1 AND datid = database AND usesysid IS NULL) THEN
+  IF EXISTS (
+    SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+    WHERE relation = $1 AND datid = database AND usesysid IS NULL) THEN
     BEGIN
       -- Autovacuum cancels itself only for a session that has waited for deadlock_timeout.
       PERFORM set_config('lock_timeout', '5s', true);
@@ -23,10 +25,12 @@ BEGIN
     END;
   END IF;
   -- A transaction that is idle or old would outlast the wait, and those behind it would have waited for nothing.
-  IF EXISTS (SELECT FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
-             WHERE relation = $1 AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND pid IS DISTINCT FROM pg_backend_pid()
-               AND ($2 = 'ACCESS EXCLUSIVE' OR mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'))
-               AND (pid IS NULL OR xact_start < clock_timestamp() - interval '200 ms')) THEN
+  IF EXISTS (
+    SELECT FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
+    WHERE relation = $1 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+      AND pid IS DISTINCT FROM pg_backend_pid()
+      AND ($2 = 'ACCESS EXCLUSIVE' OR mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'))
+      AND (pid IS NULL OR xact_start < clock_timestamp() - interval '200 ms')) THEN
     lock := lock || ' NOWAIT';
   END IF;
   PERFORM set_config('lock_timeout', '200ms', true);

@@ -7,12 +7,16 @@ DECLARE
   changed oid[];
   versions jsonb;
 BEGIN
-  SELECT array_agg(id) FILTER (WHERE version IS NULL OR version::text IS DISTINCT FROM reported ->> id::text), jsonb_object_agg(id, version)
+  SELECT array_agg(id) FILTER (WHERE version IS NULL OR version::text IS DISTINCT FROM reported ->> id::text),
+    jsonb_object_agg(id, version)
   INTO changed, versions
-  FROM unnest($1) id LEFT JOIN LATERAL (
+  FROM unnest($1) id
+  LEFT JOIN LATERAL (
     SELECT relkind IN ('r', 'p', 'f') AND relpersistence <> 't' AND relrewrite = 0 AS is_table,
-           -- An old snapshot does not see all that the transaction has changed: it may have deleted a newer row.
-           CASE WHEN relkind IN ('r', 'p', 'f') AND current_setting('transaction_isolation') = 'read committed' THEN {version} END AS version
+      -- An old snapshot does not see all that the transaction has changed: it may have deleted a newer row.
+      CASE
+        WHEN relkind IN ('r', 'p', 'f') AND current_setting('transaction_isolation') = 'read committed'
+          THEN {version} END AS version
     FROM pg_class c WHERE c.oid = id ORDER BY NOT {is_own_row} LIMIT 1) seen ON true
   WHERE coalesce(is_table, (pg_identify_object('pg_class'::regclass, id, 0)).type IN ('table', 'foreign table'))
     -- An old snapshot may still see a table that this transaction has dropped. In the latest catalog it has no name.

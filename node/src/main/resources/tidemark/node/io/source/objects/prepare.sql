@@ -1,6 +1,7 @@
--- Keeps the table $1 updatable while it is published, by giving it a replica identity or else unpublishing it. With $2 it
--- also publishes the table if it is to be replicated. $3 says that this is Tidemark's own transaction, which may wait a
--- little and may fail. In a user's, whatever cannot be done at once is left for later, and the table is closed until then.
+-- Keeps the table $1 updatable while it is published, by giving it a replica identity or else unpublishing it. With $2
+-- it also publishes the table if it is to be replicated. $3 says that this is Tidemark's own transaction, which may
+-- wait a little and may fail. In a user's, whatever cannot be done at once is left for later, and the table is closed
+-- until then.
 DECLARE
   t record;
   known boolean;
@@ -8,8 +9,9 @@ DECLARE
   wanted boolean;
   first int;
 BEGIN
-  SELECT c.relkind, c.relpersistence, c.relreplident, {kind} = 'TABLE' AS selected, {published_as} <> 0 AS published, identity.*,
-         age(c.xmin) BETWEEN -100000000 AND 0 AS own, {name}.identity_note(c.oid) AS note
+  SELECT c.relkind, c.relpersistence, c.relreplident, {kind} = 'TABLE' AS selected, {published_as} <> 0 AS published,
+    identity.*,
+    age(c.xmin) BETWEEN -100000000 AND 0 AS own, {name}.identity_note(c.oid) AS note
   INTO t FROM pg_class c, LATERAL ({identity}) identity WHERE c.oid = $1 ORDER BY NOT {is_own_row} LIMIT 1;
   known := FOUND;
   IF t.relkind <> 'r' OR t.relpersistence <> 'p' THEN
@@ -21,8 +23,9 @@ BEGIN
     -- An old snapshot may not show whether the table is published or has a key. This function reads the latest catalog.
     IF t.published AND NOT t.publishable THEN
       PERFORM {name}.unpublish($1);
-    ELSIF coalesce(t.selected OR t.published, {name}.selects_everything() OR NOT known) AND pg_get_replica_identity_index($1) IS NULL
-        AND (t.own AND t.relreplident = 'f') IS NOT TRUE AND t.has_virtual_column IS NOT TRUE THEN
+    ELSIF coalesce(t.selected OR t.published, {name}.selects_everything() OR NOT known)
+      AND pg_get_replica_identity_index($1) IS NULL
+      AND (t.own AND t.relreplident = 'f') IS NOT TRUE AND t.has_virtual_column IS NOT TRUE THEN
       PERFORM {name}.set_identity($1, 'FULL', coalesce(t.note, 'DEFAULT'), false);
     END IF;
     RETURN;
@@ -40,9 +43,14 @@ BEGIN
       PERFORM {name}.restore_identity($1);
     END IF;
   ELSIF (t.published OR wanted) AND NOT t.identified THEN
-    PERFORM {name}.set_identity($1, CASE WHEN t.has_primary_key THEN 'DEFAULT' ELSE 'FULL' END,
-      coalesce(t.note, (SELECT 'USING INDEX ' || relname FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = $1 AND indisreplident LIMIT 1),
-               CASE t.relreplident WHEN 'n' THEN 'NOTHING' ELSE 'DEFAULT' END), $3);
+    PERFORM {name}.set_identity(
+      $1, CASE WHEN t.has_primary_key THEN 'DEFAULT' ELSE 'FULL' END,
+      coalesce(
+        t.note,
+        (SELECT 'USING INDEX ' || relname FROM pg_index JOIN pg_class ON oid = indexrelid
+         WHERE indrelid = $1 AND indisreplident LIMIT 1),
+        CASE t.relreplident WHEN 'n' THEN 'NOTHING' ELSE 'DEFAULT' END),
+      $3);
   END IF;
   IF t.published OR NOT wanted THEN
     RETURN;
@@ -50,21 +58,29 @@ BEGIN
 
   IF $3 THEN
     PERFORM {name}.lock_briefly($1, 'SHARE UPDATE EXCLUSIVE');
-    IF EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND (classid, objid, objsubid) = ({request_lock}, $1, 2)) THEN
+    IF EXISTS (
+      SELECT FROM pg_locks WHERE locktype = 'advisory' AND (classid, objid, objsubid) = ({request_lock}, $1, 2)) THEN
       RAISE 'the table''s replica identity index is being dropped' USING ERRCODE = '55P03';
-    ELSIF (SELECT identity.identified AND identity.publishable FROM pg_class c, LATERAL ({identity}) identity WHERE c.oid = $1) IS NOT TRUE THEN
+    ELSIF (
+      SELECT identity.identified AND identity.publishable FROM pg_class c, LATERAL ({identity}) identity
+      WHERE c.oid = $1) IS NOT TRUE THEN
       -- What was read above was read without the lock.
       RAISE 'the table was altered while it was being published' USING ERRCODE = '55P03';
     END IF;
     PERFORM {name}.unpublish($1, true); -- Someone may have given its entry a row filter or a column list.
   END IF;
-  -- ALTER PUBLICATION locks the publication until the transaction ends, so users' transactions each take one that is free.
+  -- ALTER PUBLICATION locks the publication until the transaction ends, so users' transactions each take one that is
+  -- free.
   first := pg_current_xact_id()::text::int8 % ({publications} - 1);
   FOR attempt IN CASE WHEN $3 THEN 0 ELSE 1 END .. {publications} - 1 LOOP
     BEGIN
       PERFORM set_config('lock_timeout', '1ms', true);
-      PERFORM {name}.run_own_ddl(format('ALTER PUBLICATION %I ADD TABLE ONLY %s',
-        concat('{name}', CASE WHEN attempt > 0 THEN '_' || 1 + (first + attempt) % ({publications} - 1) END), $1::regclass), $3);
+      PERFORM {name}.run_own_ddl(
+        format(
+          'ALTER PUBLICATION %I ADD TABLE ONLY %s',
+          concat('{name}', CASE WHEN attempt > 0 THEN '_' || 1 + (first + attempt) % ({publications} - 1) END),
+          $1::regclass),
+        $3);
       RETURN;
     EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
       NULL;

@@ -1,5 +1,5 @@
--- The JSON of a SchemaChange.Ddl, from Tidemark's own connection. The parameters are the origin, the relations, and the types
--- to compare beyond those of the relations' columns.
+-- The JSON of a SchemaChange.Ddl, from Tidemark's own connection. The parameters are the origin, the relations, and the
+-- types to compare beyond those of the relations' columns.
 WITH given AS (SELECT ?::text AS origin, ?::int4[]::oid[] AS relations, ?::int4[]::oid[] AS types),
 relation_states AS MATERIALIZED ({describe})
 SELECT json_build_object(

@@ -6,7 +6,8 @@ DECLARE
   new_entry int8;
 BEGIN
   FOR id, entry, proof IN
-    SELECT matched[1], matched[2], matched[3] FROM regexp_matches(current_setting('{name}.suspended'), '(\d+) (\d+) (\w*),', 'g') matched
+  SELECT matched[1], matched[2], matched[3]
+  FROM regexp_matches(current_setting('{name}.suspended'), '(\d+) (\d+) (\w*),', 'g') matched
   LOOP
     new_entry := 0;
     IF proof = ({write_proof}) THEN
@@ -14,9 +15,12 @@ BEGIN
       new_entry := (SELECT {published_as} FROM pg_class c WHERE c.oid = id LIMIT 1);
     END IF;
     IF new_entry NOT IN (0, entry) THEN
-      PERFORM {name}.announce('Republished', json_build_object('table', id::int4, 'from', entry, 'to', new_entry, 'transaction', {transaction}));
+      PERFORM {name}.announce(
+        'Republished',
+        json_build_object('table', id::int4, 'from', entry, 'to', new_entry, 'transaction', {transaction}));
     ELSIF (SELECT {published_as} FROM pg_class c WHERE c.oid = id LIMIT 1) = 0 THEN -- Anyone can write the setting.
-      PERFORM {name}.announce('Close', json_build_object('tables', ARRAY[id::int4], 'cause', 'UNPUBLISHED', 'detail', ''));
+      PERFORM {name}.announce(
+        'Close', json_build_object('tables', ARRAY[id::int4], 'cause', 'UNPUBLISHED', 'detail', ''));
     END IF;
   END LOOP;
   PERFORM set_config('{name}.suspended', '', true);

@@ -3,9 +3,11 @@
 DECLARE
   modes "char"[] := ARRAY(
     SELECT evtenabled FROM pg_event_trigger
-    WHERE evtname !~ '^tidemark_[0-9a-f]{12}_' AND evtenabled <> 'D' AND evtevent IN ('ddl_command_start', 'ddl_command_end', 'sql_drop')
+    WHERE evtname !~ '^tidemark_[0-9a-f]{12}_' AND evtenabled <> 'D'
+      AND evtevent IN ('ddl_command_start', 'ddl_command_end', 'sql_drop')
       AND coalesce(evttags && '{ALTER TABLE,ALTER PUBLICATION,COMMENT,CREATE FUNCTION,DROP PUBLICATION}', true));
-  setting text := CASE WHEN current_setting('server_version_num')::int >= 170000 THEN 'event_triggers' ELSE 'session_replication_role' END;
+  setting text := CASE
+    WHEN current_setting('server_version_num')::int >= 170000 THEN 'event_triggers' ELSE 'session_replication_role' END;
   silent text;
   earlier text;
   marker text := coalesce(current_setting('{name}.own_ddl', true), '');

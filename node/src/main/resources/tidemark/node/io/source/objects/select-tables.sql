@@ -6,8 +6,11 @@ BEGIN
   IF EXISTS (SELECT FROM pg_proc WHERE oid = '{name}.is_selected'::regproc AND prosrc = body) THEN
     RETURN false;
   END IF;
-  PERFORM {name}.run_own_ddl(format(
-    'CREATE OR REPLACE FUNCTION {name}.is_selected(oid) RETURNS boolean LANGUAGE sql STABLE AS %L;'
-    'CREATE OR REPLACE FUNCTION {name}.selects_everything() RETURNS boolean LANGUAGE sql STABLE AS %L', body, 'SELECT ' || everything), true);
+  PERFORM {name}.run_own_ddl(
+    format(
+      'CREATE OR REPLACE FUNCTION {name}.is_selected(oid) RETURNS boolean LANGUAGE sql STABLE AS %L;'
+      'CREATE OR REPLACE FUNCTION {name}.selects_everything() RETURNS boolean LANGUAGE sql STABLE AS %L',
+      body, 'SELECT ' || everything),
+    true);
   RETURN true;
 END

@@ -28,5 +28,6 @@ WHEN SQLSTATE 'TM004' OR object_not_in_prerequisite_state OR object_in_use THEN
   END IF;
   UPDATE pg_index SET indisreplident = false WHERE indrelid = $1 AND indisreplident;
   DELETE FROM pg_description WHERE (classoid, objoid) = ('pg_type'::regclass, ($1::regclass || '[]')::regtype);
-  INSERT INTO pg_description SELECT ($1::regclass || '[]')::regtype, 'pg_type'::regclass, 0, note WHERE note IS NOT NULL;
+  INSERT INTO pg_description SELECT ($1::regclass || '[]')::regtype, 'pg_type'::regclass, 0, note
+  WHERE note IS NOT NULL;
 END

@@ -1,4 +1,5 @@
--- Keeps the user's event triggers from firing in the rest of this transaction, as far as the role and the release allow.
+-- Keeps the user's event triggers from firing in the rest of this transaction, as far as the role and the release
+-- allow.
 DO $silence$
 BEGIN
   BEGIN
@@ -12,8 +13,12 @@ BEGIN
   EXCEPTION WHEN insufficient_privilege THEN
     NULL;
   END;
-  IF EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtname !~ '^tidemark_[0-9a-f]{12}_'
-             AND evtenabled IN ('A', CASE pg_catalog.current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END)) THEN
-    PERFORM pg_catalog.set_config('search_path', '"$user", public, pg_temp', true); -- What those triggers were probably written for.
+  IF EXISTS (
+    SELECT FROM pg_catalog.pg_event_trigger
+    WHERE evtname !~ '^tidemark_[0-9a-f]{12}_'
+      AND evtenabled IN (
+        'A', CASE pg_catalog.current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END)) THEN
+    -- What those triggers were probably written for.
+    PERFORM pg_catalog.set_config('search_path', '"$user", public, pg_temp', true);
   END IF;
 END $silence$;

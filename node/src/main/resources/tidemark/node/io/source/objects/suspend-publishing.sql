@@ -4,7 +4,8 @@
 DECLARE
   id oid := $1;
   entry int8 := (SELECT {published_as} FROM pg_class c WHERE c.oid = $1 LIMIT 1);
-  resumable boolean := coalesce(entry <> 0, false) AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND attgenerated = 'v');
+  resumable boolean := coalesce(entry <> 0, false)
+    AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND attgenerated = 'v');
 BEGIN
   -- Nothing is gained for SET UNLOGGED. A command that adds its first virtual column and alters it too costs a resync.
   PERFORM {name}.unpublish(id, false, NOT resumable);

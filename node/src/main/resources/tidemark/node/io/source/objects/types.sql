@@ -5,44 +5,63 @@
 WITH RECURSIVE used(oid, whole, depth) AS (
   SELECT oid, 0::oid, 0 FROM ({roots}) roots(oid) WHERE oid >= 16384
   UNION
-  SELECT part.oid, used.oid, depth + 1 FROM used, LATERAL (
-    SELECT unnest(ARRAY[typelem, typbasetype, typcollation]
-      || ARRAY(SELECT unnest(ARRAY[atttypid, attcollation]) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped)
-      || ARRAY(SELECT unnest(ARRAY[rngsubtype, rngcollation]) FROM pg_range WHERE rngtypid = y.oid)
-      || ARRAY(SELECT rngtypid FROM pg_range WHERE rngmultitypid = y.oid))
-    FROM pg_type y WHERE y.oid = used.oid) part(oid)
+  SELECT part.oid, used.oid, depth + 1
+  FROM used,
+    LATERAL (
+      SELECT unnest(
+        ARRAY[typelem, typbasetype, typcollation]
+          || ARRAY(
+            SELECT unnest(ARRAY[atttypid, attcollation]) FROM pg_attribute
+            WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped)
+          || ARRAY(SELECT unnest(ARRAY[rngsubtype, rngcollation]) FROM pg_range WHERE rngtypid = y.oid)
+          || ARRAY(SELECT rngtypid FROM pg_range WHERE rngmultitypid = y.oid))
+      FROM pg_type y WHERE y.oid = used.oid) part(oid)
   WHERE part.oid >= 16384 AND depth < 100
-), entries AS (
-  SELECT oid, max(depth) AS depth FROM used GROUP BY oid
-), types AS MATERIALIZED (
-  SELECT y.oid, y.oid::regtype::text AS name, typtype, typnamespace, has_modifier, typdelim, extname, extnamespace, is_array, is_row_type, fields.*,
-    CASE WHEN is_array THEN NULL
-         WHEN is_row_type THEN 'the type is the row type of a table or view'
-         WHEN extname IS NOT NULL THEN NULL
-         WHEN typtype = 'b' THEN 'the type is a base type that belongs to no extension'
-         WHEN typtype = 'r' THEN (
-           SELECT 'the type is a range with a canonical function or an operator class of its own' FROM pg_range
-           WHERE rngtypid = y.oid AND (rngcanonical::oid <> 0 OR rngsubopc >= 16384 AND (
-             SELECT true FROM pg_depend WHERE classid = 'pg_opclass'::regclass AND objid = rngsubopc AND deptype = 'e' LIMIT 1) IS NULL))
-    END AS obstacle
-  FROM entries, LATERAL (
-    SELECT oid, typtype, typnamespace, typrelid, typbasetype, typtypmod, typcollation, typmodin::oid <> 0 AS has_modifier, typdelim,
-           typsubscript = 'array_subscript_handler'::regproc AND typtype = 'b' AS is_array,
-           typtype = 'c' AND (SELECT relkind <> 'c' FROM pg_class WHERE pg_class.oid = typrelid LIMIT 1) AS is_row_type
-    FROM pg_type WHERE pg_type.oid = entries.oid LIMIT 1) y
+),
+entries AS (SELECT oid, max(depth) AS depth FROM used GROUP BY oid), types AS MATERIALIZED (
+  SELECT y.oid, y.oid::regtype::text AS name, typtype, typnamespace, has_modifier, typdelim, extname, extnamespace,
+    is_array, is_row_type, fields.*,
+    CASE
+      WHEN is_array THEN NULL
+      WHEN is_row_type THEN 'the type is the row type of a table or view'
+      WHEN extname IS NOT NULL THEN NULL
+      WHEN typtype = 'b' THEN 'the type is a base type that belongs to no extension'
+      WHEN typtype = 'r' THEN (
+        SELECT 'the type is a range with a canonical function or an operator class of its own' FROM pg_range
+        WHERE rngtypid = y.oid
+          AND (
+            rngcanonical::oid <> 0
+              OR rngsubopc >= 16384
+                AND (
+                  SELECT true FROM pg_depend
+                  WHERE classid = 'pg_opclass'::regclass AND objid = rngsubopc AND deptype = 'e'
+                  LIMIT 1) IS NULL)) END AS obstacle
+  FROM entries,
+    LATERAL (
+      SELECT oid, typtype, typnamespace, typrelid, typbasetype, typtypmod, typcollation,
+        typmodin::oid <> 0 AS has_modifier, typdelim,
+        typsubscript = 'array_subscript_handler'::regproc AND typtype = 'b' AS is_array,
+        typtype = 'c' AND (SELECT relkind <> 'c' FROM pg_class WHERE pg_class.oid = typrelid LIMIT 1) AS is_row_type
+      FROM pg_type WHERE pg_type.oid = entries.oid LIMIT 1) y
   LEFT JOIN LATERAL (
-    SELECT extname, extnamespace FROM pg_extension WHERE pg_extension.oid = (
-      SELECT refobjid FROM pg_depend WHERE classid = 'pg_type'::regclass AND objid = y.oid AND deptype = 'e' LIMIT 1) LIMIT 1) e ON true,
-  LATERAL (
-    -- The fields of a composite or a row type, or the one type that a domain or a range is over.
-    SELECT string_agg(concat(quote_ident(attname) || ' ', spelled), ', ' ORDER BY attnum) AS fields,
-           string_agg(concat(attnum, ':', atttypid), ' ' ORDER BY attnum) AS field_types,
-           array_agg(DISTINCT atttypid::int4) FILTER (WHERE atttypid < 16384) AS built_in_parts,
-           min(atttypid::regtype::text) FILTER (WHERE spelled ~ '^text\M' AND atttypid NOT IN (25, 1009)) AS field_as_text
-    FROM (SELECT *, {column} ->> 'type' AS spelled FROM (
-      SELECT attnum, attname, atttypid, atttypmod, attcollation FROM pg_attribute WHERE attrelid = y.typrelid AND attnum > 0 AND NOT attisdropped
-      UNION ALL SELECT 0, NULL, y.typbasetype, y.typtypmod, y.typcollation WHERE y.typtype = 'd'
-      UNION ALL SELECT 0, NULL, rngsubtype, -1, 0 FROM pg_range WHERE rngtypid = y.oid OFFSET 0) attribute OFFSET 0) field) fields
+      SELECT extname, extnamespace FROM pg_extension
+      WHERE pg_extension.oid = (
+        SELECT refobjid FROM pg_depend WHERE classid = 'pg_type'::regclass AND objid = y.oid AND deptype = 'e' LIMIT 1)
+      LIMIT 1) e ON true,
+    LATERAL (
+      -- The fields of a composite or a row type, or the one type that a domain or a range is over.
+      SELECT string_agg(concat(quote_ident(attname) || ' ', spelled), ', ' ORDER BY attnum) AS fields,
+        string_agg(concat(attnum, ':', atttypid), ' ' ORDER BY attnum) AS field_types,
+        array_agg(DISTINCT atttypid::int4) FILTER (WHERE atttypid < 16384) AS built_in_parts,
+        min(atttypid::regtype::text) FILTER (WHERE spelled ~ '^text\M' AND atttypid NOT IN (25, 1009)) AS field_as_text
+      FROM (
+        SELECT *, {column} ->> 'type' AS spelled
+        FROM (
+          SELECT attnum, attname, atttypid, atttypmod, attcollation FROM pg_attribute
+          WHERE attrelid = y.typrelid AND attnum > 0 AND NOT attisdropped
+          UNION ALL SELECT 0, NULL, y.typbasetype, y.typtypmod, y.typcollation WHERE y.typtype = 'd'
+          UNION ALL SELECT 0, NULL, rngsubtype, -1, 0 FROM pg_range WHERE rngtypid = y.oid OFFSET 0) attribute
+        OFFSET 0) field) fields
 ), with_text(oid) AS (
   -- Text sorts differently, so a range over one of these could refuse or reorder its bounds.
   SELECT oid FROM types WHERE obstacle IS NOT NULL OR field_as_text IS NOT NULL AND extname IS NULL
@@ -50,81 +69,121 @@ WITH RECURSIVE used(oid, whole, depth) AS (
   SELECT whole FROM with_text JOIN used USING (oid)
 ), described(oid, name, is_collation, schema, own, kept_as_text, definition, labels, statement) AS (
   SELECT y.oid, name, false, coalesce(extnamespace, typnamespace), extname IS NULL AND statement IS NOT NULL,
-         coalesce(reason, CASE WHEN extname IS NULL THEN 'the type holds values of type ' || field_as_text END),
-         CASE WHEN typtype = 'c' THEN field_types END,
-         ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = y.oid AND extname IS NULL ORDER BY enumsortorder), statement
-  FROM types y, LATERAL (
-    SELECT coalesce(obstacle, CASE WHEN typtype IN ('r', 'm') AND extname IS NULL AND y.oid = ANY (ARRAY(TABLE with_text))
-                                   THEN 'the range''s bounds cannot be ordered as on the source' END) AS reason OFFSET 0) judged,
-  LATERAL (
-    SELECT format('CREATE DOMAIN %s AS text;', name) AS as_domain,
-      -- Columns of an extension's type keep their modifier, as in vector(3), which a domain would refuse. So a superuser
-      -- makes a base type that works like text, and that takes any modifier to mean 1.
-      format('CREATE TYPE %1$s;'
-        ' CREATE FUNCTION %2$s.tidemark_%4$s_in(cstring) RETURNS %1$s LANGUAGE internal IMMUTABLE STRICT PARALLEL SAFE AS ''textin'';'
-        ' CREATE FUNCTION %2$s.tidemark_%4$s_out(%1$s) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT PARALLEL SAFE AS ''textout'';'
-        ' CREATE FUNCTION %2$s.tidemark_%4$s_modifier(cstring[]) RETURNS int LANGUAGE internal IMMUTABLE STRICT PARALLEL SAFE AS ''array_ndims'';'
-        ' CREATE TYPE %1$s (LIKE = text, INPUT = %2$s.tidemark_%4$s_in, OUTPUT = %2$s.tidemark_%4$s_out,'
-        ' TYPMOD_IN = %2$s.tidemark_%4$s_modifier, DELIMITER = %3$L, CATEGORY = ''S'', COLLATABLE = true);'
-        ' CREATE CAST (%1$s AS text) WITHOUT FUNCTION AS IMPLICIT;', name, typnamespace::regnamespace, typdelim, y.oid) AS as_base_type,
-      -- Rows are found by the "=" in the schema of their key's operator class.
-      format(' COMMENT ON TYPE %1$s IS %3$L;'
-        ' CREATE FUNCTION %2$s.tidemark_text_equal(%1$s, %1$s) RETURNS bool LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE RETURN $1::text = $2::text;'
-        ' CREATE OPERATOR %2$s.= (LEFTARG = %1$s, RIGHTARG = %1$s, FUNCTION = %2$s.tidemark_text_equal)', name, typnamespace::regnamespace,
-        'Kept as text by Tidemark: ' || coalesce(reason, 'the extension ' || extname || ' cannot be installed on the replica')) AS with_equality
-    OFFSET 0) stand_in,
-  LATERAL (SELECT CASE
-    WHEN is_array OR is_row_type OR typnamespace::regnamespace::text = 'information_schema' THEN NULL
-    WHEN reason IS NOT NULL THEN as_domain || with_equality
-    WHEN extname IS NOT NULL THEN format('DO %L', format(
-      'BEGIN BEGIN CREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %2$s CASCADE;'
-      ' IF to_regtype(%3$L) IS NULL THEN ALTER EXTENSION %1$I SET SCHEMA %2$s; END IF;'
-      ' EXCEPTION WHEN feature_not_supported OR undefined_file OR insufficient_privilege OR object_not_in_prerequisite_state'
-      ' OR duplicate_object THEN NULL; END;'
-      ' IF to_regtype(%3$L) IS NULL THEN %4$s;'
-      -- A type that only has the same name could compare and sort differently.
-      ' ELSIF NOT EXISTS (SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid WHERE classid = ''pg_type''::regclass'
-      ' AND objid = to_regtype(%3$L) AND deptype = ''e'' AND extname = %1$L)'
-      ' AND (obj_description(to_regtype(%3$L), ''pg_type'') ^@ ''Kept as text by Tidemark: '') IS NOT TRUE'
-      ' THEN RAISE duplicate_object USING MESSAGE = %5$L; END IF; END', extname, extnamespace::regnamespace, name,
-      CASE WHEN has_modifier THEN format('IF current_setting(''is_superuser'')::bool THEN %s ELSE %s END IF;', as_base_type, as_domain)
-           ELSE as_domain END || with_equality,
-      format('type %s belongs to the extension %s on the source, but the replica has another type of that name.'
-        ' Rename or drop the type on the replica.', name, extname)))
-    WHEN typtype = 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', name,
-      (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = y.oid))
-    WHEN typtype = 'd' THEN format('CREATE DOMAIN %s AS %s', name, fields)
-    WHEN typtype = 'c' THEN format('CREATE TYPE %s AS (%s)', name, fields)
-    WHEN typtype = 'r' THEN (
-      SELECT format('CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s%s%s)', name, rngsubtype::regtype,
-        rngmultitypid::regtype, ', COLLATION = ' || nullif(rngcollation, 0)::regcollation,
-        (SELECT format(', SUBTYPE_OPCLASS = %s.%I', opcnamespace::regnamespace, opcname)
-         FROM pg_opclass WHERE pg_opclass.oid = rngsubopc AND NOT opcdefault LIMIT 1))
-      FROM pg_range WHERE rngtypid = y.oid)
-    END AS statement OFFSET 0) made
+    coalesce(reason, CASE WHEN extname IS NULL THEN 'the type holds values of type ' || field_as_text END),
+    CASE WHEN typtype = 'c' THEN field_types END,
+    ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = y.oid AND extname IS NULL ORDER BY enumsortorder), statement
+  FROM types y,
+    LATERAL (
+      SELECT coalesce(
+        obstacle,
+        CASE
+          WHEN typtype IN ('r', 'm') AND extname IS NULL AND y.oid = ANY (ARRAY(TABLE with_text))
+            THEN 'the range''s bounds cannot be ordered as on the source' END) AS reason OFFSET 0) judged,
+    LATERAL (
+      SELECT format('CREATE DOMAIN %s AS text;', name) AS as_domain,
+        -- Columns of an extension's type keep their modifier, as in vector(3), which a domain would refuse. So a
+        -- superuser makes a base type that works like text, and that takes any modifier to mean 1.
+        format(
+          'CREATE TYPE %1$s;'
+          ' CREATE FUNCTION %2$s.tidemark_%4$s_in(cstring) RETURNS %1$s LANGUAGE internal IMMUTABLE STRICT PARALLEL '
+          'SAFE AS ''textin'';'
+          ' CREATE FUNCTION %2$s.tidemark_%4$s_out(%1$s) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT PARALLEL '
+          'SAFE AS ''textout'';'
+          ' CREATE FUNCTION %2$s.tidemark_%4$s_modifier(cstring[]) RETURNS int LANGUAGE internal IMMUTABLE STRICT '
+          'PARALLEL SAFE AS ''array_ndims'';'
+          ' CREATE TYPE %1$s (LIKE = text, INPUT = %2$s.tidemark_%4$s_in, OUTPUT = %2$s.tidemark_%4$s_out,'
+          ' TYPMOD_IN = %2$s.tidemark_%4$s_modifier, DELIMITER = %3$L, CATEGORY = ''S'', COLLATABLE = true);'
+          ' CREATE CAST (%1$s AS text) WITHOUT FUNCTION AS IMPLICIT;',
+          name, typnamespace::regnamespace, typdelim, y.oid) AS as_base_type,
+        -- Rows are found by the "=" in the schema of their key's operator class.
+        format(
+          ' COMMENT ON TYPE %1$s IS %3$L;'
+          ' CREATE FUNCTION %2$s.tidemark_text_equal(%1$s, '
+          '%1$s) RETURNS bool LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE RETURN $1::text = $2::text;'
+          ' CREATE OPERATOR %2$s.= (LEFTARG = %1$s, RIGHTARG = %1$s, FUNCTION = %2$s.tidemark_text_equal)',
+          name, typnamespace::regnamespace,
+          'Kept as text by Tidemark: '
+            || coalesce(reason, 'the extension ' || extname || ' cannot be installed on the replica')) AS with_equality
+      OFFSET 0) stand_in,
+    LATERAL (
+      SELECT CASE
+        WHEN is_array OR is_row_type OR typnamespace::regnamespace::text = 'information_schema' THEN NULL
+        WHEN reason IS NOT NULL THEN as_domain || with_equality
+        WHEN extname IS NOT NULL THEN format(
+          'DO %L',
+          format(
+            'BEGIN BEGIN CREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %2$s CASCADE;'
+            ' IF to_regtype(%3$L) IS NULL THEN ALTER EXTENSION %1$I SET SCHEMA %2$s; END IF;'
+            ' EXCEPTION WHEN feature_not_supported OR undefined_file OR insufficient_privilege OR '
+            'object_not_in_prerequisite_state'
+            ' OR duplicate_object THEN NULL; END;'
+            ' IF to_regtype(%3$L) IS NULL THEN %4$s;'
+            -- A type that only has the same name could compare and sort differently.
+            ' ELSIF NOT EXISTS (SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid WHERE classid = '
+            '''pg_type''::regclass'
+            ' AND objid = to_regtype(%3$L) AND deptype = ''e'' AND extname = %1$L)'
+            ' AND (obj_description(to_regtype(%3$L), ''pg_type'') ^@ ''Kept as text by Tidemark: '') IS NOT TRUE'
+            ' THEN RAISE duplicate_object USING MESSAGE = %5$L; END IF; END',
+            extname, extnamespace::regnamespace, name,
+            CASE
+                WHEN has_modifier THEN format(
+                  'IF current_setting(''is_superuser'')::bool THEN %s ELSE %s END IF;', as_base_type, as_domain)
+                ELSE as_domain END
+              || with_equality,
+            format(
+              'type %s belongs to the extension %s on the source, but the replica has another type of that name.'
+              ' Rename or drop the type on the replica.',
+              name, extname)))
+        WHEN typtype = 'e' THEN format(
+          'CREATE TYPE %s AS ENUM (%s)', name,
+          (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum
+           WHERE enumtypid = y.oid))
+        WHEN typtype = 'd' THEN format('CREATE DOMAIN %s AS %s', name, fields)
+        WHEN typtype = 'c' THEN format('CREATE TYPE %s AS (%s)', name, fields)
+        WHEN typtype = 'r' THEN (
+          SELECT format(
+            'CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s%s%s)', name, rngsubtype::regtype,
+            rngmultitypid::regtype, ', COLLATION = ' || nullif(rngcollation, 0)::regcollation,
+            (SELECT format(', SUBTYPE_OPCLASS = %s.%I', opcnamespace::regnamespace, opcname)
+             FROM pg_opclass WHERE pg_opclass.oid = rngsubopc AND NOT opcdefault LIMIT 1))
+          FROM pg_range WHERE rngtypid = y.oid) END AS statement OFFSET 0) made
   UNION ALL
   SELECT c.oid, name, true, collnamespace, own, NULL, NULL, '{}',
-         CASE WHEN own THEN format('DROP COLLATION IF EXISTS %1$s; CREATE COLLATION %1$s (%2$s)', name, options)
-              ELSE format('DO %L', format('BEGIN IF to_regcollation(%L) IS NULL THEN %s; END IF; END', name,
-                coalesce(extension, format('CREATE COLLATION %s (%s)', name, options)))) END
-  FROM entries, LATERAL (
-    -- The names of pg_collation's columns differ between releases.
-    SELECT oid, oid::regcollation::text AS name, collnamespace,
-      concat_ws(', ', 'PROVIDER = ' || CASE collprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END,
-        CASE collprovider WHEN 'c' THEN format('LC_COLLATE = %L, LC_CTYPE = %L', collcollate, collctype)
-          ELSE format('LOCALE = %L', coalesce(to_jsonb(k) ->> 'colllocale', to_jsonb(k) ->> 'colliculocale')) END,
-        'RULES = ' || quote_literal(to_jsonb(k) ->> 'collicurules'), 'DETERMINISTIC = ' || collisdeterministic) AS options,
-      (SELECT format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
-       FROM pg_extension WHERE pg_extension.oid = (
-         SELECT refobjid FROM pg_depend WHERE classid = k.tableoid AND objid = k.oid AND deptype = 'e' LIMIT 1) LIMIT 1) AS extension
-    FROM pg_collation k WHERE k.oid = entries.oid LIMIT 1) c,
-  LATERAL (SELECT extension IS NULL AND collnamespace <> 'pg_catalog'::regnamespace AS own) ownership
+    CASE
+      WHEN own THEN format('DROP COLLATION IF EXISTS %1$s; CREATE COLLATION %1$s (%2$s)', name, options)
+      ELSE format(
+        'DO %L',
+        format(
+          'BEGIN IF to_regcollation(%L) IS NULL THEN %s; END IF; END', name,
+          coalesce(extension, format('CREATE COLLATION %s (%s)', name, options)))) END
+  FROM entries,
+    LATERAL (
+      -- The names of pg_collation's columns differ between releases.
+      SELECT oid, oid::regcollation::text AS name, collnamespace,
+        concat_ws(
+          ', ', 'PROVIDER = ' || CASE collprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END,
+          CASE collprovider
+            WHEN 'c' THEN format('LC_COLLATE = %L, LC_CTYPE = %L', collcollate, collctype)
+            ELSE format('LOCALE = %L', coalesce(to_jsonb(k) ->> 'colllocale', to_jsonb(k) ->> 'colliculocale')) END,
+          'RULES = ' || quote_literal(to_jsonb(k) ->> 'collicurules'),
+          'DETERMINISTIC = ' || collisdeterministic) AS options,
+        (SELECT format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
+         FROM pg_extension
+         WHERE pg_extension.oid = (
+           SELECT refobjid FROM pg_depend WHERE classid = k.tableoid AND objid = k.oid AND deptype = 'e' LIMIT 1)
+         LIMIT 1) AS extension
+      FROM pg_collation k WHERE k.oid = entries.oid LIMIT 1) c,
+    LATERAL (SELECT extension IS NULL AND collnamespace <> 'pg_catalog'::regnamespace AS own) ownership
   WHERE c.oid <> ALL (ARRAY(SELECT oid FROM types))
 )
 SELECT json_build_object(
   'id', d.oid::int4, 'name', name, 'collation', is_collation, 'own', own, 'labels', labels,
-  'statement', coalesce(CASE WHEN schema::regnamespace::text ^@ 'pg_' THEN ''
-                             ELSE format('CREATE SCHEMA IF NOT EXISTS %s; ', schema::regnamespace) END || statement, ''),
+  'statement', coalesce(
+    CASE
+        WHEN schema::regnamespace::text ^@ 'pg_' THEN ''
+        ELSE format('CREATE SCHEMA IF NOT EXISTS %s; ', schema::regnamespace) END
+      || statement,
+    ''),
   'definition', coalesce(definition, ''), 'kept_as_text', coalesce(kept_as_text, ''),
   'built_in_parts', coalesce((SELECT built_in_parts FROM types WHERE types.oid = d.oid), '{}'),
   'parts', ARRAY(SELECT DISTINCT part.oid::int4 FROM used part WHERE whole = d.oid ORDER BY 1))

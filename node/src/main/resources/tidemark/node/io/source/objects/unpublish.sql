@@ -1,10 +1,12 @@
--- Takes the table $1 out of Tidemark's publications, and closes it on the replica, since the WAL no longer has its changes.
--- $2 says that it can be tried again later, and so may fail. Without $3, closing the table is left to the caller.
+-- Takes the table $1 out of Tidemark's publications, and closes it on the replica, since the WAL no longer has its
+-- changes. $2 says that it can be tried again later, and so may fail. Without $3, closing the table is left to the
+-- caller.
 DECLARE
   publication name;
   statement text;
   listed name[] := ARRAY(
-    SELECT pubname FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE prrelid = $1 AND (pubname || '_') ^@ '{name}_');
+    SELECT pubname FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+    WHERE prrelid = $1 AND (pubname || '_') ^@ '{name}_');
   -- An old snapshot may not show which publication has it.
   guessing boolean := listed = '{}' AND current_setting('transaction_isolation') <> 'read committed';
 BEGIN
@@ -32,6 +34,7 @@ BEGIN
       END IF;
     END;
     CONTINUE WHEN NOT $3;
-    PERFORM {name}.announce('Close', json_build_object('tables', ARRAY[$1::int4], 'cause', 'UNPUBLISHED', 'detail', ''));
+    PERFORM {name}.announce(
+      'Close', json_build_object('tables', ARRAY[$1::int4], 'cause', 'UNPUBLISHED', 'detail', ''));
   END LOOP;
 END

@@ -9,7 +9,9 @@ BEGIN
     PERFORM {name}.run_own_ddl('DROP PUBLICATION IF EXISTS ' || array_to_string({publication_names}, ', '), true);
     RETURN true;
   END IF;
-  FOR watcher IN SELECT evtname FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid WHERE pronamespace = '{name}'::regnamespace LOOP
+  FOR watcher IN
+  SELECT evtname FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid WHERE pronamespace = '{name}'::regnamespace
+  LOOP
     EXECUTE format('DROP EVENT TRIGGER %I', watcher);
   END LOOP;
   SELECT c.oid INTO noted FROM pg_class c
