@@ -23,22 +23,22 @@ The second column was measured before drops and renames of tables were kept out 
 `measure.sh load` now ends 8.7 s behind, where it ended 58.5 s behind. The source took 9.6 s both times.
 
 No single wait was to blame. Each statement was two barriers, each barrier two transactions, and every change made the table's view twice
-and its functions once. The index builder looked at **every** table with an index whenever it had missed a revision.
+and its functions once. The index builder looked at **every** table with an index whenever it had missed a schema change.
 
 ## The decision
 | Option | Verdict |
 |---|---|
-| No barrier for a change that the replica does not see, such as a default | It saves 2 statements in 13 here, and the copy needs those revisions to judge the next one |
+| No barrier for a change that the replica does not see, such as a default | It saves 2 statements in 13 here, and the copy needs those schema changes to judge the next one |
 | Make only the net change of many commits | The consistent LSN of a site, and so a promotion, can land between any two commits. Each needs its own way back |
-| **One meeting and one transaction for consecutive barriers; storage changes for each revision, everything else once** | Chosen |
+| **One wait for all channels and one transaction for consecutive barriers; storage changes for each schema change, everything else once** | Chosen |
 
 A channel arrives with the length of its *run*: the barriers that it has next, under the gate, with no row between them (`BarrierRun`). The shortest run is
-safe for all. `SchemaChangeGroup` decides how many of those go together, and `GroupMigrator` makes them. Functions left the scripts that take a revision
-back, since they follow from the table's definition (`DerivedObjects`). A group that fails or waits 100 ms for a lock is rolled back, and the revisions
+safe for all. `SchemaChangeGroup` decides how many of those go together, and `GroupMigrator` makes them. Functions left the scripts that take a schema change
+back, since they follow from the table's definition (`DerivedObjects`). A group that fails or waits 100 ms for a lock is rolled back, and the schema changes
 are made one by one, so quarantine and eviction are as they were.
 
 **What failed:** at first drops and renames joined groups too. The fuzzer found in three of four rounds that a table was unknown while the consistent
-LSN was still several commits before its drop. Such a revision is now made alone.
+LSN was still several commits before its drop. Such a schema change is now made alone.
 
 ## What is left
 The aim was ten times the rate, and this is five. Over half of what PostgreSQL now spends is `CREATE TABLE` and `CREATE INDEX`: the replica has three
@@ -46,4 +46,4 @@ tables and two sets of indexes for each of the source's, and `ADD PRIMARY KEY` o
 
 - A row between two statements ends a group. So does each drop, rename, change of a type, or closing of a table.
 - While a copy has a table in quarantine, it makes no groups.
-- Each revision still makes some passes over all tables in memory. Beside 2,000 other tables the load took 20.1 s and not 13.7 s (one run, on later code).
+- Each schema change still makes some passes over all tables in memory. Beside 2,000 other tables the load took 20.1 s and not 13.7 s (one run, on later code).

@@ -1,4 +1,4 @@
--- An ordinary user puts a trap wherever PostgreSQL might evaluate one while Tidemark copies or promotes.
+-- An ordinary user puts a trap wherever PostgreSQL might evaluate one while Tidemark syncs or promotes.
 CREATE ROLE mallory; GRANT CREATE ON SCHEMA public TO mallory; SET ROLE mallory;
 
 -- It fails if it has the session's own rights, or can get them back. It also leaves more traps behind.

@@ -1,4 +1,5 @@
--- As schema-changes.sql, for the rarer kinds of tables and types. An "either" is followed from one release and copied from another.
+-- Like schema-changes.sql, for the rarer kinds of tables and types. An "either" step needs a resync only on some
+-- PostgreSQL releases, and a "follow alone" step runs outside a transaction block.
 CREATE TABLE calc (k int PRIMARY KEY, a int, twice int GENERATED ALWAYS AS (a * 2) STORED, b int);
 INSERT INTO calc (k, a, b) SELECT k, k, k FROM generate_series(1, 20) k;
 CREATE TABLE calc2 (LIKE calc INCLUDING ALL); INSERT INTO calc2 (k, a, b) SELECT k, a, b FROM calc;
@@ -34,7 +35,7 @@ ALTER TABLE calc ADD c int DEFAULT 1; ALTER TABLE calc RENAME b TO bb; UPDATE ca
 ALTER TABLE calc DROP bb; UPDATE calc SET a = a + 1 WHERE k < 9; DELETE FROM calc WHERE k = 20
 -- either: what it is worked out from is renamed, and so is it
 ALTER TABLE calc RENAME a TO aa; ALTER TABLE calc RENAME twice TO doubled; UPDATE calc SET aa = 0 WHERE k < 3
--- copy: it gets another expression, and then none
+-- resync: it gets another expression, and then none
 CALL from_18('ALTER TABLE calc2 ALTER twice SET EXPRESSION AS (a * 3)'); ALTER TABLE calc2 ALTER twice DROP EXPRESSION; UPDATE calc2 SET a = 0 WHERE k < 3
 -- either: it goes with what it is worked out from
 ALTER TABLE calc DROP aa CASCADE; UPDATE calc SET c = 2
@@ -68,19 +69,19 @@ DROP TABLE branch; DROP TABLE root
 ALTER TABLE weeks DETACH PARTITION week_1 CONCURRENTLY
 -- follow: a domain's constraints change
 ALTER DOMAIN code SET NOT NULL; ALTER DOMAIN code ADD CHECK (VALUE <> ''); ALTER DOMAIN code SET DEFAULT 'x'; UPDATE typed SET k = 'b'
--- copy: a key's domain is renamed
+-- resync: a key's domain is renamed
 ALTER DOMAIN code RENAME TO token; UPDATE typed SET k = 'c'
--- copy: a range is renamed
+-- resync: a range is renamed
 ALTER TYPE span RENAME TO stretch; UPDATE typed SET s = '[3,4)'
--- copy: its multirange is renamed
+-- resync: its multirange is renamed
 ALTER TYPE span_multirange RENAME TO stretches; UPDATE typed SET m = '{}'
--- copy: a range whose multirange no one uses is moved
+-- resync: a range whose multirange no one uses is moved
 CREATE TYPE gap AS RANGE (subtype = int2); ALTER TABLE typed ADD g gap DEFAULT '[1,2)'; ALTER TYPE gap SET SCHEMA other
 -- follow: an extension comes with its type
 CREATE EXTENSION citext; ALTER TABLE paths ADD name citext DEFAULT 'Aa'; CREATE TABLE names (k citext PRIMARY KEY); INSERT INTO names VALUES ('A'); UPDATE names SET k = 'a'
--- copy: an extension moves
+-- resync: an extension moves
 CREATE SCHEMA extensions; ALTER EXTENSION ltree SET SCHEMA extensions; UPDATE paths SET p = 'x'
--- copy: its schema is renamed
+-- resync: its schema is renamed
 CREATE SCHEMA addons; CREATE EXTENSION hstore SCHEMA addons; CREATE TABLE maps (h addons.hstore PRIMARY KEY); INSERT INTO maps VALUES ('a=>1');
 ALTER SCHEMA addons RENAME TO plugins; UPDATE maps SET h = 'b=>2'
 -- follow: an extension goes, and comes back elsewhere
@@ -89,15 +90,15 @@ CREATE EXTENSION seg; ALTER TABLE paths ADD s seg; DROP EXTENSION seg CASCADE; C
 ALTER TYPE shape ADD ATTRIBUTE n int CASCADE; ALTER TYPE shape RENAME ATTRIBUTE v TO w CASCADE; UPDATE shaped SET n = 1
 -- follow: types change without a rewrite
 SET LOCAL TimeZone = UTC; ALTER TABLE picky ALTER at TYPE timestamptz, ALTER t TYPE bpchar COLLATE "POSIX"; UPDATE picky SET a = a + 10
--- copy: another index identifies the rows
+-- resync: another index identifies the rows
 ALTER TABLE picky REPLICA IDENTITY USING INDEX by_b; UPDATE picky SET b = b + 10
--- copy: that index is dropped
+-- resync: that index is dropped
 DROP INDEX by_b; UPDATE picky SET b = 0
 -- follow: a deferrable key comes to a keyless table
 DROP INDEX by_a; ALTER TABLE picky ADD PRIMARY KEY (a) DEFERRABLE; UPDATE picky SET a = 23 - a
 -- follow: old keyless rows are found after a column was widened and another added
 ALTER TABLE bag ALTER n TYPE numeric(8, 1); ALTER TABLE bag ADD c char(3) DEFAULT 'a'; UPDATE bag SET n = n + 1
--- copy: large values are copied again, and change meanwhile
+-- resync: large values are resynced, and change meanwhile
 ALTER TABLE bag ALTER n TYPE int USING 7; UPDATE bag SET n = 8; INSERT INTO bag SELECT 9, E'\t\\水' || large || large FROM bag
 -- follow: a column of a table's row type comes and goes
 CREATE TABLE audit (k int); ALTER TABLE audit ADD was weeks; INSERT INTO audit VALUES (1, ROW(1)); DROP TABLE audit
@@ -105,5 +106,5 @@ CREATE TABLE audit (k int); ALTER TABLE audit ADD was weeks; INSERT INTO audit V
 CREATE TABLE blank (); INSERT INTO blank DEFAULT VALUES; ALTER TABLE blank ADD v int DEFAULT 1; UPDATE blank SET v = 2
 -- follow: a table stops being logged, and its namesake does not
 SET LOCAL search_path = other, public; ALTER TABLE ONLY "Fleeting" SET UNLOGGED; UPDATE public."Fleeting" SET k = 2; DROP TABLE other."Fleeting"
--- copy: one stops and starts again, out of sight
+-- resync: one stops and starts again, out of sight
 DO $$ BEGIN EXECUTE format('alter table %s set unlogged', '"Fleeting"'); END $$; UPDATE "Fleeting" SET k = 3; ALTER TABLE "Fleeting" SET LOGGED

@@ -1,4 +1,4 @@
--- Each "follow" must be followed without copying anything again, and each "copy" by copying.
+-- Each step begins with a comment. A "follow" step must be replicated without a resync, and a "resync" step with one.
 CREATE TYPE mood AS ENUM ('good', 'bad');
 CREATE TYPE pair AS (a int, b text);
 CREATE TABLE t (k int PRIMARY KEY, v int, s varchar(10) DEFAULT 's', m mood DEFAULT 'good', n numeric(6, 2) DEFAULT 1.5);
@@ -30,7 +30,7 @@ ALTER TABLE t RENAME v TO was_v; ALTER TABLE t RENAME c TO v; ALTER TABLE t RENA
 DELETE FROM t WHERE id = 33; ALTER TABLE t DROP f, ADD f text DEFAULT 'new'; UPDATE t SET was_v = 0 WHERE id % 3 = 0; DELETE FROM t WHERE id = 34
 -- follow: widening without a rewrite
 ALTER TABLE t ALTER s TYPE varchar(40); UPDATE t SET s = repeat('s', 40) WHERE id < 50
--- copy: widening with one, since the catalogs do not show that it had no USING
+-- resync: widening with one, since the catalogs do not show that it had no USING
 ALTER TABLE t ALTER id TYPE int8, ALTER n TYPE numeric(12, 4); INSERT INTO t (id, n) VALUES (5000000000, 12345678.1234); UPDATE t SET v = 1 WHERE id < 90
 -- follow: the same for a table without a key
 ALTER TABLE loose ADD d int DEFAULT 4; DELETE FROM loose WHERE a = 1; ALTER TABLE loose DROP c; UPDATE loose SET d = 5 WHERE a = 2;
@@ -54,7 +54,7 @@ CREATE TABLE days_3 (w int, v text, k int, day int, PRIMARY KEY (day, k)); INSER
 ALTER TABLE days ATTACH PARTITION days_3 FOR VALUES FROM (3) TO (4); ALTER TABLE days DETACH PARTITION days_1
 -- follow: a partition is truncated, another dropped, and their parent renamed
 TRUNCATE days_3; DROP TABLE days_2; ALTER TABLE days RENAME TO calendar; INSERT INTO calendar VALUES (3, 8)
--- follow: a table gets an heir
+-- follow: a table gets a child
 CREATE TABLE heir (extra int) INHERITS (fresh); INSERT INTO heir VALUES ('c', 1)
 -- follow: TRUNCATE between other changes
 INSERT INTO slack VALUES (9); TRUNCATE slack, archive.late; INSERT INTO slack VALUES (8); INSERT INTO archive.late VALUES (50, 'again')
@@ -74,35 +74,35 @@ ALTER TABLE t ALTER v SET DEFAULT 7, ADD CHECK (v < 100), SET (fillfactor = 50)
 -- follow: a new file in which no column was touched
 CLUSTER t USING t_pkey;
 ALTER TABLE t REPLICA IDENTITY FULL; UPDATE t SET v = 4; ALTER TABLE t REPLICA IDENTITY NOTHING; UPDATE t SET v = 5
--- copy: a volatile default
+-- resync: a volatile default
 ALTER TABLE t ADD r float8 DEFAULT random(); UPDATE t SET v = 6 WHERE id < 70
--- copy: USING
+-- resync: USING
 ALTER TABLE t ALTER v TYPE int8 USING v * 10
--- copy: USING, out of sight
+-- resync: USING, out of sight
 CREATE FUNCTION hide() RETURNS void LANGUAGE sql AS 'ALTER TABLE t ALTER was_v TYPE int8 USING was_v + 1'; SELECT hide()
--- copy: a new column in a command that rewrites
+-- resync: a new column in a command that rewrites
 ALTER TABLE slack ADD e int DEFAULT 3, ALTER d TYPE int8
--- copy: a table that is born with rows
+-- resync: a table that is born with rows
 CREATE TABLE born AS SELECT k, repeat(E'a\tb\\\n', k) AS v, NULL::int AS nothing FROM generate_series(1, 400) k
--- copy: its key comes, and another's goes
+-- resync: its key comes, and another's goes
 ALTER TABLE born ADD PRIMARY KEY (k); ALTER TABLE archive.late DROP CONSTRAINT fresh_pkey; UPDATE archive.late SET v = 'keyless'
--- copy: a renamed label
+-- resync: a renamed label
 ALTER TYPE mood RENAME VALUE 'good' TO 'fine'; UPDATE t SET m = 'fine' WHERE id < 40
--- copy: a composite type grows
+-- resync: a composite type grows
 ALTER TYPE pair ADD ATTRIBUTE c int; INSERT INTO pairs VALUES (2, (2, 'b', 2))
--- copy: a schema with a type in it is renamed
+-- resync: a schema with a type in it is renamed
 ALTER SCHEMA "Odd Place" RENAME TO plain
--- copy: all partitions are rewritten
+-- resync: all partitions are rewritten
 ALTER TABLE calendar ALTER w TYPE text USING 'w' || w
--- copy: a generated column
+-- resync: a generated column
 ALTER TABLE born ADD twice int GENERATED ALWAYS AS (k * 2) STORED
--- copy: an unlogged table becomes logged
+-- resync: an unlogged table becomes logged
 CREATE UNLOGGED TABLE lasting (k int PRIMARY KEY); INSERT INTO lasting VALUES (1); ALTER TABLE lasting SET LOGGED
 -- follow: a type is dropped with its columns
 DROP TYPE mood CASCADE; UPDATE t SET v = 8
 -- follow: a table with an integer key
 CREATE TABLE coded (k int PRIMARY KEY, v text); INSERT INTO coded SELECT k, 'none' FROM generate_series(1, 40) k
--- copy: its key becomes text, which is hashed to other shards
+-- resync: its key becomes text, which is hashed to other shards
 ALTER TABLE coded ALTER k TYPE text; UPDATE coded SET v = 'no number'
 -- follow: an enum takes the name of the table that it replaces
 DROP TABLE lasting; CREATE TYPE lasting AS ENUM ('yes'); ALTER TABLE coded ADD l lasting DEFAULT 'yes'

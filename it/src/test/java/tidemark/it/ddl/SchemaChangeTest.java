@@ -98,7 +98,7 @@ class SchemaChangeTest {
   private static void play(List<String> script, Pairing.Running running) {
     Replication replication = running.replication();
     for (String step : script.subList(1, script.size())) {
-      long copied = copies(replication);
+      long resynced = resyncs(replication);
       replication
           .source()
           .execute(step.startsWith("-- follow alone") ? step : "BEGIN; " + step + "; COMMIT");
@@ -108,11 +108,11 @@ class SchemaChangeTest {
       }
       if (step.startsWith("-- follow")) {
         assertAlike(replication, step);
-        assertThat(copies(replication)).as(step).isEqualTo(copied);
+        assertThat(resyncs(replication)).as(step).isEqualTo(resynced);
       } else {
         replication.awaitOpen();
         assertAlike(replication, step);
-        assertThat(copies(replication) > copied || step.startsWith("-- either")).as(step).isTrue();
+        assertThat(resyncs(replication) > resynced || step.startsWith("-- either")).as(step).isTrue();
       }
     }
     eventually(
@@ -248,12 +248,12 @@ class SchemaChangeTest {
 
   private static List<String> script(String resource) {
     String[] steps =
-        Schemas.script(resource).split("(?m)^(?=-- (follow|follow alone|copy|either): )");
+        Schemas.script(resource).split("(?m)^(?=-- (follow|follow alone|resync|either): )");
     assertThat(steps).hasSizeGreaterThan(30);
     return List.of(steps);
   }
 
-  private static long copies(Replication replication) {
+  private static long resyncs(Replication replication) {
     return replication
         .run()
         .log()

@@ -62,7 +62,7 @@ function showAnswer(status) {
 function showStages(status) {
   const { source, queues, channels } = status;
   const limit = source.limit_bytes === null ? '' : ` of ${bytes(source.limit_bytes)}`;
-  const retains = source.retained_bytes === null ? '' : `retains ${bytes(source.retained_bytes)}${limit} for us`;
+  const retains = source.retained_bytes === null ? '' : `retains ${bytes(source.retained_bytes)}${limit} for Tidemark`;
   const withProblem = channels.filter(channel => channel.problem !== null).length;
   const appliers = new Set(channels.map(channel => channel.node).filter(Boolean)).size;
   const stages = {
