@@ -66,7 +66,7 @@ public record ClusterSnapshot(
       boolean promoted,
       Frontier frontier,
       PublishedCatalogs catalogs,
-      HeadRotation heads,
+      Heads heads,
       List<Copy> copies,
       List<Copy> read) {
     public Catalog publishedCatalog() {
@@ -93,8 +93,8 @@ public record ClusterSnapshot(
    *
    * @param failure why there is no active one; empty if there is, or none has failed yet
    */
-  public record HeadRotation(OptionalInt active, String failure, List<SpareHead> spares) {
-    static final HeadRotation NONE = new HeadRotation(OptionalInt.empty(), "", List.of());
+  public record Heads(OptionalInt active, String failure, List<SpareHead> spares) {
+    static final Heads NONE = new Heads(OptionalInt.empty(), "", List.of());
   }
 
   /**

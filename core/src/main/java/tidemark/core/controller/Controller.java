@@ -128,7 +128,7 @@ public final class Controller {
                         site.copies().stream().map(copy -> copies.get(copy.name())).toList(),
                         site.hasHeads()
                             ? headPublishers.get(site.name()).snapshot()
-                            : ClusterSnapshot.HeadRotation.NONE))
+                            : ClusterSnapshot.Heads.NONE))
             .toList());
   }
 

@@ -113,9 +113,9 @@ final class HeadPublisher {
     }
   }
 
-  ClusterSnapshot.HeadRotation snapshot() {
+  ClusterSnapshot.Heads snapshot() {
     boolean active = phase != Phase.DISCONNECTED && phase != Phase.CONNECTING;
-    return new ClusterSnapshot.HeadRotation(
+    return new ClusterSnapshot.Heads(
         active ? head : OptionalInt.empty(), failure, spares.snapshot());
   }
 

@@ -316,7 +316,7 @@ final class SiteState {
   ClusterSnapshot.Site snapshot(
       WatermarkTracker watermarks,
       List<ClusterSnapshot.Copy> copySnapshots,
-      ClusterSnapshot.HeadRotation heads) {
+      ClusterSnapshot.Heads heads) {
     TimedLsn frontier = spec.waitsForClosedTables() ? applied() : consistent;
     return new ClusterSnapshot.Site(
         spec,

@@ -112,7 +112,9 @@ class SchemaChangeTest {
       } else {
         replication.awaitOpen();
         assertAlike(replication, step);
-        assertThat(resyncs(replication) > resynced || step.startsWith("-- either")).as(step).isTrue();
+        assertThat(resyncs(replication) > resynced || step.startsWith("-- either"))
+            .as(step)
+            .isTrue();
       }
     }
     eventually(
