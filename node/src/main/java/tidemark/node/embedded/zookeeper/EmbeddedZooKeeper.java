@@ -40,7 +40,7 @@ public final class EmbeddedZooKeeper {
         Map.of(
             "tickTime", "250",
             "initLimit", "60",
-            "syncLimit", "8",
+            "syncLimit", "5",
             "maxSessionTimeout", "60000",
             "maxClientCnxns", "0",
             "admin.enableServer", "false",

@@ -3,6 +3,8 @@ package tidemark.node.embedded.zookeeper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,9 +29,18 @@ import tidemark.node.base.task.Scope;
  *
  * <p>ZooKeeper handles the handshakes on its election port one at a time, so a few idle connections
  * keep every voter out, with or without TLS. Here each handshake has its own thread.
+ *
+ * <p>ZooKeeper also keeps its election connections through a partition. TCP has backed off by the
+ * time that it heals, so the member would stay out for up to as long again. Here a member that is
+ * looking for a leader and hears nobody connects anew.
  */
 class GuardedQuorumPeer extends QuorumPeer {
   private static final int MAX_HANDSHAKES = 32;
+
+  /** ZooKeeper would use {@code syncLimit}, which is too short for a cold JVM's TLS handshake. */
+  private static final int HANDSHAKE_MILLIS = 2000;
+
+  private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final CompletableFuture<Void> started;
 
@@ -92,10 +103,33 @@ class GuardedQuorumPeer extends QuorumPeer {
         getView(),
         new NullQuorumAuthServer(),
         new NullQuorumAuthLearner(),
-        getTickTime() * getSyncLimit(),
+        HANDSHAKE_MILLIS,
         getQuorumListenOnAllIPs(),
         quorumCnxnThreadsSize,
         /* quorumSaslAuthEnabled= */ false) {
+      private volatile boolean heard = true;
+      private long silentSinceNanos;
+
+      @Override
+      public void addToRecvQueue(Message vote) {
+        heard = true;
+        super.addToRecvQueue(vote);
+      }
+
+      /** Only one thread sends. A member that is not looking for a leader only replies. */
+      @Override
+      public void toSend(Long member, ByteBuffer vote) {
+        long now = System.nanoTime();
+        if (heard || getPeerState() != ServerState.LOOKING) {
+          heard = false;
+          silentSinceNanos = now;
+        } else if (now - silentSinceNanos > SILENCE_NANOS) {
+          silentSinceNanos = now;
+          softHalt();
+        }
+        super.toSend(member, vote);
+      }
+
       @Override
       public void receiveConnection(Socket socket) {
         handshakeLimiter.enter(socket);

@@ -16,6 +16,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ExternalServices;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.ExistingTls;
+import tidemark.node.embedded.zookeeper.PromptHostProvider;
 
 /** A node's ZooKeeper client. Values are compressed JSON under {@code /tidemark}. */
 public final class ZooKeeperSession implements AutoCloseable {
@@ -44,12 +45,17 @@ public final class ZooKeeperSession implements AutoCloseable {
                     .map(ExternalServices::folder)
                     .filter(name -> !name.isEmpty())
                     .orElse(null))
+            .zookeeperFactory(PromptHostProvider::connect)
             .ensembleTracker(false)
-            .sessionTimeoutMs(config.isAlone() ? SINGLE_NODE_MILLIS : FAILOVER_MILLIS)
+            .sessionTimeoutMs(timeoutMillis(config))
             .connectionTimeoutMs(FAILOVER_MILLIS)
             .retryPolicy(new RetryNTimes(3, 100))
             .build();
     client.start();
+  }
+
+  public static int timeoutMillis(Config config) {
+    return config.isAlone() ? SINGLE_NODE_MILLIS : FAILOVER_MILLIS;
   }
 
   public static String servers(Config config) {

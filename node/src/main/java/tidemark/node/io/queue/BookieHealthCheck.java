@@ -1,7 +1,9 @@
 package tidemark.node.io.queue;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.bookkeeper.client.BKException;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class BookieHealthCheck {
   private static final Logger LOG = LoggerFactory.getLogger(BookieHealthCheck.class);
   private static final long CALL_MILLIS = 200;
+  private static final long CAUGHT_UP_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long NO_SUCH_LEDGER = Long.MAX_VALUE;
 
   private static final class BookieProbe {
@@ -27,19 +30,23 @@ public final class BookieHealthCheck {
 
   private final Map<BookieId, BookieProbe> nodes = new HashMap<>();
   private long changes;
+  private long droppedWrites;
+  private OptionalLong lastDropNanos = OptionalLong.empty();
   private final AtomicLong latestAcknowledgedNanos = new AtomicLong(System.nanoTime());
 
   public void run(LedgerClient ledgers) throws Exception {
     BookieClient bookies = ledgers.bookies();
+    droppedWrites = ledgers.droppedWrites();
     while (true) {
       call(bookies, ledgers.register().writable());
+      noteDropped(ledgers.droppedWrites());
       Thread.sleep(CALL_MILLIS);
     }
   }
 
   /**
-   * Grows when a bookie comes or goes. An older ledger then lacks a bookie, or that bookie lacks
-   * entries, and only a closed ledger can be repaired.
+   * Grows when a bookie comes or goes, or has stopped lagging. An older ledger then lacks a bookie,
+   * or that bookie lacks entries, and only a closed ledger can be repaired.
    */
   synchronized long changes() {
     return changes;
@@ -73,6 +80,17 @@ public final class BookieHealthCheck {
             null,
             BookieProtocol.FLAG_NONE);
       }
+    }
+  }
+
+  private synchronized void noteDropped(long writes) {
+    long now = System.nanoTime();
+    if (writes != droppedWrites) {
+      droppedWrites = writes;
+      lastDropNanos = OptionalLong.of(now);
+    } else if (lastDropNanos.isPresent() && now - lastDropNanos.getAsLong() > CAUGHT_UP_NANOS) {
+      lastDropNanos = OptionalLong.empty();
+      changes++;
     }
   }
 

@@ -71,7 +71,7 @@ public final class LedgerClient implements AutoCloseable {
    */
   LedgerHandle create(long attempt) throws Exception {
     int replicationFactor = config.queue().replicationFactor();
-    int acknowledged = replicationFactor / 2 + 1;
+    int acknowledged = QueueClient.ackQuorum(config);
     Map<String, byte[]> label =
         Map.of(ATTEMPT, Long.toString(attempt).getBytes(UTF_8), OWNER, owner);
     for (int nodes = replicationFactor; nodes >= acknowledged; nodes--) {
@@ -237,6 +237,11 @@ public final class LedgerClient implements AutoCloseable {
 
   public BookieClient bookies() throws Exception {
     return context().getBookieClient();
+  }
+
+  /** How many writes have been left out so far, because their bookie lagged behind the others. */
+  long droppedWrites() throws Exception {
+    return connection().droppedWrites();
   }
 
   ClientContext context() throws Exception {

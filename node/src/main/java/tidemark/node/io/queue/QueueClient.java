@@ -5,12 +5,11 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.conf.ClientConfiguration;
-import org.apache.bookkeeper.zookeeper.BoundExponentialBackoffRetryPolicy;
-import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
 import org.apache.zookeeper.KeeperException;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
@@ -18,14 +17,13 @@ import tidemark.node.base.security.ExistingTls;
 import tidemark.node.base.task.Scope;
 import tidemark.node.embedded.bookkeeper.BookKeeperTls;
 import tidemark.node.embedded.bookkeeper.HeapBuffers;
+import tidemark.node.embedded.bookkeeper.ScheduledWrites;
+import tidemark.node.embedded.zookeeper.LedgerMetadataZooKeeper;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /** A connected BookKeeper client, and how it is set up. */
 public final class QueueClient implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 5;
-
-  /** It sets how soon the client leaves a ZooKeeper server that is paused or cut off. */
-  private static final int SESSION_MILLIS = 4000;
 
   /** More than capture has in flight, so only a bookie that falls behind reaches it. */
   private static final int UNSENT_BYTES = 96 << 20;
@@ -35,24 +33,20 @@ public final class QueueClient implements AutoCloseable {
 
   private final Scope scope = new Scope();
   private final URI metadata;
-  private final ZooKeeperClient zooKeeper;
+  private final LedgerMetadataZooKeeper zooKeeper;
   private final BookKeeper bookKeeper;
+  private final ScheduledWrites writes;
 
   @SuppressWarnings("deprecation") // There is no other way to give it a ZooKeeper client.
   QueueClient(Config config) throws Exception {
     metadata = URI.create(metadataUri(config));
     try {
-      // BookKeeper's own ZooKeeper client would wait a whole session timeout before it retries a
-      // request.
       zooKeeper =
           scope.own(
-              ZooKeeperClient.newBuilder()
-                  .connectString(metadata.getAuthority().replace(';', ','))
-                  .sessionTimeoutMs(
-                      config.isAlone() ? ZooKeeperSession.SINGLE_NODE_MILLIS : SESSION_MILLIS)
-                  .operationRetryPolicy(
-                      new BoundExponentialBackoffRetryPolicy(50, 200, Integer.MAX_VALUE))
-                  .build());
+              new LedgerMetadataZooKeeper(
+                  metadata.getAuthority().replace(';', ','),
+                  ZooKeeperSession.timeoutMillis(config)));
+      zooKeeper.connect();
       // Java's own sockets: the native ones can receive into direct buffers only.
       EventLoopGroup sockets =
           new MultiThreadIoEventLoopGroup(
@@ -65,6 +59,8 @@ public final class QueueClient implements AutoCloseable {
                   .eventLoopGroup(sockets)
                   .allocator(new HeapBuffers())
                   .build());
+      writes =
+          new ScheduledWrites(bookKeeper, ackQuorum(config), Duration.ofSeconds(TIMEOUT_SECONDS));
     } catch (Exception e) {
       scope.close();
       throw e;
@@ -81,6 +77,14 @@ public final class QueueClient implements AutoCloseable {
 
   public static String bookieId(Config config, NodeConfig node) {
     return config.isAlone() ? node.name() : node.queueAddress();
+  }
+
+  static int ackQuorum(Config config) {
+    return config.queue().replicationFactor() / 2 + 1;
+  }
+
+  long droppedWrites() {
+    return writes.dropped();
   }
 
   BookKeeper bookKeeper() {

@@ -1,8 +1,10 @@
 package tidemark.node.embedded.zookeeper;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.UncheckedIOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -38,6 +40,22 @@ class GuardedQuorumPeerTest {
               () ->
                   ServiceUtils.requestSystemExit(ExitCode.TXNLOG_ERROR_TAKING_SNAPSHOT.getValue()))
           .isInstanceOf(UncheckedIOException.class);
+    }
+  }
+
+  /** The member with the highest number is the one that keeps the connections that it opens. */
+  @Test
+  void aMemberThatHearsNobodyConnectsAgain(@TempDir Path folder) throws Exception {
+    try (Scope scope = new Scope()) {
+      String text = CLUSTER.formatted(ports(scope), ports(scope), ports(scope));
+      Path file = Files.writeString(folder.resolve("cluster.toml"), text);
+      Config config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
+      ServerSocket silent = scope.own(new ServerSocket(config.member("a").electionPort()));
+      silent.setSoTimeout(60_000);
+      EmbeddedZooKeeper.start(scope, config, config.member("c"));
+
+      scope.own(silent.accept());
+      assertThatCode(() -> scope.own(silent.accept())).doesNotThrowAnyException();
     }
   }
 

@@ -1,0 +1,125 @@
+package tidemark.node.embedded.bookkeeper;
+
+import static org.apache.bookkeeper.client.api.BKException.Code.OK;
+import static org.apache.bookkeeper.client.api.BKException.Code.TimeoutException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.apache.bookkeeper.net.BookieId;
+import org.junit.jupiter.api.Test;
+
+/** Three bookies, a, b and c. "c2" is the write of entry 2 to c. */
+class WriteSchedulerTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private long nowNanos;
+  private final WriteScheduler scheduler = new WriteScheduler(2, TIMEOUT, () -> nowNanos);
+  private final Map<String, IntConsumer> inFlight = new LinkedHashMap<>();
+  private final List<String> dropped = new ArrayList<>();
+
+  @Test
+  void aBookieThatIsOnlyALittleLateGetsEveryEntry() {
+    add(1);
+    answer(OK, "a1", "b1");
+    nowNanos += WriteScheduler.LAG_NANOS;
+    add(2);
+
+    assertThat(inFlight).containsOnlyKeys("c1", "a2", "b2", "c2");
+  }
+
+  @Test
+  void nothingIsHeldBackWhenAllBookiesAreSlow() {
+    add(1);
+    answer(OK, "a1");
+    nowNanos += TIMEOUT.toNanos();
+    add(2);
+
+    assertThat(inFlight).containsOnlyKeys("b1", "c1", "a2", "b2", "c2");
+  }
+
+  @Test
+  void aBookieThatLagsIsNotSentWhatHasItsQuorum() {
+    letCLag();
+    add(2);
+    answer(OK, "a2");
+    assertThat(dropped).as("before the quorum").isEmpty();
+    answer(OK, "b2");
+
+    assertThat(dropped).containsExactly("c2");
+    assertThat(scheduler.dropped()).isOne();
+    assertThat(inFlight).containsOnlyKeys("c1");
+  }
+
+  @Test
+  void onceItHasCaughtUpItIsSentWhatStillLacksAQuorum() {
+    letCLag();
+    add(2);
+    answer(OK, "a2");
+    answer(TimeoutException, "b2");
+    answer(OK, "c1");
+
+    assertThat(inFlight).containsOnlyKeys("c2");
+    assertThat(dropped).isEmpty();
+  }
+
+  @Test
+  void afterATimeoutItGetsOneWriteAtATimeUntilItAnswers() {
+    letCLag();
+    answer(TimeoutException, "c1");
+    add(2);
+    add(3);
+    add(4);
+    assertThat(inFlight).containsKey("c2").doesNotContainKeys("c3", "c4");
+
+    answer(OK, "c2");
+    assertThat(inFlight).containsKeys("c3", "c4");
+  }
+
+  /** Otherwise the writes of a ledger that has failed would be kept for as long as c is gone. */
+  @Test
+  void aWriteThatNeverGetsAQuorumIsHeldNoLongerThanItsTimeout() {
+    letCLag();
+    add(2);
+    add(3);
+    nowNanos += TIMEOUT.toNanos() + 1;
+    answer(TimeoutException, "c1");
+
+    assertThat(dropped).containsExactly("c2", "c3");
+  }
+
+  private void letCLag() {
+    add(1);
+    answer(OK, "a1", "b1");
+    nowNanos += WriteScheduler.LAG_NANOS + 1;
+  }
+
+  private void add(int entry) {
+    for (String bookie : List.of("a", "b", "c")) {
+      scheduler.submit(
+          BookieId.parse(bookie),
+          new WriteScheduler.EntryId(7, entry),
+          new WriteScheduler.Write() {
+            @Override
+            public void send(IntConsumer answered) {
+              inFlight.put(bookie + entry, answered);
+            }
+
+            @Override
+            public void drop() {
+              dropped.add(bookie + entry);
+            }
+          });
+    }
+  }
+
+  private void answer(int code, String... writes) {
+    for (String write : writes) {
+      inFlight.remove(write).accept(code);
+    }
+  }
+}
