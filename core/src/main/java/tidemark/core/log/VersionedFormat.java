@@ -56,8 +56,7 @@ public enum VersionedFormat {
     return Optional.of(
         new Problem(
             "%s is from %s release of Tidemark".formatted(what, newer ? "a newer" : "an older"),
-            "The %s format found is %d, and this release reads %s."
-                .formatted(this, version, range()),
+            "The %s format is %d, and this release reads %s.".formatted(this, version, range()),
             "Only consecutive releases are compatible, so upgrade one release at a time. See docs/upgrading.md."));
   }
 

@@ -183,7 +183,8 @@ class TablesTest {
   void aReplicaThatCouldNotHoldTheSourcesTextIsRefused() {
     try (Replication replication =
         Replication.between(Servers.newDatabase(), Servers.newDatabase("LATIN1"))) {
-      assertThat(finish(replication.run(), 2)).contains("LATIN1 and UTF8", "ENCODING 'UTF8'");
+      assertThat(finish(replication.run(), 2))
+          .contains("The replica has LATIN1, and the source has UTF8", "ENCODING 'UTF8'");
     }
   }
 
