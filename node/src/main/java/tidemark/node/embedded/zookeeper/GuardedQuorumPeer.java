@@ -108,17 +108,22 @@ class GuardedQuorumPeer extends QuorumPeer {
         quorumCnxnThreadsSize,
         /* quorumSaslAuthEnabled= */ false) {
       private volatile boolean heard = true;
+      private volatile Thread sender;
       private long silentSinceNanos;
 
+      /** The thread that sends also comes here, with this member's own vote. */
       @Override
       public void addToRecvQueue(Message vote) {
-        heard = true;
+        if (!Thread.currentThread().equals(sender)) {
+          heard = true;
+        }
         super.addToRecvQueue(vote);
       }
 
       /** Only one thread sends. A member that is not looking for a leader only replies. */
       @Override
       public void toSend(Long member, ByteBuffer vote) {
+        sender = Thread.currentThread();
         long now = System.nanoTime();
         if (heard || getPeerState() != ServerState.LOOKING) {
           heard = false;
