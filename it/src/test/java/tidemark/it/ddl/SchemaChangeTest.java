@@ -229,6 +229,15 @@ class SchemaChangeTest {
           "ALTER TABLE t RENAME v TO w");
       assertThat(replication.replica().rows(indexes))
           .containsExactlyInAnyOrder("btree (w)", "btree (w, k)");
+
+      // The old version does not fit the index, and is kept at least until this is published.
+      replication.assertSameAfter(
+          "ALTER TABLE t ADD d int DEFAULT 0", "UPDATE t SET d = 1; CREATE INDEX ON t ((1 / d))");
+      String dividing =
+          "SELECT FROM pg_index WHERE indisvalid AND pg_get_indexdef(indexrelid) ~ '1 / d'";
+      eventually(() -> assertThat(replication.replica().rows(dividing)).hasSize(2));
+
+      // This comes last, since a table that is altered just after its VACUUM FULL is resynced.
       replication.assertSameAfter(
           "DROP INDEX CONCURRENTLY by_v",
           "CREATE INDEX ON large (k) WHERE k > 5",
@@ -237,14 +246,8 @@ class SchemaChangeTest {
       eventually(
           () ->
               assertThat(replication.replica().rows(indexes))
-                  .containsExactlyInAnyOrder("btree (k) WHERE (k > 5)", "btree (w, k)"));
-
-      // The old version does not fit the index, and is kept at least until this is published.
-      replication.assertSameAfter(
-          "ALTER TABLE t ADD d int DEFAULT 0", "UPDATE t SET d = 1; CREATE INDEX ON t ((1 / d))");
-      String dividing =
-          "SELECT FROM pg_index WHERE indisvalid AND pg_get_indexdef(indexrelid) ~ '1 / d'";
-      eventually(() -> assertThat(replication.replica().rows(dividing)).hasSize(2));
+                  .containsExactlyInAnyOrder(
+                      "btree (k) WHERE (k > 5)", "btree (w, k)", "btree (((1 / d)))"));
     }
   }
 
