@@ -9,6 +9,8 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
@@ -26,6 +28,11 @@ class ScenarioTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final long SEED = Long.getLong("scenario.seed", 1);
   private static final String ONLY = System.getProperty("scenario.only", ".*");
+
+  /** Plays every variant from this source alone, whatever the machine. */
+  private static final Optional<ScenarioSource.Kind> SOURCE =
+      Optional.ofNullable(System.getProperty("scenario.source"))
+          .map(name -> ScenarioSource.Kind.valueOf(name.toUpperCase(Locale.ROOT)));
 
   /**
    * JUnit's threads help with a class only when no other class is left to start. These threads play
@@ -53,9 +60,9 @@ class ScenarioTest {
     for (Scenario scenario :
         Stream.of(Scenario.values()).sorted(Comparator.reverseOrder()).toList()) {
       for (Variant variant : scenario.combinedRuns()) {
-        List<ScenarioSource.Kind> sources = variant.sources().stream().sorted().toList();
+        List<ScenarioSource.Kind> sources = variant.sources().stream().filter(kind -> SOURCE.orElse(kind) == kind).sorted().toList();
         for (ScenarioSource.Kind source :
-            CORES >= 16 && scenario != Scenario.FAILOVER
+            SOURCE.isPresent() || (CORES >= 16 && scenario != Scenario.FAILOVER)
                 ? sources
                 : List.of(sources.get(turn++ % sources.size()))) {
           if (!(scenario + "/" + variant.name()).matches(ONLY)) {

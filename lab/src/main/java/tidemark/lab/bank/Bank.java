@@ -36,6 +36,13 @@ public final class Bank implements LoadedSource {
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
   private static final int FULL_SPEED_TELLERS = 64;
 
+  /**
+   * When a batch wrote its first row and when it had committed, by {@link LoadedSource#nowMicros}.
+   *
+   * @param flushed the end of the WAL just after the commit
+   */
+  public record CommittedBatch(long beganMicros, long committedMicros, Lsn flushed) {}
+
   private final Database source;
   private final BankLoad load;
   private final BankReadOracle oracle;
@@ -97,6 +104,11 @@ public final class Bank implements LoadedSource {
     return tellerThreads.get(batch).isPending();
   }
 
+  /** Empty until the batch's {@code COMMIT} has returned. */
+  public Optional<CommittedBatch> committedBatch(int batch) {
+    return tellerThreads.get(batch).committed();
+  }
+
   public boolean isAnyBatchPending() {
     return tellerThreads.stream().anyMatch(BatchRunner::isPending);
   }
@@ -137,7 +149,11 @@ public final class Bank implements LoadedSource {
   @Override
   public void startLoad() {
     int first = lastPeriod().firstNotDue();
-    begin(first, LoadPeriod.atRate(first, load.rate()), load.tellers(), Teller::work);
+    begin(
+        first,
+        LoadPeriod.atRate(first, load.rate()),
+        load.tellers(),
+        load.width() == 1 ? Teller::work : Teller::workWide);
     tellerThreads.forEach(BatchRunner::start);
   }
 
@@ -270,16 +286,17 @@ public final class Bank implements LoadedSource {
    */
   private final class Announcer implements CommitStream.Listener {
     @Override
-    public void committed(long commitLsn, int number) {
-      if (number < 0) {
-        batchCommits.put(BankBatch.indexOf(number), new Lsn(commitLsn));
-        oracle.committed(commitLsn, number);
-        return;
+    public void committed(long commitLsn, List<Integer> numbers) {
+      for (int number : numbers) {
+        if (number < 0) {
+          batchCommits.put(BankBatch.indexOf(number), new Lsn(commitLsn));
+        } else {
+          long scheduled =
+              periodsByFirstNumber.floorEntry(number).getValue().scheduledMicros(number);
+          listeners.forEach(listener -> listener.committed(commitLsn, scheduled));
+        }
       }
-      Map.Entry<Integer, LoadPeriod> period = periodsByFirstNumber.floorEntry(number);
-      long scheduled = period.getValue().scheduledMicros(number);
-      listeners.forEach(listener -> listener.committed(commitLsn, scheduled));
-      oracle.committed(commitLsn, number);
+      oracle.committed(commitLsn, numbers);
     }
 
     @Override

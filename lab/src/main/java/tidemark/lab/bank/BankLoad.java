@@ -12,6 +12,8 @@ import tidemark.node.base.config.ConfigException;
  * @param tellers connections that commit them; each waits for its commit's fsync
  * @param pipeline the most that a teller takes in one round trip. Each is a transaction of its own,
  *     and the fsync of the last makes them all durable.
+ * @param width how many transfers of the steady load share one transaction. Above 1 there is no
+ *     pipeline.
  */
 public record BankLoad(
     long seed,
@@ -20,6 +22,7 @@ public record BankLoad(
     double rate,
     int tellers,
     int pipeline,
+    int width,
     List<Batch> batches) {
   /** A prime above any number of accounts, so that multiplying by it permutes them. */
   private static final long SCATTER = 2_654_435_761L;
@@ -32,7 +35,7 @@ public record BankLoad(
   }
 
   public BankLoad {
-    if (accounts < 2 || !(rate > 0) || tellers < 1 || pipeline < 1) {
+    if (accounts < 2 || !(rate > 0) || tellers < 1 || pipeline < 1 || width < 1) {
       throw new ConfigException("the bank needs two accounts, a teller and a rate above 0", "", "");
     }
   }
@@ -42,15 +45,19 @@ public record BankLoad(
    */
   public static BankLoad of(long seed, int accounts, Keys keys, double rate) {
     return new BankLoad(
-        seed, accounts, keys, rate, (int) Math.max(4, Math.min(64, rate / 50)), 1, List.of());
+        seed, accounts, keys, rate, (int) Math.max(4, Math.min(64, rate / 50)), 1, 1, List.of());
   }
 
   public BankLoad withTellers(int count, int transfersAtOnce) {
-    return new BankLoad(seed, accounts, keys, rate, count, transfersAtOnce, batches);
+    return new BankLoad(seed, accounts, keys, rate, count, transfersAtOnce, width, batches);
+  }
+
+  public BankLoad withWidth(int transfers) {
+    return new BankLoad(seed, accounts, keys, rate, tellers, pipeline, transfers, batches);
   }
 
   public BankLoad withBatches(List<Batch> large) {
-    return new BankLoad(seed, accounts, keys, rate, tellers, pipeline, large);
+    return new BankLoad(seed, accounts, keys, rate, tellers, pipeline, width, large);
   }
 
   Transfer transfer(int number) {

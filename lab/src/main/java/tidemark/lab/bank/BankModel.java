@@ -140,7 +140,11 @@ final class BankModel {
 
   private int covered(long lsn) {
     int found = Arrays.binarySearch(commitLsn, 0, commits, lsn);
-    return found >= 0 ? found + 1 : -found - 1;
+    int covered = found >= 0 ? found + 1 : -found - 1;
+    while (covered < commits && commitLsn[covered] == lsn) {
+      covered++; // Transfers may share a transaction.
+    }
+    return covered;
   }
 
   private void apply(Transfer transfer, int sign, int payersLast, int payeesLast) {

@@ -41,8 +41,8 @@ final class BankReadOracle implements ReadOracle {
     model = new BankModel(load, batches);
   }
 
-  synchronized void committed(long lsn, int number) {
-    model.committed(lsn, number);
+  synchronized void committed(long lsn, List<Integer> numbers) {
+    numbers.forEach(number -> model.committed(lsn, number));
     knownThrough(lsn);
   }
 

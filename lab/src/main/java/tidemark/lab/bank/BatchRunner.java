@@ -1,6 +1,7 @@
 package tidemark.lab.bank;
 
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
+import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Batch;
@@ -40,6 +42,7 @@ final class BatchRunner implements AutoCloseable {
   private volatile boolean held;
   private volatile boolean pending = true;
   private volatile Optional<Lsn> abortedAt = Optional.empty();
+  private volatile Optional<Bank.CommittedBatch> committed = Optional.empty();
   private volatile Optional<Exception> failure = Optional.empty();
 
   BatchRunner(Database source, BankLoad load, BankBatch batch) {
@@ -87,6 +90,11 @@ final class BatchRunner implements AutoCloseable {
     return abortedAt;
   }
 
+  Optional<Bank.CommittedBatch> committed() {
+    requireNoFailure();
+    return committed;
+  }
+
   private void requireNoFailure() {
     if (failure.isPresent()) {
       throw new ProblemException("a batch failed on the source", failure.get().toString(), "");
@@ -97,6 +105,8 @@ final class BatchRunner implements AutoCloseable {
     try (Connection connection = source.connect();
         Statement sql = connection.createStatement()) {
       connection.setAutoCommit(false);
+      awaitTurn(batch.first());
+      long beganMicros = LoadedSource.nowMicros();
       change(sql, batch.first(), batch.savepoint());
       if (batch.rollback() > batch.savepoint()) {
         sql.execute("SAVEPOINT half_way");
@@ -113,12 +123,22 @@ final class BatchRunner implements AutoCloseable {
       pending = false;
       if (batch.spec().outcome() == Batch.Outcome.COMMIT) {
         connection.commit();
+        committed =
+            Optional.of(
+                new Bank.CommittedBatch(beganMicros, LoadedSource.nowMicros(), flushed(sql)));
       } else {
         connection.rollback();
         abortedAt = Optional.of(Lsn.parse(source.value("SELECT pg_current_wal_insert_lsn()")));
       }
     } catch (SQLException | ProblemException e) {
       failure = Optional.of(e);
+    }
+  }
+
+  private static Lsn flushed(Statement sql) throws SQLException {
+    try (ResultSet row = sql.executeQuery("SELECT pg_current_wal_flush_lsn()")) {
+      row.next();
+      return Lsn.parse(row.getString(1));
     }
   }
 

@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
@@ -25,7 +27,7 @@ final class CommitStream implements AutoCloseable {
 
   /** Called by the stream's own thread, in the order of the WAL. */
   interface Listener {
-    void committed(long commitLsn, int number);
+    void committed(long commitLsn, List<Integer> numbers);
 
     /** Every commit at or below the LSN has been reported. */
     void readThrough(long lsn);
@@ -37,7 +39,9 @@ final class CommitStream implements AutoCloseable {
   private volatile boolean open = true;
   private volatile String lastFailure = "";
   private long readThrough;
-  private int number;
+
+  /** The transfers of the transaction that is being read. */
+  private final List<Integer> numbers = new ArrayList<>();
 
   private CommitStream(Database source, Listener listener) {
     this.source = source;
@@ -112,12 +116,12 @@ final class CommitStream implements AutoCloseable {
     if (type == 'I') {
       byte[] digits = new byte[message.getInt(9)];
       message.get(13, digits);
-      number = Integer.parseInt(new String(digits, US_ASCII));
+      numbers.add(Integer.parseInt(new String(digits, US_ASCII)));
     } else if (type == 'B') {
-      number = 0;
-    } else if (type == 'C' && number != 0) {
+      numbers.clear();
+    } else if (type == 'C' && !numbers.isEmpty()) {
       readThrough = message.getLong(10);
-      listener.committed(readThrough, number);
+      listener.committed(readThrough, numbers);
     }
   }
 

@@ -19,6 +19,11 @@ final class Teller implements AutoCloseable {
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
   private static final int BULK = 200;
 
+  @FunctionalInterface
+  private interface Transaction {
+    void run() throws SQLException;
+  }
+
   private final ReconnectingConnection source;
   private final BankLoad load;
   private final Consumer<Transfer> committed;
@@ -42,6 +47,20 @@ final class Teller implements AutoCloseable {
     }
   }
 
+  /** Commits {@link BankLoad#width} transfers in each transaction, when the last of them is due. */
+  void workWide(LoadPeriod period) {
+    for (int first = period.claim(load.width());
+        open && period.awaitDue(first);
+        first = period.claim(load.width())) {
+      List<Transfer> transfers =
+          IntStream.range(first, first + load.width())
+              .takeWhile(period::awaitDue)
+              .mapToObj(load::transfer)
+              .toList();
+      commitOnce(transfers, () -> call("SELECT transfer_together(?)", transfers));
+    }
+  }
+
   void workOneByOne(LoadPeriod period) {
     for (int number = period.claim(1); open && period.awaitDue(number); number = period.claim(1)) {
       commit(load.transfer(number));
@@ -61,12 +80,8 @@ final class Teller implements AutoCloseable {
       commit(transfers.get(0));
       return;
     }
-    try (PreparedStatement call = source.get().prepareStatement("CALL transfers(?)")) {
-      long[] all =
-          transfers.stream().map(Teller::arguments).flatMapToLong(LongStream::of).toArray();
-      call.setArray(
-          1, call.getConnection().unwrap(PGConnection.class).createArrayOf("bigint", all));
-      call.execute();
+    try {
+      call("CALL transfers(?)", transfers);
       transfers.forEach(committed);
     } catch (SQLException someMayHaveCommitted) {
       source.drop();
@@ -79,14 +94,33 @@ final class Teller implements AutoCloseable {
   }
 
   private void commit(Transfer transfer) {
+    commitOnce(List.of(transfer), () -> call(transfer));
+  }
+
+  private void call(Transfer transfer) throws SQLException {
+    try (PreparedStatement call = source.get().prepareStatement("SELECT transfer(?, ?, ?, ?, ?)")) {
+      long[] arguments = arguments(transfer);
+      for (int i = 0; i < arguments.length; i++) {
+        call.setLong(i + 1, arguments[i]);
+      }
+      call.execute();
+    }
+  }
+
+  private void call(String sql, List<Transfer> transfers) throws SQLException {
+    try (PreparedStatement call = source.get().prepareStatement(sql)) {
+      long[] all =
+          transfers.stream().map(Teller::arguments).flatMapToLong(LongStream::of).toArray();
+      call.setArray(
+          1, call.getConnection().unwrap(PGConnection.class).createArrayOf("bigint", all));
+      call.execute();
+    }
+  }
+
+  private void commitOnce(List<Transfer> transfers, Transaction transaction) {
     while (open) {
-      try (PreparedStatement call =
-          source.get().prepareStatement("SELECT transfer(?, ?, ?, ?, ?)")) {
-        long[] arguments = arguments(transfer);
-        for (int i = 0; i < arguments.length; i++) {
-          call.setLong(i + 1, arguments[i]);
-        }
-        call.execute();
+      try {
+        transaction.run();
       } catch (SQLException failure) {
         // If the transfer's postings exist, an earlier attempt committed and only its answer was
         // lost.
@@ -97,7 +131,7 @@ final class Teller implements AutoCloseable {
           continue;
         }
       }
-      committed.accept(transfer);
+      transfers.forEach(committed);
       return;
     }
   }

@@ -172,7 +172,8 @@ public final class BenchCommand implements Callable<Integer> {
         options.layout().servers() == 1 ? null : options.shards,
         options.layout().servers() == 1 ? null : options.copies,
         options.postgres,
-        options.batch == 0 ? null : options.batch);
+        options.batch == 0 ? null : options.batch,
+        options.width == 1 ? null : options.width);
   }
 
   private static BenchReport.Machine machine() {

@@ -116,6 +116,12 @@ final class BenchOptions {
           "With postgres: one transaction of so many rows, open for 20 s of the lag phase.")
   long batch;
 
+  @Option(
+      names = "--kill-capture",
+      paramLabel = "SECONDS",
+      description = "With postgres: kills and restarts capture so far into the lag phase.")
+  Optional<Long> killCapture = Optional.empty();
+
   @Option(names = "--rows", paramLabel = "N", description = "Rows to copy (default: 50,000,000).")
   long rows = 50_000_000;
 
@@ -171,6 +177,12 @@ final class BenchOptions {
   int pipeline = 32;
 
   @Option(
+      names = "--width",
+      paramLabel = "N",
+      description = "With postgres: transfers in each transaction of the lag phase (default: 1).")
+  int width = 1;
+
+  @Option(
       names = "--set-source",
       paramLabel = "NAME=VALUE",
       description = "A setting for the PostgreSQL source. Repeatable.")
@@ -219,6 +231,9 @@ final class BenchOptions {
         sourceNetwork == Postgres.Network.LOOPBACK
             || (source == Source.POSTGRES && !phases.contains(Phase.COPY)),
         "--source-network needs --source postgres, and a phase other than copy");
+    require(
+        killCapture.stream().allMatch(at -> at >= 0 && at < seconds),
+        "--kill-capture must be within --seconds");
     require(warmUp >= 0, "--warm-up cannot be negative");
     require(channels >= 1, "--channels must be at least 1");
     require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");
@@ -239,6 +254,8 @@ final class BenchOptions {
       require(
           Collections.disjoint(phases, Set.of(Phase.DECODE, Phase.SOURCE)),
           "the decode and source phases need --source postgres");
+      require(
+          width == 1 && killCapture.isEmpty(), "--width and --kill-capture need --source postgres");
       require(peersToRun().isEmpty(), "--peers needs --source postgres");
     }
   }
@@ -255,7 +272,7 @@ final class BenchOptions {
 
   BankLoad bankLoad() {
     BankLoad usual = BankLoad.of(seed, (int) Math.round(1e6 * size), keys, rate.orElse(25_000.0));
-    return usual.withTellers(tellers, pipeline).withBatches(batches());
+    return usual.withTellers(tellers, pipeline).withWidth(width).withBatches(batches());
   }
 
   /** The batch of the workload {@code batch}, which begins five seconds after the warm-up. */
@@ -288,7 +305,9 @@ final class BenchOptions {
         Duration.ofSeconds(seconds),
         backlog,
         beforeBacklog,
-        background.plan());
+        background.plan(),
+        batch > 0,
+        killCapture.map(Duration::ofSeconds));
   }
 
   Postgres.Version version() {

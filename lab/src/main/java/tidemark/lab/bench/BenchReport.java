@@ -35,7 +35,8 @@ record BenchReport(
       Integer shards,
       Integer copies,
       int postgres,
-      Long batch) {}
+      Long batch,
+      Integer width) {}
 
   record Machine(int cores, long memoryMb, String java, String fileSystem) {}
 
@@ -98,7 +99,16 @@ record BenchReport(
       long neverSeen,
       Map<String, Cost> roles,
       List<LagReport.Second> timeline,
+      LargeBatch batch,
+      Double followingAgainSeconds,
       @JsonUnwrapped BackgroundActivity.Report company) {}
+
+  /**
+   * @param queuedMs from its commit until the replicator had all of it on disk; null if it cannot
+   *     tell
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record LargeBatch(double openSeconds, double p99WhileOpenMs, Double queuedMs) {}
 
   record Drain(
       long transactions,

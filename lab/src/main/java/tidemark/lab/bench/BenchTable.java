@@ -82,6 +82,14 @@ final class BenchTable {
     }
     row("seconds above 1 s", "%,.1f", result -> result.lag().secondsAbove1s());
     row("grows", "%s", result -> result.lag().grows() ? "YES" : "no");
+    if (results.stream().allMatch(result -> result.lag().batch() != null)) {
+      row("batch open, seconds", "%,.1f", result -> result.lag().batch().openSeconds());
+      row("p99 meanwhile, ms", "%,.1f", result -> result.lag().batch().p99WhileOpenMs());
+      row("queued after, ms", "%,.1f", result -> result.lag().batch().queuedMs(), ms -> ms);
+    }
+    if (results.stream().allMatch(result -> result.lag().followingAgainSeconds() != null)) {
+      row("back after the kill, s", "%,.1f", result -> result.lag().followingAgainSeconds());
+    }
     costs(result -> result.lag().roles());
     results.stream()
         .flatMap(result -> Stream.ofNullable(result.lag().company()))

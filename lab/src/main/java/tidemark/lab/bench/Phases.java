@@ -11,6 +11,8 @@ import java.util.Set;
  * @param backlog transactions for each phase that drains
  * @param beforeBacklog transactions to make up before the backlog, if the lag phase has left fewer;
  *     that way every replicator drains the very same ones
+ * @param batch whether the lag phase has the nightly batch
+ * @param killCapture how far into the lag phase
  */
 record Phases(
     Set<Phase> wanted,
@@ -18,7 +20,9 @@ record Phases(
     Duration length,
     long backlog,
     long beforeBacklog,
-    Optional<BackgroundActivity.Plan> company) {
+    Optional<BackgroundActivity.Plan> company,
+    boolean batch,
+    Optional<Duration> killCapture) {
   enum Phase {
     LAG,
     DRAIN,

@@ -13,6 +13,12 @@ interface Replicator extends AutoCloseable {
   /** Reads the WAL again. Returns at once: the time it takes to get going is part of the drain. */
   void startCapture();
 
+  /** As {@code kill -9} and a supervisor would, where that is possible. Returns at once. */
+  default void crashCapture() {
+    stopCapture();
+    startCapture();
+  }
+
   /** The replicator's apply side, if that can be stopped while it goes on receiving. */
   default Optional<Applying> applying() {
     return Optional.empty();

@@ -9,9 +9,15 @@ import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.ResourceUsage;
 import tidemark.node.base.config.Config;
 import tidemark.node.status.PauseClient;
+import tidemark.node.status.Status;
+import tidemark.node.status.StatusClient;
 
 /** Tidemark as one of the bench's replicators. */
-record TidemarkCluster(LocalCluster cluster) implements Replicator {
+record TidemarkCluster(LocalCluster cluster, Config config) implements Replicator {
+  TidemarkCluster(LocalCluster cluster) {
+    this(cluster, cluster.config());
+  }
+
   @Override
   public void stopCapture() {
     for (ChildProcess node : cluster.nodesWith("capture")) {
@@ -23,6 +29,20 @@ record TidemarkCluster(LocalCluster cluster) implements Replicator {
   @Override
   public void startCapture() {
     cluster.nodesWith("capture").forEach(ChildProcess::restart);
+  }
+
+  @Override
+  public void crashCapture() {
+    cluster.node(status().orElseThrow().capture()).restart();
+  }
+
+  private Optional<Status> status() {
+    try {
+      return StatusClient.ask(config);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    }
   }
 
   /**
@@ -39,10 +59,10 @@ record TidemarkCluster(LocalCluster cluster) implements Replicator {
 
           @Override
           public boolean hasReceived(Lsn lsn) {
-            List<String> watermarks =
-                cluster.status().path("channels").findValuesAsText("watermark_lsn");
-            return !watermarks.isEmpty()
-                && watermarks.stream().allMatch(watermark -> Lsn.parse(watermark).covers(lsn));
+            List<Status.Channel> channels = status().map(Status::channels).orElse(List.of());
+            return !channels.isEmpty()
+                && channels.stream()
+                    .allMatch(each -> each.watermarkLsn() != null && Lsn.parse(each.watermarkLsn()).covers(lsn));
           }
 
           @Override
@@ -58,7 +78,7 @@ record TidemarkCluster(LocalCluster cluster) implements Replicator {
 
   private void ask(Request request) {
     try {
-      request.send(cluster.config());
+      request.send(config);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -104,6 +104,7 @@ final class Trial {
     warmUp(phases);
     PhaseMeter meter = new PhaseMeter(this::usageByRole);
     try (LagProbe probe = checker.probeLag(source);
+        LagPhaseEvents events = new LagPhaseEvents(phases, servers.bank(), replicator, checker);
         BackgroundActivity background =
             phases.company().isPresent()
                 ? new BackgroundActivity(phases, servers, checker, this::usageByRole)
@@ -115,6 +116,7 @@ final class Trial {
       double seconds = meter.seconds();
       Map<String, Cost> costs = meter.costs();
       BackgroundActivity.Report observed = background == null ? null : background.finish();
+      Double followingAgain = events.awaitFollowingAgainSeconds().orElse(null);
       end = source.stopLoad();
       await(end);
       LagReport lag = probe.finish(STALL);
@@ -134,6 +136,8 @@ final class Trial {
           lag.neverSeen(),
           costs,
           lag.timeline(),
+          events.awaitBatch(probe).orElse(null),
+          followingAgain,
           observed);
     }
   }

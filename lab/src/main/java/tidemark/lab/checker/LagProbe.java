@@ -49,6 +49,11 @@ public final class LagProbe implements AutoCloseable {
     return tally.report(LoadedSource.nowMicros(), Math.max(0, uncommitted() - uncommittedBefore));
   }
 
+  /** Of the whole seconds between two times of {@link LoadedSource#nowMicros}. */
+  public double p99Ms(long fromMicros, long toMicros) {
+    return tally.p99Ms(fromMicros, toMicros);
+  }
+
   /** Call it once the load has stopped: waits for the last transaction to be seen, and stops. */
   public LagReport finish(Duration timeout) {
     long deadline = System.nanoTime() + timeout.toNanos();

@@ -99,6 +99,19 @@ final class LagTally {
         timeline);
   }
 
+  /** Of the transactions that were scheduled in the whole seconds between two times. */
+  synchronized double p99Ms(long from, long to) {
+    Histogram lags = new Histogram(2);
+    bySecond.forEach(
+        (second, each) -> {
+          long start = origin + second * SECOND;
+          if (start >= from && start + SECOND <= to) {
+            lags.add(each);
+          }
+        });
+    return ms(lags, 99);
+  }
+
   private void record(long scheduled, long seenAt) {
     long lag = Math.max(0, seenAt - scheduled);
     all.recordValue(lag);

@@ -60,3 +60,31 @@ BEGIN
         COMMIT;
     END LOOP;
 END $$;
+
+-- Many transfers in one transaction, with the same rows as if each had its own. The arguments are
+-- those of transfers().
+CREATE FUNCTION transfer_together(a bigint[]) RETURNS void LANGUAGE plpgsql
+SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    epoch CONSTANT timestamptz := '2020-01-01 00:00+00';
+    leg   record;
+BEGIN
+    INSERT INTO postings
+    SELECT a[i], side, a[i + 1 + side], (2 * side - 1) * a[i + 3],
+           CASE side WHEN 0 THEN 'transfer out' ELSE 'transfer in' END, epoch + a[i] * interval '1 ms'
+      FROM generate_series(1, cardinality(a), 5) i, (VALUES (0), (1)) sides (side) ORDER BY i;
+    INSERT INTO holds
+    SELECT a[i], a[i + 2], a[i + 4], epoch + a[i] * interval '1 ms' + interval '72 hours'
+      FROM generate_series(1, cardinality(a), 5) i WHERE a[i + 4] > 0;
+    FOR leg IN SELECT a[i + 1 + side] AS account, a[i] AS number, (2 * side - 1) * a[i + 3] AS sum,
+                      side * a[i + 4] AS hold
+                 FROM generate_series(1, cardinality(a), 5) i, (VALUES (0), (1)) sides (side)
+                ORDER BY account, number LOOP
+        UPDATE accounts
+           SET balance    = balance + leg.sum,
+               held       = held + leg.hold,
+               postings   = postings + 1,
+               updated_at = epoch + leg.number * interval '1 ms'
+         WHERE id = leg.account;
+    END LOOP;
+END $$;
