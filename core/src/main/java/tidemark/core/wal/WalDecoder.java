@@ -83,6 +83,25 @@ public final class WalDecoder {
       Lsn readFrom,
       Lsn deliverAfter,
       int largestRowBytes) {
+    this(layouts, lz4, readFrom, deliverAfter, largestRowBytes, true);
+  }
+
+  /**
+   * A decoder that prints no row, and serves only to find the {@link #lastLayoutChange}. It must
+   * not be fed beyond the layouts' {@code readAt}.
+   */
+  public static WalDecoder forScan(
+      SourceLayouts layouts, Lz4Decompressor lz4, Lsn readFrom, int largestRowBytes) {
+    return new WalDecoder(layouts, lz4, readFrom, layouts.readAt(), largestRowBytes, false);
+  }
+
+  private WalDecoder(
+      SourceLayouts layouts,
+      Lz4Decompressor lz4,
+      Lsn readFrom,
+      Lsn deliverAfter,
+      int largestRowBytes,
+      boolean printsRows) {
     this.layouts = new LayoutIndex(layouts);
     this.deliverAfter = deliverAfter.bits();
     decodedUpTo = deliverAfter.bits();
@@ -94,7 +113,7 @@ public final class WalDecoder {
     boolean snapshotIsPast = deliverAfter.covers(readAt);
     transactions =
         new OpenTransactions(
-            xid -> snapshotIsPast && !reader.hasReached(readAt) && snapshot.sees(xid));
+            xid -> !printsRows || (snapshotIsPast && !reader.hasReached(readAt) && snapshot.sees(xid)));
     changes = new ChangeDecoder(transactions, lz4, largestRowBytes);
   }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Invariant;
 import tidemark.core.handover.HandoverPolicy;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
@@ -138,7 +139,7 @@ final class PhysicalReader {
     SlotPosition slot = slotPosition();
     // The slot retains the WAL only of transactions that commit after its confirmed flush LSN.
     deliverAfter = deliverAfter.max(slot.confirmed());
-    WalDecoder decoder = newDecoder(layouts, slot.restart(), deliverAfter);
+    WalDecoder decoder = new WalDecoder(layouts, new Lz4Blocks(), slot.restart(), deliverAfter, LARGEST_ROW_BYTES);
     stream(
         scope,
         slot.restart(),
@@ -169,7 +170,7 @@ final class PhysicalReader {
   private Lsn scanForLastLayoutChange(SourceLayouts layouts)
       throws SQLException, InterruptedException {
     SlotPosition slot = slotPosition();
-    WalDecoder decoder = newDecoder(layouts, slot.restart(), layouts.readAt());
+    WalDecoder decoder = WalDecoder.forScan(layouts, new Lz4Blocks(), slot.restart(), LARGEST_ROW_BYTES);
     try (Scope scanning = scope.own(new Scope())) {
       stream(
           scanning,
@@ -177,16 +178,10 @@ final class PhysicalReader {
           layouts.readAt(),
           (lsn, bytes, from, to) -> {
             decoder.feed(lsn, bytes, from, to);
-            while (decoder.poll() != null) {
-              wal.heartbeat(); // The blocks of large transactions are of no use yet.
-            }
+            Invariant.check(decoder.poll() == null, "a scan has no output");
           });
     }
     return decoder.lastLayoutChange();
-  }
-
-  private static WalDecoder newDecoder(SourceLayouts layouts, Lsn readFrom, Lsn deliverAfter) {
-    return new WalDecoder(layouts, new Lz4Blocks(), readFrom, deliverAfter, LARGEST_ROW_BYTES);
   }
 
   /** Passes on the WAL between two LSNs, as soon as the source's standbys have it. */
