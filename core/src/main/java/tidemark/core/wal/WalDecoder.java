@@ -57,6 +57,8 @@ public final class WalDecoder {
   private LayoutIndex layouts;
   private long decodedUpTo;
   private long lastLayoutChange;
+  private long unchangedAfter = Long.MAX_VALUE;
+  private Lsn layoutsHoldSince = Lsn.MAX;
 
   /** Why decoding has stopped, or null. */
   private UndecodableWalException doubt;
@@ -69,7 +71,8 @@ public final class WalDecoder {
 
   /**
    * The layouts must not include any schema change that commits after {@code deliverAfter}. That is
-   * certain if it is not below their {@code readAt}; otherwise see {@link #lastLayoutChange}.
+   * certain if it is not below their {@code readAt}; otherwise see {@link #lastLayoutChange} and
+   * {@link #requireUnchangedAfter}.
    *
    * @param readFrom the start of a record, at or before the first record of every transaction that
    *     commits after {@code deliverAfter}. A logical slot's {@code restart_lsn} is such an LSN.
@@ -113,8 +116,19 @@ public final class WalDecoder {
     boolean snapshotIsPast = deliverAfter.covers(readAt);
     transactions =
         new OpenTransactions(
-            xid -> !printsRows || (snapshotIsPast && !reader.hasReached(readAt) && snapshot.sees(xid)));
+            xid ->
+                !printsRows
+                    || (snapshotIsPast && !reader.hasReached(readAt) && snapshot.sees(xid)));
     changes = new ChangeDecoder(transactions, lz4, largestRowBytes);
+  }
+
+  /**
+   * For layouts that are known to equal those at {@code lsn}, which lies between {@code readFrom}
+   * and {@code deliverAfter}. Any schema change after it is then a doubt, also one that is not
+   * delivered: the layouts may be the same again only because a later change undid it.
+   */
+  public void requireUnchangedAfter(Lsn lsn) {
+    unchangedAfter = lsn.bits();
   }
 
   /**
@@ -173,6 +187,14 @@ public final class WalDecoder {
     return new Lsn(lastLayoutChange);
   }
 
+  /**
+   * The present layouts are right from this LSN up to {@link #decodedUpTo}. It is {@link Lsn#MAX}
+   * until a commit has been delivered with them.
+   */
+  public Lsn layoutsHoldSince() {
+    return layoutsHoldSince;
+  }
+
   /** Whether the doubt that {@link #poll} threw may be resolved by {@link #resume}. */
   public boolean canResume() {
     return awaitedChange != null;
@@ -210,6 +232,7 @@ public final class WalDecoder {
     // If the new layouts include later changes, they cannot prove that a file was unpublished.
     withheld.addAll(author.writes().unpublishedOnly());
     layouts = next;
+    layoutsHoldSince = Lsn.MAX;
     output.forgetDescriptions();
     finishCommit(author, change.commit());
     doubt = null;
@@ -277,7 +300,7 @@ public final class WalDecoder {
       return;
     }
     // The layouts may name the new file, so any schema change up to here may have gone unnoticed.
-    lastLayoutChange = record.end();
+    noteLayoutChange(record.end());
     if (record.end() > deliverAfter) {
       throw stale("A system catalog was rewritten just before the layouts were read.");
     }
@@ -327,6 +350,8 @@ public final class WalDecoder {
         .ifPresent(change -> layoutsChanged(change, transaction));
     if (withheld != null) {
       withheld.addAll(transaction.writes());
+    } else if (isDelivered(commit) && commit.lsn() < layoutsHoldSince.bits()) {
+      layoutsHoldSince = new Lsn(commit.lsn());
     }
     finishCommit(transaction, commit);
   }
@@ -334,7 +359,7 @@ public final class WalDecoder {
   /** Throws unless decoding can go on with the present layouts. */
   private void layoutsChanged(LayoutChange change, OpenTransaction author) {
     TransactionEnd commit = change.commit();
-    lastLayoutChange = commit.lsn();
+    noteLayoutChange(commit.lsn());
     String what = "The commit at " + new Lsn(commit.lsn()) + " changed the schema";
     if (!layouts.includes(commit)) {
       if (isDelivered(commit) && change.mayAlterRows(author.writes())) {
@@ -352,6 +377,13 @@ public final class WalDecoder {
       if (open != author && change.mayAlter(open.writes())) {
         open.addDoubt(open.xid(), openAcrossChange());
       }
+    }
+  }
+
+  private void noteLayoutChange(long lsn) {
+    lastLayoutChange = lsn;
+    if (lsn > unchangedAfter && lsn <= deliverAfter) {
+      throw stale("The schema changed at " + new Lsn(lsn) + ", after its digest was taken.");
     }
   }
 

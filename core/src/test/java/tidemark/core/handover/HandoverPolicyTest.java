@@ -3,6 +3,7 @@ package tidemark.core.handover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 
@@ -49,7 +50,8 @@ class HandoverPolicyTest {
     }
     assertThat(policy.walsenderStarted(later))
         .contains(
-            new HandoverPolicy.NextTry(HandoverPolicy.FIRST_PAUSE.multipliedBy(2), new Lsn(101)));
+            new HandoverPolicy.NextTry(
+                HandoverPolicy.FIRST_PAUSE.multipliedBy(2), new Lsn(101), Optional.empty()));
   }
 
   @Test

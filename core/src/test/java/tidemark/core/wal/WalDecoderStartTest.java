@@ -6,15 +6,18 @@ import static tidemark.core.wal.SyntheticWal.START;
 import static tidemark.core.wal.SyntheticWal.catalogRewrite;
 import static tidemark.core.wal.SyntheticWal.commit;
 import static tidemark.core.wal.SyntheticWal.commitOfCatalogWrite;
+import static tidemark.core.wal.SyntheticWal.commitOfDdl;
 import static tidemark.core.wal.SyntheticWal.insert;
 import static tidemark.core.wal.SyntheticWal.runningTransactions;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
 import tidemark.core.wal.SyntheticWal.Draft;
+import tidemark.core.wal.tuple.Lz4Decompressor;
 import tidemark.core.wal.tuple.SourceLayouts;
 import tidemark.core.wal.tuple.SourceLayouts.Snapshot;
 
@@ -22,6 +25,7 @@ import tidemark.core.wal.tuple.SourceLayouts.Snapshot;
 class WalDecoderStartTest {
   private static final Snapshot ALL_BUT_10 = new Snapshot(20, Set.of(10));
   private static final Snapshot ALL_BUT_11 = new Snapshot(20, Set.of(11));
+  private static final Lz4Decompressor NO_LZ4 = (block, at, length, target) -> -1;
 
   private WalDecoder decoder;
 
@@ -66,6 +70,40 @@ class WalDecoderStartTest {
     assertThat(decoder.lastLayoutChange()).isEqualTo(decoder.decodedUpTo());
   }
 
+  @Test
+  void layoutsThatAreKnownByTheirDigestAllowNoLaterChange() {
+    for (Draft change : List.of(commitOfDdl(10), catalogRewrite(10))) {
+      SyntheticWal wal = new SyntheticWal();
+      wal.append(change);
+      Lsn changed = wal.end();
+      List.of(insert(11, 0, 1), commit(11)).forEach(wal::append);
+      SourceLayouts layouts = SyntheticWal.layouts(new Snapshot(20, Set.of()), wal.end());
+      byte[] bytes = wal.take();
+
+      decoder = new WalDecoder(layouts, NO_LZ4, START, changed, 1 << 20);
+      decoder.requireUnchangedAfter(changed);
+      assertThat(decoder.layoutsHoldSince()).isEqualTo(Lsn.MAX);
+      assertThat(tags(bytes)).isEqualTo("BRIC");
+      assertThat(decoder.layoutsHoldSince()).isEqualTo(wal.end());
+
+      decoder = new WalDecoder(layouts, NO_LZ4, START, changed, 1 << 20);
+      decoder.requireUnchangedAfter(START);
+      assertThatThrownBy(() -> tags(bytes)).hasMessageContaining("after its digest was taken");
+    }
+  }
+
+  @Test
+  void aScanPrintsNothingOfALargeTransactionAndFindsTheLastChange() {
+    SyntheticWal wal = new SyntheticWal();
+    wal.append(commitOfDdl(9));
+    Lsn changed = wal.end();
+    IntStream.range(0, 5000).forEach(row -> wal.append(insert(10, 0, 1000)));
+    decoder =
+        WalDecoder.forScan(SyntheticWal.layouts(ALL_BUT_10, wal.end()), NO_LZ4, START, 1 << 20);
+    assertThat(tags(wal.take())).isEmpty();
+    assertThat(decoder.lastLayoutChange()).isEqualTo(changed);
+  }
+
   private String decode(Snapshot snapshot, List<Draft> before, Draft... after) {
     return decode(snapshot, before, START, after);
   }
@@ -77,8 +115,11 @@ class WalDecoderStartTest {
     Lsn readAt = wal.end();
     List.of(after).forEach(wal::append);
     SourceLayouts layouts = SyntheticWal.layouts(snapshot, readAt);
-    decoder = new WalDecoder(layouts, (block, at, length, target) -> -1, readFrom, readAt, 1 << 20);
-    byte[] bytes = wal.take();
+    decoder = new WalDecoder(layouts, NO_LZ4, readFrom, readAt, 1 << 20);
+    return tags(wal.take());
+  }
+
+  private String tags(byte[] bytes) {
     decoder.feed(START.bits(), bytes, 0, bytes.length);
     StringBuilder tags = new StringBuilder();
     for (byte[] message = decoder.poll(); message != null; message = decoder.poll()) {

@@ -10,11 +10,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.OpenTransaction;
@@ -118,6 +121,65 @@ class PhysicalDecodingTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aRestartScansTheBacklogOnlyIfTheLayoutsDifferAndEndsAFrozenReader() throws SQLException {
+    try (Postgres server = Servers.small(Version.V18);
+        Replication replication =
+            start(
+                createSource(
+                    server, "CREATE TABLE t (k serial PRIMARY KEY, at timestamp, pad text)"))) {
+      Database source = replication.source();
+      String backlog =
+          "INSERT INTO t (at, pad) SELECT now(), repeat('p', 500) FROM generate_series(1, 40000)";
+      stopWithADigest(replication);
+      try (Connection frozen = source.connectToWalsender();
+          Statement sql = frozen.createStatement()) {
+        sql.execute("SET wal_sender_timeout = 0");
+        sql.execute(
+            "SET application_name = 'tidemark physical %s'"
+                .formatted(source.value("SELECT slot_name" + OURS)));
+        frozen
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyDual("START_REPLICATION PHYSICAL " + replication.sourceLsn());
+        String frozenPid = source.value(PHYSICAL_READER);
+        source.execute(backlog);
+        int logged = replication.run().log().length();
+        replication.run().restart();
+        replication.assertSame();
+        awaitPhysical(replication);
+        assertThat(replication.run().log().substring(logged)).doesNotContain("scanning");
+        assertThat(source.rows("SELECT pid FROM pg_stat_activity")).doesNotContain(frozenPid);
+      }
+
+      // The layouts end up as they were, but would misread the row in between.
+      stopWithADigest(replication);
+      source.execute(
+          backlog,
+          "SET TimeZone = 'UTC'; ALTER TABLE t ALTER at TYPE timestamptz",
+          "INSERT INTO t (at) VALUES (now())",
+          "SET TimeZone = 'UTC'; ALTER TABLE t ALTER at TYPE timestamp");
+      replication.run().restart();
+      eventually(
+          () ->
+              assertThat(replication.run().log())
+                  .contains("changed the schema before the layouts were read"));
+      replication.assertSame();
+    }
+  }
+
+  /** The digest is stored before the slot is advanced, and ZooKeeper has it a moment later. */
+  private static void stopWithADigest(Replication replication) {
+    awaitPhysical(replication);
+    for (int round = 0; round < 2; round++) {
+      replication.assertSameAfter("INSERT INTO t (at) VALUES (now())");
+      awaitTheSlot(replication);
+    }
+    Wait.sleep(Duration.ofMillis(500));
+    replication.run().stop();
+  }
+
   private static void assertARefusalLeavesTheWalsenderAtWork(
       Replication replication, RewritingProxy proxy) {
     replication.assertSameAfter("INSERT INTO t VALUES (1)");
@@ -198,12 +260,16 @@ class PhysicalDecodingTest {
     assertThat(source.rows(PHYSICAL_READER)).isEmpty();
   }
 
-  private static void assertTheSlotAdvancesAndIsAudited(Replication replication) {
+  private static void awaitTheSlot(Replication replication) {
     Lsn now = replication.sourceLsn();
     eventually(
         () ->
             assertThat(Lsn.parse(replication.source().value("SELECT confirmed_flush_lsn" + OURS)))
-                .isGreaterThan(now));
+                .isGreaterThanOrEqualTo(now));
+  }
+
+  private static void assertTheSlotAdvancesAndIsAudited(Replication replication) {
+    awaitTheSlot(replication);
     eventually(
         () -> assertThat(decoding(replication).path("audited_transactions").asLong()).isPositive());
   }

@@ -110,7 +110,7 @@ final class DecoderComparison implements AutoCloseable {
   private SourceLayouts readLayouts() throws SQLException {
     while (true) {
       try {
-        return plantedFault.apply(LayoutReader.read(session, List.of("everything")));
+        return plantedFault.apply(LayoutReader.read(session, List.of("everything")).layouts());
       } catch (SQLException e) {
         if (!tidemark.node.base.postgres.Database.isLockWait(e)) { // A catalog is being rewritten.
           throw e;

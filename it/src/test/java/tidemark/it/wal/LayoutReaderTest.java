@@ -75,9 +75,9 @@ class LayoutReaderTest {
     int xid = (int) user.number("SELECT pg_current_xact_id()");
     database.execute("SELECT pg_current_xact_id()"); // A later transaction ends first.
 
-    SourceLayouts before = LayoutReader.read(reader, PUBLICATIONS);
+    SourceLayouts before = LayoutReader.read(reader, PUBLICATIONS).layouts();
     user.execute("COMMIT");
-    SourceLayouts after = LayoutReader.read(reader, PUBLICATIONS);
+    SourceLayouts after = LayoutReader.read(reader, PUBLICATIONS).layouts();
 
     assertThat(before.snapshot().sees(xid)).isFalse();
     assertThat(table(before).columns())
@@ -98,7 +98,7 @@ class LayoutReaderTest {
         .hasFieldOrPropertyWithValue("SQLState", "55P03");
     user.execute("COMMIT");
 
-    assertThat(LayoutReader.read(reader, PUBLICATIONS).tables()).hasSize(1);
+    assertThat(LayoutReader.read(reader, PUBLICATIONS).layouts().tables()).hasSize(1);
     assertThat(database.rows("SELECT mode FROM pg_locks WHERE pid = " + reader.backendPid()))
         .isEmpty();
     assertThat(reader.texts("SELECT name FROM pg_cursors WHERE is_holdable")).isEmpty();
@@ -112,7 +112,7 @@ class LayoutReaderTest {
         "ALTER TABLE t SET TABLESPACE elsewhere",
         "VACUUM FULL pg_class, pg_attribute, pg_enum");
 
-    SourceLayouts layouts = LayoutReader.read(reader, PUBLICATIONS);
+    SourceLayouts layouts = LayoutReader.read(reader, PUBLICATIONS).layouts();
 
     TableLayout.ToastTable toast = table(layouts).toast().orElseThrow();
     assertThat(relationIn(table(layouts).file())).isEqualTo(table(layouts).oid());
@@ -124,7 +124,7 @@ class LayoutReaderTest {
 
   @Test
   void theRelationsOfNestedCompositesAreWatched() throws SQLException {
-    assertThat(LayoutReader.read(reader, PUBLICATIONS).rowTypeRelations())
+    assertThat(LayoutReader.read(reader, PUBLICATIONS).layouts().rowTypeRelations())
         .map(oid -> database.value("SELECT " + oid + "::regclass"))
         .containsExactlyInAnyOrder("inner_pair", "outer_pair");
   }
@@ -154,7 +154,7 @@ class LayoutReaderTest {
         "CREATE PUBLICATION first FOR TABLE t; CREATE PUBLICATION second FOR TABLE viewed",
         "CREATE RULE \"_RETURN\" AS ON SELECT TO viewed DO INSTEAD SELECT 1 AS id");
 
-    assertThat(table(LayoutReader.read(open(old), PUBLICATIONS)).name()).isEqualTo("t");
+    assertThat(table(LayoutReader.read(open(old), PUBLICATIONS).layouts()).name()).isEqualTo("t");
   }
 
   @Test

@@ -206,6 +206,13 @@ public final class Bank implements LoadedSource {
     return (double) commitMicros.getIntervalHistogram().getValueAtPercentile(99) / 1e3;
   }
 
+  /** How far the source is behind the steady load. */
+  public Duration overdue() {
+    Counts now = counts();
+    return Duration.ofNanos(
+        (long) (1e9 * (double) (now.offered() - now.committed()) / load.rate()));
+  }
+
   @Override
   public Counts counts() {
     long done = committed.sum();

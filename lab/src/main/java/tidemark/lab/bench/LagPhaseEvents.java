@@ -32,6 +32,9 @@ final class LagPhaseEvents implements AutoCloseable {
   private final Optional<CompletableFuture<Optional<Double>>> queuedMs;
   private final Optional<CompletableFuture<Double>> followingAgainSeconds;
 
+  /** Transfers that were due this long before the batch's commit still came after it. */
+  private volatile Duration overdueAtCommit = Duration.ZERO;
+
   LagPhaseEvents(Phases phases, Bank bank, Replicator replicator, Checker checker) {
     this.bank = bank;
     this.replicator = replicator;
@@ -49,6 +52,7 @@ final class LagPhaseEvents implements AutoCloseable {
   private Optional<Double> timeQueueing() {
     await("the batch does not commit", () -> bank.committedBatch(0).isPresent());
     Bank.CommittedBatch batch = bank.committedBatch(0).orElseThrow();
+    overdueAtCommit = bank.overdue();
     return replicator
         .applying()
         .map(
@@ -92,7 +96,9 @@ final class LagPhaseEvents implements AutoCloseable {
               Bank.CommittedBatch batch = bank.committedBatch(0).orElseThrow();
               return new LargeBatch(
                   rounded((double) (batch.committedMicros() - batch.beganMicros()) / 1e6),
-                  probe.p99Ms(batch.beganMicros(), batch.committedMicros()),
+                  probe.p99Ms(
+                      batch.beganMicros(),
+                      batch.committedMicros() - overdueAtCommit.toNanos() / 1000),
                   queued.orElse(null));
             });
   }

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import tidemark.core.Problem;
 import tidemark.core.handover.DecoderStatus;
+import tidemark.core.handover.LayoutDigest;
 import tidemark.node.base.task.Signal;
 
 /**
@@ -22,14 +23,16 @@ public final class CaptureWarnings {
    * @param resync the progress of the tables that are being resynced
    * @param copying present while the obstacle is the initial sync
    * @param decoding which decoder is at work; the next leader reads it for a failed audit
+   * @param layouts for the next leader's physical decoder; null if there is none
    */
   public record Page(
       String obstacle,
       String warning,
       String resync,
       SyncProgress copying,
-      DecoderStatus decoding) {
-    public static final Page BLANK = new Page("", "", "", null, DecoderStatus.NOT_ENABLED);
+      DecoderStatus decoding,
+      LayoutDigest layouts) {
+    public static final Page BLANK = new Page("", "", "", null, DecoderStatus.NOT_ENABLED, null);
 
     public Page {
       decoding = decoding == null ? DecoderStatus.NOT_ENABLED : decoding;
@@ -59,14 +62,21 @@ public final class CaptureWarnings {
   }
 
   public void obstacle(String text) {
-    page.updateAndGet(now -> new Page(text, now.warning(), now.resync(), null, now.decoding()));
+    page.updateAndGet(
+        now -> new Page(text, now.warning(), now.resync(), null, now.decoding(), now.layouts()));
     changed.raise();
   }
 
   public void copying(SyncProgress progress) {
     page.updateAndGet(
         now ->
-            new Page(progress.toString(), now.warning(), now.resync(), progress, now.decoding()));
+            new Page(
+                progress.toString(),
+                now.warning(),
+                now.resync(),
+                progress,
+                now.decoding(),
+                now.layouts()));
     changed.raise();
   }
 
@@ -79,19 +89,30 @@ public final class CaptureWarnings {
 
   public void warning(String text) {
     page.updateAndGet(
-        now -> new Page(now.obstacle(), text, now.resync(), now.copying(), now.decoding()));
+        now ->
+            new Page(
+                now.obstacle(), text, now.resync(), now.copying(), now.decoding(), now.layouts()));
     changed.raise();
   }
 
   public void resync(String text) {
     page.updateAndGet(
-        now -> new Page(now.obstacle(), now.warning(), text, now.copying(), now.decoding()));
+        now ->
+            new Page(
+                now.obstacle(), now.warning(), text, now.copying(), now.decoding(), now.layouts()));
     changed.raise();
   }
 
-  public void decoding(DecoderStatus status) {
+  public void decoding(DecoderStatus status, Optional<LayoutDigest> layouts) {
     page.updateAndGet(
-        now -> new Page(now.obstacle(), now.warning(), now.resync(), now.copying(), status));
+        now ->
+            new Page(
+                now.obstacle(),
+                now.warning(),
+                now.resync(),
+                now.copying(),
+                status,
+                layouts.orElse(null)));
     changed.raise();
   }
 

@@ -191,6 +191,7 @@ final class PostgresWal implements Source.Wal {
 
     @Override
     public Session openReplication(Scope owner) throws SQLException {
+      SourceObjects.terminateEarlierPhysicalWalsenders(checkSession, slot.name());
       Session opened =
           same(
               database

@@ -100,8 +100,10 @@ public final class CaptureRole {
     if (config.decoding() != Decoding.PHYSICAL || !(config.source() instanceof DatabaseUri)) {
       return Optional.empty();
     }
+    CaptureWarnings.Page earlier = CaptureWarnings.read(zooKeeper);
     return Optional.of(
-        new PhysicalDecoding(CaptureWarnings.read(zooKeeper).decoding(), warnings::decoding));
+        new PhysicalDecoding(
+            earlier.decoding(), Optional.ofNullable(earlier.layouts()), warnings::decoding));
   }
 
   /** One attempt, which runs until something in its scope fails. */

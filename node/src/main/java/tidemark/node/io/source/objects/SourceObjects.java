@@ -322,15 +322,38 @@ public final class SourceObjects {
     session.call(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND usename = session_user",
         "tidemark " + physicalReader(name));
-    // pg_terminate_backend can wait by itself, but looks only every 100 ms, and signals only once.
-    String terminate =
+    terminateUntilGone(
+        session,
         "SELECT pg_terminate_backend(active_pid), pg_sleep(0.01) FROM pg_replication_slots"
-            + " WHERE slot_name = ? AND active";
+            + " WHERE slot_name = ? AND active",
+        name);
+  }
+
+  /**
+   * Ends the physical walsenders that are older than this session. One whose reader is frozen
+   * survives the signal from {@link #terminateWalsender}: it blocks for ever while sending its
+   * error message, until it gets another.
+   */
+  public static void terminateEarlierPhysicalWalsenders(Session session, String name)
+      throws SQLException {
+    terminateUntilGone(
+        session,
+        "SELECT pg_terminate_backend(pid), pg_sleep(0.01) FROM pg_stat_activity"
+            + " WHERE application_name = ? AND usename = session_user AND backend_start <"
+            + " (SELECT backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid())",
+        "tidemark " + physicalReader(name));
+  }
+
+  /**
+   * pg_terminate_backend can wait by itself, but looks only every 100 ms, and signals only once.
+   */
+  private static void terminateUntilGone(Session session, String terminate, String parameter)
+      throws SQLException {
     long deadline = System.nanoTime() + EVICTION_TIMEOUT.toNanos();
-    boolean held;
+    boolean found;
     do {
-      held = !session.texts(terminate, name).isEmpty();
-    } while (held && System.nanoTime() - deadline < 0);
+      found = !session.texts(terminate, parameter).isEmpty();
+    } while (found && System.nanoTime() - deadline < 0);
   }
 
   /** The purpose, in {@code application_name}, of a connection that streams the physical WAL. */

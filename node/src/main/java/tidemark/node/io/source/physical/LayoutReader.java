@@ -1,8 +1,15 @@
 package tidemark.node.io.source.physical;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Strings;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +47,19 @@ public final class LayoutReader {
     }
   }
 
-  private LayoutReader() {}
+  /**
+   * @param sha256 is the same for two readings only if they differ in nothing but their snapshot
+   */
+  public record Reading(SourceLayouts layouts, String sha256) {}
+
+  private final Session session;
+
+  /** One for each row, so that the order of the rows does not matter. */
+  private final List<String> rowDigests = new ArrayList<>();
+
+  private LayoutReader(Session session) {
+    this.session = session;
+  }
 
   /**
    * Checks the server against the allow-list of releases, platforms, block sizes and encodings.
@@ -61,11 +80,11 @@ public final class LayoutReader {
    * @throws SQLException with SQLSTATE 55P03 if a catalog is locked; the session can try again
    * @throws UndecodableWalException if the server or a publication is not on the allow-list
    */
-  public static SourceLayouts read(Session session, List<String> publications) throws SQLException {
+  public static Reading read(Session session, List<String> publications) throws SQLException {
     checkServer(session);
     openCursors(session, publications);
     try {
-      return fetch(session);
+      return new LayoutReader(session).fetch(publications);
     } finally {
       if (!session.connection().isClosed()) {
         session.execute("CLOSE ALL");
@@ -94,8 +113,9 @@ public final class LayoutReader {
     }
   }
 
-  private static SourceLayouts fetch(Session session) throws SQLException {
-    DatabaseState database = fetchAll(session, "layout_server", LayoutReader::database).get(0);
+  private Reading fetch(List<String> publications) throws SQLException {
+    DatabaseState database =
+        session.first("FETCH ALL FROM layout_server", LayoutReader::database).orElseThrow();
     if (!database.plainPublications()) {
       throw new UndecodableWalException(
           Reason.UNSUPPORTED_TABLE, "one of Tidemark's publications has been altered or dropped");
@@ -103,20 +123,45 @@ public final class LayoutReader {
     TypeCatalog types =
         new TypeCatalog(
             database.server().majorVersion(),
-            fetchAll(session, "layout_types", TypeCatalog.TypeRow::read),
-            fetchAll(session, "layout_attributes", TypeCatalog.AttributeRow::read));
-    return new SourceLayouts(
-        database.server(),
-        database.snapshot(),
-        database.readAt(),
-        fetchAll(session, "layout_tables", row -> table(row, database, types)),
-        fetchAll(session, "layout_catalogs", row -> catalog(row, database)),
-        types.rowTypeRelations());
+            fetchAll("layout_types", TypeCatalog.TypeRow::read),
+            fetchAll("layout_attributes", TypeCatalog.AttributeRow::read));
+    SourceLayouts layouts =
+        new SourceLayouts(
+            database.server(),
+            database.snapshot(),
+            database.readAt(),
+            fetchAll("layout_tables", row -> table(row, database, types)),
+            fetchAll("layout_catalogs", row -> catalog(row, database)),
+            types.rowTypeRelations());
+    Collections.sort(rowDigests);
+    List<Object> all =
+        List.of(
+            publications,
+            database.server(),
+            database.defaultTablespace(),
+            database.publishesGenerated(),
+            rowDigests);
+    return new Reading(layouts, Hashing.sha256().hashString(all.toString(), UTF_8).toString());
   }
 
-  private static <T> List<T> fetchAll(Session session, String cursor, Session.RowReader<T> reader)
-      throws SQLException {
-    return session.list("FETCH ALL FROM " + cursor, reader);
+  private <T> List<T> fetchAll(String cursor, Session.RowReader<T> reader) throws SQLException {
+    return session.list(
+        "FETCH ALL FROM " + cursor,
+        row -> {
+          rowDigests.add(digestOf(row));
+          return reader.read(row);
+        });
+  }
+
+  private static String digestOf(ResultSet row) throws SQLException {
+    Hasher digest = Hashing.sha256().newHasher();
+    for (int column = row.getMetaData().getColumnCount(); column > 0; column--) {
+      String value = row.getString(column);
+      digest
+          .putInt(value == null ? -1 : value.length())
+          .putUnencodedChars(Strings.nullToEmpty(value));
+    }
+    return digest.hash().toString();
   }
 
   private static DatabaseState database(ResultSet row) throws SQLException {

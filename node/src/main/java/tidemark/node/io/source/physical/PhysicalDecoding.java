@@ -2,11 +2,12 @@ package tidemark.node.io.source.physical;
 
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.handover.DecoderStatus;
 import tidemark.core.handover.HandoverPolicy;
+import tidemark.core.handover.LayoutDigest;
 import tidemark.core.handover.StreamSplice;
 import tidemark.core.log.Lsn;
 import tidemark.node.RateLimitedLog;
@@ -31,20 +32,27 @@ public final class PhysicalDecoding implements DecoderSwitch {
 
   private final HandoverPolicy policy = new HandoverPolicy(LONGEST_PAUSE);
   private final RateLimitedLog obstacles = new RateLimitedLog(LOG);
-  private final Consumer<DecoderStatus> observer;
+  private final BiConsumer<DecoderStatus, Optional<LayoutDigest>> observer;
+  private Optional<LayoutDigest> layouts;
 
   /**
    * Reports the first status at once.
    *
    * @param earlier what the previous leader reported, since a failed audit must not be forgotten
-   * @param observer is told each new status, and must not block
+   * @param observer is told each new status with the latest digest of the layouts, and must not
+   *     block
    */
-  public PhysicalDecoding(DecoderStatus earlier, Consumer<DecoderStatus> observer) {
+  public PhysicalDecoding(
+      DecoderStatus earlier,
+      Optional<LayoutDigest> earlierLayouts,
+      BiConsumer<DecoderStatus, Optional<LayoutDigest>> observer) {
     this.observer = observer;
+    layouts = earlierLayouts;
+    earlierLayouts.ifPresent(policy::remember);
     if (!earlier.mismatch().isEmpty()) {
       policy.turnOff(earlier.mismatch());
     }
-    observer.accept(policy.status());
+    report();
   }
 
   @Override
@@ -59,7 +67,7 @@ public final class PhysicalDecoding implements DecoderSwitch {
 
   synchronized Optional<HandoverPolicy.NextTry> walsenderStarted() {
     Optional<HandoverPolicy.NextTry> next = policy.walsenderStarted(System.nanoTime());
-    observer.accept(policy.status());
+    report();
     return next;
   }
 
@@ -70,7 +78,7 @@ public final class PhysicalDecoding implements DecoderSwitch {
     }
     policy.tookOver(splice.delivered(), System.nanoTime());
     LOG.info("the physical decoder takes over at {}", splice.delivered());
-    observer.accept(policy.status());
+    report();
     return true;
   }
 
@@ -83,17 +91,27 @@ public final class PhysicalDecoding implements DecoderSwitch {
           "the physical decoder cannot take over: " + reason);
     }
     policy.gaveUp(reason, readUpTo, delivered, System.nanoTime());
-    observer.accept(policy.status());
+    report();
+  }
+
+  synchronized void remember(LayoutDigest digest) {
+    layouts = Optional.of(digest);
+    policy.remember(digest);
+    report();
   }
 
   synchronized void audited(int transactions) {
     policy.audited(transactions);
-    observer.accept(policy.status());
+    report();
   }
 
   synchronized void turnOff(String difference) {
     LOG.error("{}", difference);
     policy.turnOff(difference);
-    observer.accept(policy.status());
+    report();
+  }
+
+  private void report() {
+    observer.accept(policy.status(), layouts);
   }
 }

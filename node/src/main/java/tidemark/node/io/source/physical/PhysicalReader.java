@@ -10,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Invariant;
 import tidemark.core.handover.HandoverPolicy;
+import tidemark.core.handover.LayoutDigest;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
 import tidemark.core.wal.WalDecoder;
@@ -56,12 +57,17 @@ final class PhysicalReader {
 
   private record SlotPosition(Lsn restart, Lsn confirmed) {}
 
+  /** The layouts with this digest were right between two LSNs. */
+  private record LayoutSpan(String sha256, Lsn from, Lsn to) {}
+
   private final Scope scope;
   private final SlotAccess access;
+  private final Optional<LayoutDigest> earlierLayouts;
   private final MessageQueue queue = new MessageQueue();
   private volatile Lsn walsenderPosition;
   private volatile Optional<HandoverPolicy.Candidate> progress = Optional.empty();
   private volatile Optional<PhysicalFailure> failure = Optional.empty();
+  private volatile LayoutSpan layoutSpan = new LayoutSpan("", Lsn.MAX, Lsn.ZERO);
   private volatile long readUpTo;
   private volatile boolean atWork;
 
@@ -70,12 +76,18 @@ final class PhysicalReader {
 
   // For the reader's own thread.
   private Session session;
+  private String layoutsSha256;
   private StandbyLimit standbys;
   private PhysicalWalStream wal;
   private Lsn deliverAfter = Lsn.MAX;
   private Lsn decoded = Lsn.ZERO;
 
-  private PhysicalReader(Scope scope, SlotAccess access, Lsn walsenderPosition) {
+  private PhysicalReader(
+      Scope scope,
+      SlotAccess access,
+      Lsn walsenderPosition,
+      Optional<LayoutDigest> earlierLayouts) {
+    this.earlierLayouts = earlierLayouts;
     this.scope = scope;
     this.access = access;
     this.walsenderPosition = walsenderPosition;
@@ -88,7 +100,7 @@ final class PhysicalReader {
       Source.Stream walsender,
       Lsn delivered,
       HandoverPolicy.NextTry due) {
-    PhysicalReader reader = new PhysicalReader(scope, access, delivered);
+    PhysicalReader reader = new PhysicalReader(scope, access, delivered, due.earlierLayouts());
     scope.spawn(
         "physical decoder",
         () -> {
@@ -132,14 +144,22 @@ final class PhysicalReader {
   private void decode() throws SQLException, InterruptedException {
     session = access.open(scope, "layouts");
     session.execute("SET synchronous_commit = local");
+    SlotPosition slot = slotPosition(); // Before the new walsender has moved it.
     SlotAdvancer.checkPossible(session);
     SourceLayouts layouts = readLayouts();
     standbys = new StandbyLimit(session, access.slot(), layouts.server().majorVersion());
-    deliverAfter = chooseStart(layouts);
-    SlotPosition slot = slotPosition();
+    Optional<LayoutDigest> same = earlierLayoutsIfSame(slot);
+    if (same.isPresent()) {
+      deliverAfter = walsenderPosition;
+    } else {
+      deliverAfter = chooseStart(layouts);
+      slot = slotPosition();
+    }
     // The slot retains the WAL only of transactions that commit after its confirmed flush LSN.
     deliverAfter = deliverAfter.max(slot.confirmed());
-    WalDecoder decoder = new WalDecoder(layouts, new Lz4Blocks(), slot.restart(), deliverAfter, LARGEST_ROW_BYTES);
+    WalDecoder decoder =
+        new WalDecoder(layouts, new Lz4Blocks(), slot.restart(), deliverAfter, LARGEST_ROW_BYTES);
+    same.ifPresent(digest -> decoder.requireUnchangedAfter(digest.at()));
     stream(
         scope,
         slot.restart(),
@@ -148,8 +168,15 @@ final class PhysicalReader {
           decoder.feed(lsn, bytes, from, to);
           drain(decoder);
           decoded = new Lsn(lsn + to - from);
+          layoutSpan =
+              new LayoutSpan(layoutsSha256, decoder.layoutsHoldSince(), decoder.decodedUpTo());
           publishProgress(false);
         });
+  }
+
+  private Optional<LayoutDigest> earlierLayoutsIfSame(SlotPosition slot) {
+    return earlierLayouts.filter(
+        digest -> digest.vouchesFor(layoutsSha256, slot.restart(), walsenderPosition));
   }
 
   /**
@@ -170,7 +197,11 @@ final class PhysicalReader {
   private Lsn scanForLastLayoutChange(SourceLayouts layouts)
       throws SQLException, InterruptedException {
     SlotPosition slot = slotPosition();
-    WalDecoder decoder = WalDecoder.forScan(layouts, new Lz4Blocks(), slot.restart(), LARGEST_ROW_BYTES);
+    LOG.info(
+        "scanning {} MB of WAL for schema changes",
+        (layouts.readAt().bits() - slot.restart().bits()) >> 20);
+    WalDecoder decoder =
+        WalDecoder.forScan(layouts, new Lz4Blocks(), slot.restart(), LARGEST_ROW_BYTES);
     try (Scope scanning = scope.own(new Scope())) {
       stream(
           scanning,
@@ -276,7 +307,9 @@ final class PhysicalReader {
 
   /** Also has the source flush its WAL up to their snapshot, which both decoders have to reach. */
   private SourceLayouts readLayouts() throws SQLException, InterruptedException {
-    SourceLayouts layouts = readLayoutsWhenUnlocked();
+    LayoutReader.Reading reading = readLayoutsWhenUnlocked();
+    SourceLayouts layouts = reading.layouts();
+    layoutsSha256 = reading.sha256();
     try {
       session.call(FORCE_WAL_FLUSH, layouts.readAt().toString());
     } catch (SQLException e) {
@@ -288,7 +321,7 @@ final class PhysicalReader {
     return layouts;
   }
 
-  private SourceLayouts readLayoutsWhenUnlocked() throws SQLException, InterruptedException {
+  private LayoutReader.Reading readLayoutsWhenUnlocked() throws SQLException, InterruptedException {
     for (long began = System.nanoTime(); ; Thread.sleep(POLL_INTERVAL.toMillis())) {
       try {
         return LayoutReader.read(session, SourceObjects.publications(access.slot()));
@@ -335,6 +368,14 @@ final class PhysicalReader {
   /** How much of the WAL it has given to a decoder. */
   Lsn readUpTo() {
     return new Lsn(readUpTo);
+  }
+
+  /** What the layouts were at this LSN, if that is known. */
+  Optional<LayoutDigest> layoutsAt(Lsn lsn) {
+    LayoutSpan span = layoutSpan;
+    return lsn.covers(span.from()) && span.to().covers(lsn)
+        ? Optional.of(new LayoutDigest(lsn.bits(), span.sha256()))
+        : Optional.empty();
   }
 
   /** Empty until the first WAL has been decoded. */

@@ -53,6 +53,7 @@ final class SlotAdvancer {
 
   private final SlotAccess access;
   private final PhysicalDecoding decoding;
+  private final PhysicalReader reader;
   private final SampleAudit audit = new SampleAudit();
   private final BlockingQueue<PhysicalFailure> failure = new ArrayBlockingQueue<>(1);
   private volatile boolean mustStopDecoding;
@@ -62,7 +63,8 @@ final class SlotAdvancer {
   private Lsn advanced = Lsn.ZERO;
   private long advancedNanos = System.nanoTime();
 
-  SlotAdvancer(SlotAccess access, PhysicalDecoding decoding, Lsn released) {
+  SlotAdvancer(SlotAccess access, PhysicalDecoding decoding, PhysicalReader reader, Lsn released) {
+    this.reader = reader;
     this.access = access;
     this.decoding = decoding;
     this.released = released;
@@ -113,6 +115,7 @@ final class SlotAdvancer {
       Thread.sleep(Math.max(SHORTEST_PAUSE.toMillis(), pauseMillis));
       try {
         Lsn target = released;
+        reader.layoutsAt(target).ifPresent(decoding::remember);
         Optional<AuditSample> sample = audit.sampleBelow(target);
         if (sample.isPresent() && !audit.dropIfCostly(session, access.slot(), sample.get())) {
           advance(session, sample.get().after());

@@ -108,7 +108,7 @@ final class SwitchingStream implements Source.Stream {
     physical.tookOver();
     rollbacks.addAll(splice.cut());
     walsenderScope.renew();
-    SlotAdvancer slot = new SlotAdvancer(access, decoding, released);
+    SlotAdvancer slot = new SlotAdvancer(access, decoding, physical, released);
     Scope scope = physicalScope.current();
     scope.spawn("advancing the slot", () -> slot.run(scope));
     advancer = Optional.of(slot);
