@@ -60,7 +60,11 @@ class ScenarioTest {
     for (Scenario scenario :
         Stream.of(Scenario.values()).sorted(Comparator.reverseOrder()).toList()) {
       for (Variant variant : scenario.combinedRuns()) {
-        List<ScenarioSource.Kind> sources = variant.sources().stream().filter(kind -> SOURCE.orElse(kind) == kind).sorted().toList();
+        List<ScenarioSource.Kind> sources =
+            variant.sources().stream()
+                .filter(kind -> SOURCE.orElse(kind) == kind)
+                .sorted()
+                .toList();
         for (ScenarioSource.Kind source :
             SOURCE.isPresent() || (CORES >= 16 && scenario != Scenario.FAILOVER)
                 ? sources

@@ -62,7 +62,10 @@ record TidemarkCluster(LocalCluster cluster, Config config) implements Replicato
             List<Status.Channel> channels = status().map(Status::channels).orElse(List.of());
             return !channels.isEmpty()
                 && channels.stream()
-                    .allMatch(each -> each.watermarkLsn() != null && Lsn.parse(each.watermarkLsn()).covers(lsn));
+                    .allMatch(
+                        each ->
+                            each.watermarkLsn() != null
+                                && Lsn.parse(each.watermarkLsn()).covers(lsn));
           }
 
           @Override

@@ -17,7 +17,7 @@ import tidemark.core.source.PgOutput;
 import tidemark.node.base.postgres.AbortableSockets;
 
 /**
- * Sockets that read in bulk from a busy walsender on this host or on a nearby one.
+ * Sockets that read in bulk from a busy walsender on this host or in the same region.
  *
  * <p>A walsender sends each message by itself. While the TCP window is open each becomes a packet,
  * and sending those takes two thirds of its time. While the window is closed, its messages are
@@ -39,8 +39,10 @@ public final class PacedSockets extends AbortableSockets {
    */
   private static final int SEGMENT_BYTES = 4000;
 
-  /** Somewhat longer than a busy walsender takes to fill the window. */
-  private static final long BEHIND_MICROS = 7000;
+  /** The reader stays behind for somewhat longer than a busy walsender takes to fill the window. */
+  private static final long FILLED_BYTES_PER_MICRO = 13;
+
+  private static final long LEAST_BEHIND_MICROS = 7000;
 
   private static final long STEP_MICROS = 1000;
 
@@ -89,6 +91,7 @@ public final class PacedSockets extends AbortableSockets {
             address instanceof InetSocketAddress inet
                 && !inet.isUnresolved()
                 && (windowBytes > 0 || isLocal(inet.getAddress()))
+                && allowsReceiveBuffer(windowBytes)
                 && SegmentLimit.set(this, SEGMENT_BYTES);
         if (paced) {
           setReceiveBufferSize(Math.max(windowBytes, LEAST_WINDOW_BYTES));
@@ -98,9 +101,25 @@ public final class PacedSockets extends AbortableSockets {
 
       @Override
       public InputStream getInputStream() throws IOException {
-        return paced ? new Paced(super.getInputStream()) : super.getInputStream();
+        return paced
+            ? new Paced(super.getInputStream(), behindMicros(windowBytes))
+            : super.getInputStream();
       }
     };
+  }
+
+  static long behindMicros(int windowBytes) {
+    return Math.max(LEAST_BEHIND_MICROS, windowBytes / FILLED_BYTES_PER_MICRO);
+  }
+
+  /**
+   * Linux cuts a larger one down to {@code net.core.rmem_max}, which would cap the rate for good.
+   */
+  static boolean allowsReceiveBuffer(int bytes) throws IOException {
+    try (Socket trial = new Socket()) {
+      trial.setReceiveBufferSize(Math.max(1, bytes));
+      return trial.getReceiveBufferSize() >= bytes;
+    }
   }
 
   static boolean isLocal(InetAddress address) throws IOException {
@@ -112,19 +131,21 @@ public final class PacedSockets extends AbortableSockets {
   }
 
   private static final class Paced extends FilterInputStream {
+    private final long behindMicros;
     private long periodMicros;
     private long periodBytes;
     private boolean busy;
 
-    Paced(InputStream in) {
+    Paced(InputStream in, long behindMicros) {
       super(in);
+      this.behindMicros = behindMicros;
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
       long age = nowMicros() - LAST_SENT.get()[0];
-      if (busy && age >= 0 && age < BEHIND_MICROS) {
-        LockSupport.parkNanos(1000 * (BEHIND_MICROS - age + STEP_MICROS));
+      if (busy && age >= 0 && age < behindMicros) {
+        LockSupport.parkNanos(1000 * (behindMicros - age + STEP_MICROS));
       }
       int read = in.read(buffer, offset, length);
       count(read, nowMicros());

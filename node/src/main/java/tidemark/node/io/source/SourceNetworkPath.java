@@ -16,11 +16,17 @@ import tidemark.node.base.task.Scope;
  * how old a message is. Neither can make a row wrong. A bad estimate only costs lag.
  */
 final class SourceNetworkPath {
-  /** Beyond this, a window that is large enough for the network would never fill. */
-  private static final long LONGEST_ROUND_TRIP_MICROS = 1000;
+  /** Beyond this, filling a window that is large enough for the network adds too much lag. */
+  private static final long LONGEST_ROUND_TRIP_MICROS = 20_000;
 
   /** The window carries 100 MB/s, three times what a walsender decodes from narrow rows. */
   private static final int WINDOW_BYTES_PER_MICRO = 100;
+
+  /** Above this size, a window costs lag, and carries only half as much. */
+  private static final int CHEAP_WINDOW_BYTES = 100_000;
+
+  /** More than three samples of such a round trip would delay a failover. */
+  private static final long SLOW_SAMPLE_MICROS = 5000;
 
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
   private static final int SAMPLES = 20;
@@ -42,8 +48,8 @@ final class SourceNetworkPath {
         if (roundTrip >= 0 && roundTrip < best.roundTripMicros) {
           best = new Measurement(roundTrip, there - sent - roundTrip / 2);
         }
-        if (i >= 2 && best.roundTripMicros > 5 * LONGEST_ROUND_TRIP_MICROS) {
-          break; // The source is far away, and more samples would delay a failover.
+        if (i >= 2 && best.roundTripMicros > SLOW_SAMPLE_MICROS) {
+          break;
         }
       }
       return best;
@@ -103,7 +109,8 @@ final class SourceNetworkPath {
   }
 
   private static long windowFor(Measurement measurement) {
-    return WINDOW_BYTES_PER_MICRO * measurement.roundTripMicros();
+    long ample = WINDOW_BYTES_PER_MICRO * measurement.roundTripMicros();
+    return Math.max(ample / 2, Math.min(ample, CHEAP_WINDOW_BYTES));
   }
 
   private static Measurement measure(Session session) throws SQLException {

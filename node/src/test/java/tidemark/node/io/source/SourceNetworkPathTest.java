@@ -2,6 +2,7 @@ package tidemark.node.io.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import tidemark.node.io.source.SourceNetworkPath.Measurement;
@@ -39,6 +40,15 @@ class SourceNetworkPathTest {
     assertThat(queries).isEqualTo(3);
     assertThat(new SourceNetworkPath(measurement).driverSettings())
         .isEqualTo(PacedSockets.driverSettings(0));
+  }
+
+  @Test
+  void aSourceInTheSameRegionGetsALargerWindowIfTheSystemAllowsIt() throws IOException {
+    assertThat(new SourceNetworkPath(new Measurement(10_000, 0)).driverSettings())
+        .isEqualTo(PacedSockets.driverSettings(500_000));
+    assertThat(PacedSockets.behindMicros(500_000)).isBetween(30_000L, 50_000L);
+    assertThat(PacedSockets.allowsReceiveBuffer(PacedSockets.LEAST_WINDOW_BYTES)).isTrue();
+    assertThat(PacedSockets.allowsReceiveBuffer(Integer.MAX_VALUE)).isFalse();
   }
 
   @Test

@@ -48,6 +48,8 @@ public final class LayoutReader {
   }
 
   /**
+   * The layouts, and their digest.
+   *
    * @param sha256 is the same for two readings only if they differ in nothing but their snapshot
    */
   public record Reading(SourceLayouts layouts, String sha256) {}
