@@ -179,8 +179,8 @@ final class SiteState {
    *
    * <p>Whatever was published, some copy of every shard had applied it. So one shard whose copies
    * are all accounted for gives a bound, even to a gate that has never seen the head serve. The
-   * heads' own LSN gives one too, unless an apply node can have raised it without this gate, to
-   * reopen the head.
+   * heads' own LSN gives one too, unless an apply node can have raised it without this gate (see
+   * {@link HeadReopening}).
    */
   Lsn publishedAtMost() {
     boolean onlyGatePublishes = spec.heads() > 1 || (hasHeads() && !cluster.hasOwnApplyNodes(spec));

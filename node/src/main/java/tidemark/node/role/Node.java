@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.base.task.Retry;
@@ -24,6 +25,8 @@ import tidemark.node.role.apply.ApplyRole;
 import tidemark.node.role.capture.CaptureRole;
 import tidemark.node.role.gate.GateRole;
 import tidemark.node.role.queue.QueueServer;
+import tidemark.node.role.reopen.HeadReopener;
+import tidemark.node.role.reopen.ServerReopener;
 import tidemark.node.status.StatusServer;
 
 /** A running member of a cluster. {@code run} is a cluster of one. */
@@ -104,11 +107,25 @@ public final class Node {
                 new CaptureRole(config, selection, self, zooKeeper, ledgers, linkServer)::run);
         case GATE ->
             roles.spawn("gate", new GateRole(config, self, zooKeeper, ledgers, linkServer)::run);
-        case APPLY -> roles.spawn("apply", new ApplyRole(config, self, zooKeeper, ledgers)::run);
+        case APPLY -> {
+          ApplyRole apply = new ApplyRole(config, self, zooKeeper, ledgers);
+          roles.spawn("apply", apply::run);
+          self.site()
+              .ifPresent(site -> startReopener(roles, config, config.site(site), self, apply));
+        }
       }
     }
     linkServer.open(roles, self);
     LOG.info("node {} has started as {}", self.name(), self.roles());
+  }
+
+  private static void startReopener(
+      Scope roles, Config config, Site site, NodeConfig self, ApplyRole apply) {
+    if (site.heads().isEmpty()) {
+      new ServerReopener(config, site, self, apply::hasGate).start(roles);
+    } else if (site.heads().size() == 1) {
+      new HeadReopener(config, site).start(roles);
+    }
   }
 
   private static void stopAndHalt(Scope roles, Scope servers) {

@@ -139,6 +139,13 @@ public record Config(
     return members.size() == 1;
   }
 
+  /** The apply nodes that name this site, and so work for no other. */
+  public List<NodeConfig> applyNodesOf(Site site) {
+    return membersWith(NodeConfig.Role.APPLY).stream()
+        .filter(node -> node.site().equals(Optional.of(site.name())))
+        .toList();
+  }
+
   public NodeConfig member(String name) {
     return members.stream()
         .filter(member -> member.name().equals(name))

@@ -44,6 +44,11 @@ public final class ApplyRole {
     new Retry("apply").run(this::follow);
   }
 
+  /** Whether a gate has sent apply limits lately, as one does ten times a second. */
+  public boolean hasGate() {
+    return System.nanoTime() - lastLimitNanos < 5 * NodeLink.REPEAT_NANOS;
+  }
+
   private void follow(Scope role) throws Exception {
     zooKeeper.awaitConnection();
     Setup setup = Setup.await(zooKeeper).inForceFor(role, zooKeeper);

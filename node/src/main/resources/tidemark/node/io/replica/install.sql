@@ -43,6 +43,11 @@ CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL);
 -- highest of their LSNs bounds what the site has published, and a head that restarts need reach no more than that.
 CREATE UNLOGGED TABLE tidemark_data.current_shard (since timestamptz NOT NULL);
 
+-- On a single server: the apply nodes that name its site, each with the session and server start that wrote the row.
+-- They vouch for the server when it restarts without a gate; see ServerReopener.
+CREATE UNLOGGED TABLE tidemark_data.site_node (node text PRIMARY KEY, since timestamptz NOT NULL, pid int NOT NULL,
+  allows_publishing bool NOT NULL, published int8);
+
 -- Each channel's ChannelProgress. "epoch" and "commits" are the expected values of a worker's compare-and-set; see
 -- advance(). The key grows with every update, so the newest version is found at once, however many an old snapshot
 -- keeps.

@@ -134,6 +134,11 @@ public final class HeadSession {
         turn);
   }
 
+  /** Continues the work of the gate that has this token, until another gate takes the head over. */
+  public void actFor(long token) {
+    gateToken = token;
+  }
+
   /** Says which catalog the site's readers are at. It takes effect when the head next follows. */
   public void setPublished(CatalogVersions.Entry catalogNumber) {
     placeholdersOutdated |=

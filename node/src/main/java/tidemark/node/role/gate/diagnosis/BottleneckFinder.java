@@ -53,7 +53,7 @@ record BottleneckFinder(
         .or(() -> stuck ? walsenderWait() : Optional.empty())
         .or(this::brokenCapture)
         .or(() -> stuck ? beforeTheGate(lagMillis) : Optional.empty())
-        .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest())
+        .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest().map(this::notingRefusal))
         .or(this::closed)
         .or(() -> unknown(lag));
   }
@@ -224,6 +224,22 @@ record BottleneckFinder(
     }
     long bytes = upstream.sourceLsn().bits() - upstream.read().lsn().bits();
     return Quantity.showBytes(bytes) + " of WAL have yet to be read";
+  }
+
+  /**
+   * A site that is catching up may be refusing its readers meanwhile, which matters more than its
+   * lag.
+   */
+  private Wait notingRefusal(Wait wait) {
+    return site.open()
+        ? wait
+        : new Wait(
+            wait.channel(),
+            wait.tables(),
+            wait.reason()
+                + "; readers are refused until the server has all that may have been published",
+            wait.cause(),
+            wait.moving());
   }
 
   private Optional<Wait> closed() {

@@ -106,6 +106,9 @@ public final class CopyConnection {
                     new CopyEvent.CatalogRead(
                         name, ClusterSpecs.version(entry, copy.behindHead()))));
     session.setGateTerm(term.leadership().number());
+    if (!copy.behindHead() && !term.config().applyNodesOf(site).isEmpty()) {
+      session.requirePermission();
+    }
     session.showDeferredViews(
         new ReaderEviction(Database.replica(copy.uri()), term.config().apply().evictAfter()));
     session.watchQuarantine(

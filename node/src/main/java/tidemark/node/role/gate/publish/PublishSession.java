@@ -30,6 +30,15 @@ import tidemark.node.io.replica.quarantine.QuarantineTable;
 public final class PublishSession {
   private static final String CURSOR =
       ", ARRAY(SELECT (SELECT %s FROM tidemark_data.channel WHERE channel = own ORDER BY applied_lsn DESC, commits DESC LIMIT 1) FROM unnest(?::int4[]) own)";
+
+  /**
+   * Whether one of the site's own apply nodes allows publishing. They vouch for the server while
+   * none does.
+   */
+  private static final String ALLOWED =
+      "EXISTS (SELECT FROM tidemark_data.site_node WHERE allows_publishing AND since = pg_postmaster_start_time())";
+
+  private static final int PERMISSION_POLLS = 50;
   private static final String PUBLISH = statement("");
   private static final String CHECKPOINT =
       statement(CURSOR.formatted("frames") + CURSOR.formatted("bytes"));
@@ -46,6 +55,7 @@ public final class PublishSession {
   private final int[] channels;
   private final Site site;
   private int gateTerm;
+  private boolean needsPermission;
   private long catalogNumber = -1;
   private Lsn lastWhole = Lsn.ZERO;
   private long quarantineFingerprint = Long.MIN_VALUE;
@@ -76,6 +86,14 @@ public final class PublishSession {
    */
   public void setGateTerm(int term) {
     gateTerm = term;
+  }
+
+  /**
+   * For a single server whose site has apply nodes of its own: it publishes and opens only while
+   * one of them allows it.
+   */
+  public void requirePermission() {
+    needsPermission = true;
   }
 
   /**
@@ -149,9 +167,16 @@ public final class PublishSession {
    * readers in.
    */
   public void markCurrent() throws SQLException {
-    session.execute(
-        "DELETE FROM %1$s; INSERT INTO %1$s SELECT pg_postmaster_start_time()"
-            .formatted(currentMark()));
+    String statement =
+        "WITH old AS (DELETE FROM %1$s WHERE since <> pg_postmaster_start_time()) INSERT INTO %1$s SELECT pg_postmaster_start_time() WHERE ? OR %2$s RETURNING true"
+            .formatted(currentMark(), ALLOWED);
+    for (int poll = 0; !session.queryBoolean(statement, !needsPermission); poll++) {
+      if (poll == PERMISSION_POLLS) {
+        throw new SQLException(
+            "no apply node of the site is connected to both the server and the gate", "40001");
+      }
+      session.execute("SELECT pg_sleep(0.02)");
+    }
   }
 
   /**
@@ -192,6 +217,7 @@ public final class PublishSession {
                 withholds(),
                 gateTerm,
                 queues,
+                !needsPermission,
                 demands.stream().mapToInt(PublishProposal.Demand::channel).toArray(),
                 demands.stream().mapToLong(demand -> demand.applied().bits()).toArray()),
             Arrays.stream(more))
@@ -248,7 +274,7 @@ public final class PublishSession {
     return Sql.template(
         PublishSession.class,
         "publish.sql",
-        Map.of("cursors", cursors, "quarantine", QuarantineTable.FINGERPRINT));
+        Map.of("allowed", ALLOWED, "cursors", cursors, "quarantine", QuarantineTable.FINGERPRINT));
   }
 
   private static List<Long> numbers(ResultSet row, int column) throws SQLException {

@@ -3,7 +3,7 @@
 -- A lone server that waits for closed tables "withholds" the LSN from readers here; reveal.sql shows it to them.
 WITH proposal AS (
   SELECT ?::int8 AS lsn, ?::int8 AS micros, ?::int8 AS since, ?::bool AS waits, ?::bool AS withholds, ?::int4 AS term,
-         (SELECT queues = ? FROM tidemark_data.setup) AS same_queues, NOT EXISTS (
+         (SELECT queues = ? FROM tidemark_data.setup) AS same_queues, (? OR {allowed}) AND NOT EXISTS (
            SELECT FROM unnest(?::int4[], ?::int8[]) demand(channel, applied)
            WHERE (SELECT true FROM tidemark_data.channel
                   WHERE channel = demand.channel AND applied_lsn >= demand.applied LIMIT 1) IS NULL) AS met)
