@@ -183,15 +183,16 @@ public final class Capture {
    *     few.
    */
   public void flush(boolean heartbeats) {
-    boolean vouching = settings.manifests() && !senders.of(partition.manifests()).isCongested();
+    boolean sendsManifests =
+        settings.manifests() && !senders.of(partition.manifests()).isCongested();
     senders.flush(
         read,
         channel ->
             (heartbeats && isNextToBeat(channel))
-                || !vouching
+                || !sendsManifests
                 || watermarks.awaitsFrameBeyond(channel, senders.of(channel).sent().watermark()),
         queues);
-    if (vouching) {
+    if (sendsManifests) {
       senders.flushManifest(read, queues);
     }
     if (heartbeats) {

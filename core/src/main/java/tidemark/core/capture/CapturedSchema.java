@@ -29,10 +29,10 @@ final class CapturedSchema {
   void commit(Transaction transaction, Lsn commit) {
 
     UncommittedSchemaChanges schemaChanges = transaction.draft();
-    Router revised = schemaChanges.over(committed);
-    if (!schemaChanges.isEmpty() && !revised.catalog().equals(committed.catalog())) {
-      subject.history().add(commit, revised.catalog(), schemaChanges.schemaChanges());
-      committed = revised;
+    Router changed = schemaChanges.over(committed);
+    if (!schemaChanges.isEmpty() && !changed.catalog().equals(committed.catalog())) {
+      subject.history().add(commit, changed.catalog(), schemaChanges.schemaChanges());
+      committed = changed;
     }
   }
 

@@ -7,8 +7,8 @@ import java.time.Duration;
  * busy machine a fixed limit is passed all the time, and each alarm makes the machine busier.
  */
 final class AdaptiveTimeout {
-  private static final long LEAST_NANOS = Duration.ofMillis(200).toNanos();
-  private static final long MOST_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MIN_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long MAX_NANOS = Duration.ofSeconds(2).toNanos();
   private static final double HALF_LIFE_NANOS = (double) Duration.ofSeconds(3).toNanos();
   private static final int SLACK = 3;
 
@@ -21,8 +21,8 @@ final class AdaptiveTimeout {
 
   /** The wait that ends now has taken so long. */
   void took(long nanos, long nowNanos) {
-    if (SLACK * nanos > LEAST_NANOS && SLACK * nanos > nanos(nowNanos)) {
-      peakNanos = Math.min(MOST_NANOS, SLACK * nanos);
+    if (SLACK * nanos > MIN_NANOS && SLACK * nanos > nanos(nowNanos)) {
+      peakNanos = Math.min(MAX_NANOS, SLACK * nanos);
       peakAtNanos = nowNanos;
     }
   }
@@ -31,6 +31,6 @@ final class AdaptiveTimeout {
   long nanos(long beganNanos) {
     double left =
         StrictMath.pow(0.5, (double) Math.max(0, beganNanos - peakAtNanos) / HALF_LIFE_NANOS);
-    return Math.max(LEAST_NANOS, (long) ((double) peakNanos * left));
+    return Math.max(MIN_NANOS, (long) ((double) peakNanos * left));
   }
 }

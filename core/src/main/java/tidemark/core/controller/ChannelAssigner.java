@@ -30,7 +30,7 @@ final class ChannelAssigner {
    */
   private static final int ARRIVAL_INTERVALS = 10;
 
-  private static final int FEWEST_CONNECTIONS = 2;
+  private static final int MIN_CONNECTIONS = 2;
 
   /** An apply node, for as long as its link lasts. */
   private static final class Link {
@@ -237,7 +237,7 @@ final class ChannelAssigner {
       // A copy's connections are divided among its nodes, and a node's memory among its copies.
       int connections =
           Math.max(
-              Math.min(all, FEWEST_CONNECTIONS),
+              Math.min(all, MIN_CONNECTIONS),
               all / Math.max(working.size(), copiesPerLink.get(link)));
       link.assignments.put(
           copy.name(),

@@ -68,9 +68,9 @@ class WatermarkTrackerTest {
         0);
   }
 
-  private static ChannelEnd end(int channel, long mark) {
+  private static ChannelEnd end(int channel, long watermark) {
     return new ChannelEnd(
-        channel, new QueueEnd(new DurableWatermark(1, 70, at(mark)), QueueEnd.Segment.NONE));
+        channel, new QueueEnd(new DurableWatermark(1, 70, at(watermark)), QueueEnd.Segment.NONE));
   }
 
   private static TimedLsn at(long lsn) {

@@ -96,7 +96,7 @@ class SchemaChangesUnderLoadTest {
     "OLD_TO_NEW, false",
     "NEW_TO_OLD_SHARDS, false"
   })
-  void aBacklogOfHandoversSurvivesKills(Pairing pairing, boolean revised) {
+  void aBacklogOfHandoversSurvivesKills(Pairing pairing, boolean changed) {
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
@@ -108,7 +108,7 @@ class SchemaChangesUnderLoadTest {
           for (String encodedChange : SCHEMA_CHANGES) {
             books.handOverRegardless(MAX_UNSEEN * 2 / 3);
             // One of the changes resyncs the accounts, which would hide a handover that went wrong.
-            if (revised) {
+            if (changed) {
               source.execute("BEGIN; " + encodedChange + "; COMMIT");
             }
           }

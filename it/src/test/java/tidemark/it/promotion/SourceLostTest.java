@@ -70,7 +70,7 @@ class SourceLostTest {
       replication.run().pause();
       trading.stopWriting();
       oldSnapshot.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
-      String objectsSchema = footprintOfBig(replica);
+      String objectsSchema = storageOfBig(replica);
       replica.execute(
           "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark collect'");
       String before = replica.value(objectsSchema);
@@ -107,7 +107,7 @@ class SourceLostTest {
   }
 
   /** A query whose answer changes if the table is rewritten or scanned. */
-  private static String footprintOfBig(Database replica) {
+  private static String storageOfBig(Database replica) {
     String big =
         replica.value(
             "SELECT " + Sql.literal(currentTable(replica, "big_all")) + "::regclass::oid");

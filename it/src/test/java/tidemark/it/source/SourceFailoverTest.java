@@ -92,7 +92,7 @@ class SourceFailoverTest {
       replica.stop();
       replica.wipe("replica");
       replica.restart();
-      eventually(() -> assertThat(replication.run().log()).contains("has not accepted its log"));
+      eventually(() -> assertThat(replication.run().log()).contains("has not accepted its WAL"));
 
       pair.primary.restart();
       pair.port.set(pair.primary.port());

@@ -30,7 +30,7 @@ public final class PortBlock implements AutoCloseable {
   private static final int SIZE = 8;
   private static final int DEFAULT_FIRST = 20000;
   private static final int DEFAULT_LAST = 31999;
-  private static final int FEWEST_PORTS = 1000;
+  private static final int MIN_PORTS = 1000;
   private static final Path EPHEMERAL_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final Pattern RANGE = Pattern.compile("([1-9]\\d{0,4})-([1-9]\\d{0,4})");
 
@@ -79,9 +79,9 @@ public final class PortBlock implements AutoCloseable {
   static String rangeOutside(int firstEphemeral, int lastEphemeral) {
     if (firstEphemeral <= DEFAULT_LAST && lastEphemeral >= DEFAULT_FIRST) {
       int firstBelow = Math.max(1024, firstEphemeral - (DEFAULT_LAST - DEFAULT_FIRST + 1));
-      if (firstEphemeral - firstBelow >= FEWEST_PORTS) {
+      if (firstEphemeral - firstBelow >= MIN_PORTS) {
         return firstBelow + "-" + (firstEphemeral - 1);
-      } else if (65535 - lastEphemeral >= FEWEST_PORTS) {
+      } else if (65535 - lastEphemeral >= MIN_PORTS) {
         return (lastEphemeral + 1) + "-65535";
       }
     }

@@ -22,7 +22,8 @@ public final class ProgressBar implements AutoCloseable {
 
   /** May be called often: without a terminal, it prints a line every five seconds. */
   public void update(double fraction, String text) {
-    if (LastLine.OF_PROCESS.isPresent() || System.nanoTime() - reportedNanos >= PLAIN_NANOS) {
+    if (TerminalStatusLine.OF_PROCESS.isPresent()
+        || System.nanoTime() - reportedNanos >= PLAIN_NANOS) {
       step(fraction, text);
     }
   }
@@ -31,13 +32,13 @@ public final class ProgressBar implements AutoCloseable {
   public void step(double fraction, String text) {
     reportedNanos = System.nanoTime();
     int filled = (int) (WIDTH * Math.max(0, Math.min(1, fraction)));
-    LastLine.OF_PROCESS.ifPresentOrElse(
+    TerminalStatusLine.OF_PROCESS.ifPresentOrElse(
         line -> line.draw("[" + "#".repeat(filled) + ".".repeat(WIDTH - filled) + "] " + text),
         () -> plain.accept(text));
   }
 
   @Override
   public void close() {
-    LastLine.OF_PROCESS.ifPresent(LastLine::erase);
+    TerminalStatusLine.OF_PROCESS.ifPresent(TerminalStatusLine::erase);
   }
 }

@@ -48,15 +48,15 @@ public final class Preflight {
    * Throws a {@link ConfigException} if anything prevents a start. The exception then lists the
    * unfit tables too.
    *
-   * @param patient whether a server that is down is returned as an outage to wait for, not as an
-   *     error
+   * @param toleratesOutages whether a server that is down is returned as an outage to wait for, not
+   *     as an error
    */
-  public static Warnings check(Config config, boolean patient) {
+  public static Warnings check(Config config, boolean toleratesOutages) {
     Preflight preflight = new Preflight(config);
     try (Scope scope = new Scope()) {
       preflight.checkAll(scope);
     }
-    if (!preflight.problems.isEmpty() || (!patient && !preflight.outages.isEmpty())) {
+    if (!preflight.problems.isEmpty() || (!toleratesOutages && !preflight.outages.isEmpty())) {
       preflight.outages.addAll(preflight.problems);
       preflight.outages.addAll(preflight.unfitTables);
       throw new ConfigException(preflight.outages);

@@ -62,7 +62,9 @@ public final class GateLinks {
     Optional<Chosen> mine = Optional.of(new Chosen(scope, term));
     synchronized (this) {
       if (chosen.filter(other -> other.term() > term).isPresent()) {
-        throw new IOException("that gate is no longer the leader (its term is %d, and the current term is %d)".formatted(term, chosen.get().term()));
+        throw new IOException(
+            "that gate is no longer the leader (its term is %d, and the current term is %d)"
+                .formatted(term, chosen.get().term()));
       }
       chosen.ifPresent(old -> old.scope().fail(new IOException("another gate has taken over")));
       chosen = mine;

@@ -49,7 +49,8 @@ public final class LeaderElection {
   public LeaderElection listen(NodeLinkServer linkServer) {
     linkServer.route(
         hello ->
-            hello instanceof Message.Heartbeat pulse && pulse.role().equals(electionId.toString()),
+            hello instanceof Message.Heartbeat heartbeat
+                && heartbeat.role().equals(electionId.toString()),
         (scope, link, hello) -> answer(link, (Message.Heartbeat) hello));
     return this;
   }
@@ -88,13 +89,13 @@ public final class LeaderElection {
   }
 
   private void answer(NodeLink link, Message.Heartbeat first) throws IOException {
-    for (Message.Heartbeat pulse = first; ; pulse = link.receive(Message.Heartbeat.class)) {
-      link.send(heard(pulse));
+    for (Message.Heartbeat heartbeat = first; ; heartbeat = link.receive(Message.Heartbeat.class)) {
+      link.send(heard(heartbeat));
     }
   }
 
-  private synchronized Message.Heartbeat heard(Message.Heartbeat pulse) {
+  private synchronized Message.Heartbeat heard(Message.Heartbeat heartbeat) {
     return new Message.Heartbeat(
-        pulse.role(), candidate.acknowledgeHeartbeat(pulse.term(), System.nanoTime()));
+        heartbeat.role(), candidate.acknowledgeHeartbeat(heartbeat.term(), System.nanoTime()));
   }
 }

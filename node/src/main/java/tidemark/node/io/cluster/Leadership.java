@@ -60,12 +60,12 @@ public final class Leadership {
         "holding the lead of " + electionId,
         unused -> keepBeating(!rivals.isEmpty(), beatDue));
     for (NodeConfig rival : rivals) {
-      Signal pulseDue = new Signal();
-      senders.add(pulseDue);
+      Signal heartbeatDue = new Signal();
+      senders.add(heartbeatDue);
       keep(
           scope,
           "the spare %s %s".formatted(electionId, rival.name()),
-          link -> pulse(link, config, rival, pulseDue));
+          link -> sendHeartbeats(link, config, rival, heartbeatDue));
     }
   }
 
@@ -211,13 +211,13 @@ public final class Leadership {
    * Sends heartbeats directly to one candidate. Each waits for its answer, so a leader that can
    * send but not receive also falls silent.
    */
-  private void pulse(Scope scope, Config config, NodeConfig rival, Signal due)
+  private void sendHeartbeats(Scope scope, Config config, NodeConfig rival, Signal due)
       throws IOException, InterruptedException {
     NodeLink link = NodeLink.connect(scope, config, rival);
-    Message.Heartbeat pulse = new Message.Heartbeat(electionId.toString(), term.number());
+    Message.Heartbeat heartbeat = new Message.Heartbeat(electionId.toString(), term.number());
     for (; ; due.await(timeouts.directHeartbeat().toNanos())) {
       long sentNanos = System.nanoTime();
-      link.send(pulse);
+      link.send(heartbeat);
       int latest = link.receive(Message.Heartbeat.class).term();
       synchronized (this) {
         lease.rivalAnswered(rival.name(), latest, sentNanos);

@@ -74,7 +74,7 @@ public final class QueueReader {
    * The last offset at which a reader could begin, outside any body that spans frames; none if that
    * is the start.
    */
-  public Optional<QueueOffset> lastBreak(QueueEnd end) throws Exception {
+  public Optional<QueueOffset> lastFrameBoundary(QueueEnd end) throws Exception {
     for (long index = end.tail().frames() - 1; index >= 0; index--) {
       Frame frame = read(index, end, 1).get().get(0);
       if (!frame.continues()) {

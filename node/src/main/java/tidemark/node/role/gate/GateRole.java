@@ -53,7 +53,7 @@ public final class GateRole {
   /** Less than the caller's timeout, and more than it takes a rival to take over. */
   private static final Duration CONFIRM_TIMEOUT = Duration.ofMillis(1500);
 
-  private static final int MOST_TRIALS = 1000;
+  private static final int MAX_TRIALS = 1000;
 
   /** A term from its start, which may be long before the initial sync is over. */
   private record Leading(Leadership leadership, UpstreamPoller poller) {}
@@ -183,7 +183,7 @@ public final class GateRole {
                 new UpstreamPoller(config, self))
             .report());
     List<Copy> copies = config.copies();
-    int trials = Math.min(MOST_TRIALS, copies.size() * (1 + copies.size() / 4));
+    int trials = Math.min(MAX_TRIALS, copies.size() * (1 + copies.size() / 4));
     for (int i = 0; i < trials && leading.isEmpty(); i++) {
       Copy copy = copies.get(i % copies.size());
       try (Scope trial = scope.own(new Scope())) {

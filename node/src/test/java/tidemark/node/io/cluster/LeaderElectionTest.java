@@ -31,7 +31,7 @@ class LeaderElectionTest {
   private static final long LONG_NANOS = Duration.ofMillis(3500).toNanos();
 
   private static final Duration A_WHILE = Duration.ofMillis(500);
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private static final String CLUSTER =
       """
@@ -97,7 +97,7 @@ class LeaderElectionTest {
     assertThat(System.nanoTime() - old.assuredNanos())
         .isGreaterThan(ElectionTimeouts.DEFAULT.silence().toNanos());
     assertThat(old.awaitProof(A_WHILE)).isFalse();
-    assertThat(next.awaitProof(PATIENCE)).isTrue();
+    assertThat(next.awaitProof(TIMEOUT)).isTrue();
     assertThat(next.predecessorsAssuredNanos() - old.assuredNanos()).isNotNegative();
   }
 
@@ -116,7 +116,7 @@ class LeaderElectionTest {
         });
     linkServer.open(rival, config.member("b"));
     zooKeeper.close();
-    assertThat(leader.awaitProof(PATIENCE)).isTrue();
+    assertThat(leader.awaitProof(TIMEOUT)).isTrue();
 
     seenTerm.set(0); // As after a restart, when it may have led and forgotten that.
 

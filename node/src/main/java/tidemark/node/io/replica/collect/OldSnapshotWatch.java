@@ -17,7 +17,7 @@ final class OldSnapshotWatch {
   /** As in table.sql. */
   private static final int USUAL_FILLFACTOR = 85;
 
-  private static final int ROUNDS_UNTIL_LONG = 3;
+  private static final int PASSES_UNTIL_LONG = 3;
   private static final long MIN_UPDATES = 10_000;
 
   /**
@@ -35,14 +35,14 @@ final class OldSnapshotWatch {
 
   private Optional<String> horizon = Optional.empty();
   private Map<String, TableStatistics> atStart = Map.of();
-  private int rounds;
+  private int passes;
 
   /** Call once in each pass of the {@link OldVersionCollector}. */
   void observe(Session session, Map<String, TableStatistics> statistics) throws SQLException {
     Optional<String> before = horizon;
     horizon = session.first(OLDEST_SNAPSHOT, row -> row.getString(1));
-    rounds = horizon.isPresent() && horizon.equals(before) ? rounds + 1 : 0;
-    atStart = rounds == 0 ? statistics : atStart;
+    passes = horizon.isPresent() && horizon.equals(before) ? passes + 1 : 0;
+    atStart = passes == 0 ? statistics : atStart;
   }
 
   /**
@@ -50,7 +50,7 @@ final class OldSnapshotWatch {
    * nothing.
    */
   boolean isUnchanged() {
-    return rounds > 0;
+    return passes > 0;
   }
 
   /**
@@ -61,7 +61,7 @@ final class OldSnapshotWatch {
     TableStatistics then = atStart.getOrDefault(table, now);
     long updates = now.updates() - then.updates();
     long inserts = now.inserts() - then.inserts();
-    if (rounds < ROUNDS_UNTIL_LONG || updates < MIN_UPDATES + UPDATES_FOR_EACH_INSERT * inserts) {
+    if (passes < PASSES_UNTIL_LONG || updates < MIN_UPDATES + UPDATES_FOR_EACH_INSERT * inserts) {
       return USUAL_FILLFACTOR;
     }
     return updates < now.rows() ? 50 : updates < 3 * now.rows() ? 25 : 10;

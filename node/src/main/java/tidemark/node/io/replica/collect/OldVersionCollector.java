@@ -39,7 +39,7 @@ public final class OldVersionCollector {
   /** For the tables that hold other things than undo, and are quiet between their bursts. */
   private static final long SHRINK_ABOVE_BYTES = 64 << 20;
 
-  private static final int ROUNDS_HELD_BACK = 30;
+  private static final int PASSES_HELD_BACK = 30;
 
   private static final long ANALYZE_AFTER_WRITES = 1000;
 
@@ -145,7 +145,7 @@ public final class OldVersionCollector {
    */
   private Lsn removableUpTo(Lsn consistent) throws SQLException {
     recent.addLast(consistent);
-    if (recent.size() > ROUNDS_HELD_BACK) {
+    if (recent.size() > PASSES_HELD_BACK) {
       recent.removeFirst();
     }
     return PastSnapshot.isWanted(session) ? recent.getFirst() : consistent;

@@ -114,7 +114,7 @@ public final class PublishSession {
   public TimedLsn reveal(TimedLsn whole) throws SQLException {
     return session
         .first(REVEAL, Session::timedLsn, whole.lsn().bits(), whole.micros())
-        .orElseThrow(() -> new SQLException("the replica is being built anew", "40001"));
+        .orElseThrow(() -> new SQLException("the replica is being rebuilt", "40001"));
   }
 
   /** Returns how far all channels are durably applied. */
@@ -267,7 +267,7 @@ public final class PublishSession {
 
   private static SQLException unpublishable() {
     return new SQLException(
-        "the copy is being built anew, or still has the views of a site that waits", "40001");
+        "the copy is being rebuilt, or still has the views of a site that waits", "40001");
   }
 
   private static String statement(String cursors) {

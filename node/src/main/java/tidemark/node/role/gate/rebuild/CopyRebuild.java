@@ -211,7 +211,7 @@ final class CopyRebuild {
     try (Scope scope = parent.own(new Scope())) {
       Source.Incarnation now = Source.of(config).wal(scope, setup.slot()).incarnation();
       if (!start.admission().map(VerifiedSourceRecord::incarnation).equals(Optional.of(now))) {
-        throw new IOException("the source has restarted, and capture has not accepted its log");
+        throw new IOException("the source has restarted, and capture has not accepted its WAL");
       }
     }
   }
@@ -244,8 +244,8 @@ final class CopyRebuild {
     if (!snapshot.lsn().covers(queued.lsn())) {
       throw new ProblemException(
           "the source is behind the queues",
-          "It is at %s, and they are at %s.".formatted(snapshot.lsn(), queued),
-          "It may have been restored from a backup.");
+          "The source is at %s, and the queues are at %s.".formatted(snapshot.lsn(), queued),
+          "The source may have been restored from a backup.");
     }
   }
 

@@ -70,7 +70,7 @@ final class PeerSnapshot {
       holder.execute("LOCK " + new TableLayout(table).versions() + " IN ACCESS SHARE MODE");
     }
     if (new CatalogVersions(peer.open(scope, "peer")).latest().number() != revision.number()) {
-      throw new SQLException("its peer's schema has just changed", "40001");
+      throw new SQLException("the peer copy's schema has just changed", "40001");
     }
   }
 

@@ -46,8 +46,8 @@ public final class QuarantineRecovery {
   private static final Duration FIRST_TRIAL_PAUSE = Duration.ofSeconds(1);
   private static final Duration LONGEST_TRIAL_PAUSE = Duration.ofSeconds(15);
   private static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration FIRST_COPY_PAUSE = Duration.ofSeconds(2);
-  private static final Duration LONGEST_COPY_PAUSE = Duration.ofMinutes(1);
+  private static final Duration FIRST_RESYNC_PAUSE = Duration.ofSeconds(2);
+  private static final Duration LONGEST_RESYNC_PAUSE = Duration.ofMinutes(1);
   private static final Duration HISTORY_KEPT = Duration.ofHours(1);
 
   /** A trial keeps the copy from making schema changes, so it takes only a few relations. */
@@ -65,8 +65,8 @@ public final class QuarantineRecovery {
 
   private static final class CopyHistory {
     final ExponentialBackoff backoff =
-        new ExponentialBackoff(FIRST_COPY_PAUSE, LONGEST_COPY_PAUSE, System.nanoTime());
-    long troubledNanos = System.nanoTime();
+        new ExponentialBackoff(FIRST_RESYNC_PAUSE, LONGEST_RESYNC_PAUSE, System.nanoTime());
+    long lastFailureNanos = System.nanoTime();
 
     /** The pause begins when the resync has ended, however long that takes. */
     boolean underWay;
@@ -90,16 +90,16 @@ public final class QuarantineRecovery {
       long now = System.nanoTime();
       histories
           .values()
-          .removeIf(each -> now - each.troubledNanos > HISTORY_KEPT.toNanos() && !each.underWay);
+          .removeIf(each -> now - each.lastFailureNanos > HISTORY_KEPT.toNanos() && !each.underWay);
       for (ClusterSnapshot.Site site : term.controller().snapshot().sites()) {
         for (ClusterSnapshot.Copy copy : site.copies()) {
-          attendTo(site, copy);
+          recover(site, copy);
         }
       }
     }
   }
 
-  private void attendTo(ClusterSnapshot.Site site, ClusterSnapshot.Copy copy) throws Exception {
+  private void recover(ClusterSnapshot.Site site, ClusterSnapshot.Copy copy) throws Exception {
     Lsn applied = copy.consistent().lsn();
     if (copy.phase() != CopyPhase.FOLLOWING || !applied.covers(requested)) {
       return;
@@ -116,7 +116,7 @@ public final class QuarantineRecovery {
     if (!due.isEmpty()) {
       try (Scope scope = new Scope()) {
         scope.runInterruptibly(
-            "reopen", () -> requestCopies(scope, source, withoutUncreatable(scope, copy, due)));
+            "reopen", () -> requestResyncs(scope, source, withoutUncreatable(scope, copy, due)));
       }
     }
   }
@@ -128,7 +128,7 @@ public final class QuarantineRecovery {
         (id, history) -> {
           if (history.underWay && !source.closed().containsKey(id)) {
             history.underWay = false;
-            history.troubledNanos = System.nanoTime();
+            history.lastFailureNanos = System.nanoTime();
             history.backoff.tried(history.requestedNanos, System.nanoTime());
           }
         });
@@ -138,7 +138,7 @@ public final class QuarantineRecovery {
     List<QuarantinedRelation> due = new ArrayList<>();
     for (QuarantinedRelation each : quarantined) {
       CopyHistory history = histories.computeIfAbsent(each.id(), id -> new CopyHistory());
-      history.troubledNanos = System.nanoTime();
+      history.lastFailureNanos = System.nanoTime();
       if (!source.closed().containsKey(each.id())
           && history.backoff.isDue(System.nanoTime())
           && (each.form() == StorageForm.FULL || trialDue)) {
@@ -186,7 +186,7 @@ public final class QuarantineRecovery {
     }
   }
 
-  private void requestCopies(Scope scope, Catalog catalog, List<QuarantinedRelation> relations)
+  private void requestResyncs(Scope scope, Catalog catalog, List<QuarantinedRelation> relations)
       throws SQLException {
     if (relations.isEmpty()) {
       return;
@@ -195,15 +195,15 @@ public final class QuarantineRecovery {
       histories.get(each.id()).underWay = true;
       histories.get(each.id()).requestedNanos = System.nanoTime();
     }
-    Optional<TableResyncSource> recopying =
+    Optional<TableResyncSource> resyncSource =
         Source.of(term.config()).tableResyncSource(scope, term.setup().slot());
-    if (recopying.isEmpty()) {
+    if (resyncSource.isEmpty()) {
       return;
     }
     Map<String, List<Integer>> tablesByError = new HashMap<>();
     for (QuarantinedRelation each : relations) {
       LOG.info(
-          "asking for a new copy of {}, which the replica has closed", catalog.nameOf(each.id()));
+          "requesting a resync of {}, which the replica has closed", catalog.nameOf(each.id()));
       // A parent is tried again at any such request, and has no rows to copy.
       List<Integer> tables = tablesByError.computeIfAbsent(each.error(), key -> new ArrayList<>());
       catalog.table(each.id()).ifPresent(table -> tables.add(table.id()));
@@ -212,7 +212,7 @@ public final class QuarantineRecovery {
       SchemaChange close =
           new SchemaChange.Close(
               each.getValue(), ClosureReason.Cause.REPLICA_FAILED, each.getKey());
-      requested = recopying.get().announce(close);
+      requested = resyncSource.get().announce(close);
     }
   }
 }

@@ -71,7 +71,7 @@ final class RetentionPin implements CopyRebuild.Queues {
         QueueEnd end = controller.ask(state -> state.queueEnd(channel));
         QueueOffset offset = offsets.getOrDefault(channel, empty);
         if (offset.frames() < end.tail().frames()) {
-          offset = new QueueReader(term.ledgers(), channel).lastBreak(end).orElse(empty);
+          offset = new QueueReader(term.ledgers(), channel).lastFrameBoundary(end).orElse(empty);
         }
         offsets.put(channel, offset);
       }

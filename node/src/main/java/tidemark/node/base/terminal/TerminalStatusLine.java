@@ -13,27 +13,27 @@ import picocli.CommandLine.Help.Ansi;
  * The last line of a terminal, which is redrawn repeatedly. This stream replaces standard error, so
  * that anything else written there appears above the line.
  */
-final class LastLine extends OutputStream {
+final class TerminalStatusLine extends OutputStream {
   private static final String ERASE = "\r\033[K";
 
   /** Turns line wrapping off around the text, since a wrapped line could not be erased. */
   private static final String UNWRAPPED = "\033[?7l%s\033[?7h";
 
   /** Absent unless standard error is a terminal. */
-  static final Optional<LastLine> OF_PROCESS = install();
+  static final Optional<TerminalStatusLine> OF_PROCESS = install();
 
   private final PrintStream terminal;
   private boolean drawn;
 
-  private LastLine(PrintStream terminal) {
+  private TerminalStatusLine(PrintStream terminal) {
     this.terminal = terminal;
   }
 
-  private static Optional<LastLine> install() {
+  private static Optional<TerminalStatusLine> install() {
     if (!isTerminal() || System.getenv().getOrDefault("TERM", "dumb").equals("dumb")) {
       return Optional.empty();
     }
-    LastLine line = new LastLine(System.err);
+    TerminalStatusLine line = new TerminalStatusLine(System.err);
     System.setErr(new PrintStream(line, true, Charset.defaultCharset()));
     return Optional.of(line);
   }
