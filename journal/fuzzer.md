@@ -97,6 +97,21 @@ Some 150 more lines of DDL were written by hand, for what the generator does not
 For the first, closing every table that gets such a column would have needed no state, but would close the parent of each new partition. The price of the chosen
 fix is that a transaction which alters or drops a view, sequence, index or function is now a barrier even on a source that has no such column.
 
+## What the first hours found
+
+| Seed | Finding | Cause | Fix |
+|---|---|---|---|
+| 1400022 | A table stayed closed | Its key was of a composite type. `ALTER TYPE` drops and adds attributes without rebuilding the source's index, so the rows had become equal and could not be compared. The replica could not build its own index | Such a key counts as none (`is-on-composite.sql`) |
+| 2310004, 2330018 | `SET UNLOGGED` waited for another table, and deadlocked | In an old snapshot the trigger took the table that once had the name. By hand, the same class then gave four more: a table that had become logged, and for `SET EXPRESSION` a newer table, virtual column or child | `before-ddl.sql` goes by the latest names, and finds children by the locks that it has taken |
+| 2430005 | `DROP CONSTRAINT` waited without limit | Before 18 an open `GRANT` holds the table's row in `pg_class` without any lock, and Tidemark set a replica identity there. Its own connection would have waited too, with the table locked | A timeout of 5 ms, after which the table is unpublished and closed. The handler for error class 55 had also taken lock timeouts to the last resort |
+| | The physical decoder stayed off: "a publication has been altered" | PostgreSQL 15 leaves a table in its publications when a `_RETURN` rule makes it a view | Only a partitioned table in a publication is an obstacle |
+
+For the composite key, the other choice was to distrust it only once an attribute had been dropped. That spares healthy tables `REPLICA IDENTITY FULL`, but makes
+`ALTER TYPE` change the identity of tables that it has not locked, and misses an added attribute of `json`.
+
+**With physical decoding the fuzzer had mostly tested the walsender.** Its DDL makes the decoder give up every few statements, and the pause before the next try doubled
+to tens of seconds. There it now stays at 0.1 s; the summary counts the takeovers, and a difference in the decoder's audit is a finding.
+
 ## False alarms
 
 - A serializable transaction that is already doomed fails at its next read, which may be in Tidemark's trigger. It could not have committed.
@@ -105,6 +120,10 @@ fix is that a transaction which alters or drops a view, sequence, index or funct
   schemas are dropped only when the other sessions are idle, for the same reason.
 - The last commit of a `DETACH CONCURRENTLY` that has waited is not recorded. Under `--change-exclude` it can bring a partition into the selection, so there
   the command is cancelled when it waits, and left to `FINALIZE`.
+- `ALTER TABLE p SET UNLOGGED, ADD PRIMARY KEY (k)` on a partitioned table leaves the partitions' indexes as empty files, and the next `UPDATE` fails with XX001
+  (`--seed 1100026`). Without Tidemark that happens on 15 and 17, and with `SET ACCESS METHOD` in place of `SET UNLOGGED` on 17, 18 and 19. Neither is drawn
+  among other actions on a partitioned table any more.
+- A restarted node found its port taken for a minute (`--seed 2130007`), on a machine whose ephemeral ports included the default range. That range now avoids them.
 - With a timeout of 20 s, restarts on starved cores looked like stops. The default is 60 s.
 - `pg_locks.waitstart` can apparently stay null throughout a wait, which hung the fuzzer once.
 

@@ -106,6 +106,23 @@ Three ways to learn the savepoint without `pg_lock_status()` were weighed, and n
 
 **The replica was much slower than the source at DDL** until it made [changes in groups](ddl-in-groups.md): about 30 ms for each statement. On 4 cores it finished the schema load above 58 s after the source, and 70 s after it when the load was one transaction.
 
+## PostgreSQL's regression suite as the workload
+
+Each file runs on a replicated source and on a twin without Tidemark. After each, the errors are compared, the replica has 120 s to catch up, and every table is read on both.
+
+| Source and replica | Files followed | Wrong tables | Closed at some time |
+|---|---|---|---|
+| 15.18, with either decoder | 217 of 217 | None | `gtest_normal`, `gtest_normal_child`, `gtest_normal_child2`, `gtest_tableoid` |
+| 19.0 | N19 | None | In `generated_virtual_tests`: `gtest1`, `gtest1_1`, `gtest1_y`, `gtest3`, `gtest3a`, `gtest20c`, `gtest20d`, `gtest21b`, `gtest22c`, `gtest27`, `gtest28a`, `gtest28b`, `gtest29`, `gtest30`, `gtest30_1`, `gtest_child`, `gtest_child2`, `gtest_child3`, `gtest_parent`, `gtest_tableoid`, `gtestnn_child`, `gtestnn_childdef`, `gtestnn_parent`, `gtestx`, `gtestxx_3`, `gtestxx_4`, `gtesty` |
+
+[generated-columns.md](generated-columns.md) says why. Only `publication` has other outcomes on the source: some twenty statements that are meant to fail for want of a replica identity succeed.
+The suite and `psql` must be of the server's release. The `hash_part` of 15.19 crashes 15.18, and the `psql_pipeline` of 19 never ends under the `psql` of 15.
+
+An earlier run had ended at `alter_table`, where the replica seemed to have stopped. It had not: on starved cores it needed 164 s, and its consistent LSN moved throughout. Sampling its
+sessions showed much of the time going to two tables with a `regclass` column, which got new storage at every drop of any other relation, although they were closed and empty already.
+They are now left alone. That file still takes the replica 45 s on four shared cores, against 4 s on the source, because a table in quarantine
+[rules out groups](ddl-in-groups.md#what-is-left) and has each catalog stored whole.
+
 ## The known defects, and their tests
 
 Before the redesign, 32 defects were each written down as a case that fails on `995185f`. Each was checked against the body of a test. Unless a class is named, the test is in `SchemaTrackingTest`.
