@@ -113,7 +113,7 @@ Each file runs on a replicated source and on a twin without Tidemark. After each
 | Source and replica | Files followed | Wrong tables | Closed at some time |
 |---|---|---|---|
 | 15.18, with either decoder | 217 of 217 | None | `gtest_normal`, `gtest_normal_child`, `gtest_normal_child2`, `gtest_tableoid` |
-| 19.0 | N19 | None | In `generated_virtual_tests`: `gtest1`, `gtest1_1`, `gtest1_y`, `gtest3`, `gtest3a`, `gtest20c`, `gtest20d`, `gtest21b`, `gtest22c`, `gtest27`, `gtest28a`, `gtest28b`, `gtest29`, `gtest30`, `gtest30_1`, `gtest_child`, `gtest_child2`, `gtest_child3`, `gtest_parent`, `gtest_tableoid`, `gtestnn_child`, `gtestnn_childdef`, `gtestnn_parent`, `gtestx`, `gtestxx_3`, `gtestxx_4`, `gtesty` |
+| 19.0 | 245 of 245 | None | In `generated_virtual_tests`: `gtest1`, `gtest1_1`, `gtest1_y`, `gtest3`, `gtest3a`, `gtest20c`, `gtest20d`, `gtest21b`, `gtest22c`, `gtest27`, `gtest28a`, `gtest28b`, `gtest29`, `gtest30`, `gtest30_1`, `gtest_child`, `gtest_child2`, `gtest_child3`, `gtest_parent`, `gtest_tableoid`, `gtestnn_child`, `gtestnn_childdef`, `gtestnn_parent`, `gtestx`, `gtestxx_3`, `gtestxx_4`, `gtesty` |
 
 [generated-columns.md](generated-columns.md) says why. Only `publication` has other outcomes on the source: some twenty statements that are meant to fail for want of a replica identity succeed.
 The suite and `psql` must be of the server's release. The `hash_part` of 15.19 crashes 15.18, and the `psql_pipeline` of 19 never ends under the `psql` of 15.
