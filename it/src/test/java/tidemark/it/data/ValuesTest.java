@@ -8,7 +8,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -214,8 +213,7 @@ class ValuesTest {
   @SideBySide
   @Test
   void whatAStreamedTransactionRollsBackNeverShows() throws SQLException {
-    try (Postgres server =
-        Postgres.start(Map.of("debug_logical_replication_streaming", "immediate"))) {
+    try (Postgres server = Postgres.start(Servers.earlyStreaming(Postgres.Version.DEFAULT))) {
       Database source = server.createDatabase("source");
       source.execute("CREATE TABLE t (k int PRIMARY KEY, v text DEFAULT repeat('x', 1000))");
       try (Replication replication = Replication.between(source, Servers.newDatabase());

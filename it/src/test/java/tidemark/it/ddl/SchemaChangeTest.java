@@ -66,7 +66,7 @@ class SchemaChangeTest {
     List<String> script = script("schema-changes.sql");
     Map<String, String> settings = new HashMap<>(Map.of("shared_buffers", "32MB"));
     if (pairing == Pairing.NEW_TO_OLD_SHARDS) {
-      settings.put("debug_logical_replication_streaming", "immediate");
+      settings.putAll(Servers.earlyStreaming(pairing.from));
     }
     try (Postgres server = Postgres.start(pairing.from, settings)) {
       Database source = server.createDatabase("source");
