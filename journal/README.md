@@ -13,12 +13,12 @@ Start here.
 
 | Entry | Subject |
 |---|---|
-| [marks](marks.md) | How watermarks decide what is safe to apply and to show, and what other replicators do |
+| [watermarks](watermarks.md) | How watermarks decide what is safe to apply and to show, and what other replicators do |
 | [one-reader](one-reader.md) | Why there is one replication slot, and not one for each channel |
 | [queue](queue.md) | Why the queues are in BookKeeper and not in Kafka |
 | [replica-layout](replica-layout.md) | How a table, an undo table and a view show readers the state at one LSN |
 | [manifests](manifests.md) | How an idle channel's watermark advances without writes to its queue |
-| [lanes](lanes.md) | How channels share a pool of connections to the replica |
+| [apply-connections](apply-connections.md) | How channels share a pool of connections to the replica |
 | [in-step](in-step.md) | How far one channel may apply ahead of the slowest |
 | [large-transactions](large-transactions.md) | Where a large transaction's changes wait until it commits |
 | [shards](shards.md) | Spreading a replica over several servers, and reading it through `postgres_fdw` |
@@ -50,10 +50,10 @@ Start here.
 ## Initial sync and resync
 | Entry | Subject |
 |---|---|
-| [resumable-copy](resumable-copy.md) | Resuming the initial sync after a crash |
+| [resumable-sync](resumable-sync.md) | Resuming the initial sync after a crash |
 | [giving-way](giving-way.md) | Keeping a sync's locks from blocking DDL on the source |
 | [resync](resync.md) | Resyncing one table while the others keep replicating |
-| [recopy-snapshots](recopy-snapshots.md) | Getting a snapshot for a resync without waiting for unrelated transactions |
+| [resync-snapshots](resync-snapshots.md) | Getting a snapshot for a resync without waiting for unrelated transactions |
 | [full-resync](full-resync.md) | Resyncing everything in place after the replication slot is lost |
 | [rebuilding-from-the-source](rebuilding-from-the-source.md) | Rebuilding a replica database that has no peer to be filled from |
 
@@ -106,3 +106,4 @@ Start here.
 | [checking-the-tests](checking-the-tests.md) | Checking that each known defect has a test |
 | [postgresql-versions](postgresql-versions.md) | Testing on PostgreSQL 15 to 19 |
 | [suite-time](suite-time.md) | Where the test suite spends its time |
+| [names](names.md) | Which words names and messages use, and which old names were kept |

@@ -2,7 +2,7 @@
 
 ## The problem
 At the bank's load from the generator, lag was 18 ms at the median and 33 ms at p99, on 6.2 to 6.6 cores. The goals are 25 ms and 5 cores.
-Flushing frames more often and adding apply connections [had not helped](lanes.md). So we made each stage record the age of the newest commit that passed it
+Flushing frames more often and adding apply connections [had not helped](apply-connections.md). So we made each stage record the age of the newest commit that passed it
 ([the patch](experiments/hot-path/trace.patch), for `8180270`). On 13 shared cores, before any change:
 
 | | Frame flushed | Watermark advanced | Workers allowed to apply | Applied on all channels | Published |
