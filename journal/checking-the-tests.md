@@ -14,8 +14,17 @@ and a rewrite that is followed as a cast fails three.
 **Tightened.** `QuarantineTest` retried a read after any error, even 42P01. It now retries only after 40001 and 40P01, except for the two views that the test itself drops. It also looked for a closed table in Tidemark's
 log before the spare copies had reached the change. `ObstaclesTest` had lost its case of a change to `bigint` under a reader's row type, when that change began to cause a resync.
 
-**Left as it is.** `messages-1.txt` changed without a new version, as `FormatsTest` allows until the first release. `CheckAndPlanTest` leaves out temporary slots: the decoders of a backlog
-make them, also just after a first start on a busy server, and they end with their session.
+**Left as it is.** `messages-1.txt` changed without a new version, as `FormatsTest` allows until the first release.
 
-**Ctrl-C did not reach the demo in a background job.** A shell starts such a job with SIGINT ignored, every descendant inherits that, and a JVM then installs no handler. The lab now starts
-its processes through `env --default-signal=INT` where `env` has that option.
+## Tests that failed now and then
+| Test | Cause | What was changed |
+|---|---|---|
+| `CheckAndPlanTest` counted a slot too many | On a busy server even a first start has a backlog, whose decoders hold temporary slots | The test first left out all temporary slots, which was less strict. It now counts them, and waits for them to go |
+| `VerifyTest` got two LSNs for one | The collector changed a busy table's fillfactor. `verify` took that for DDL, and [compared the table again later](verify.md) | `verify`. `VerifyAcrossChangesTest` makes that change on purpose |
+| `DemoTest`'s Ctrl-C never arrived | A shell starts a background job with SIGINT ignored, every descendant inherits that, and a JVM then installs no handler | The lab starts its processes through `env --default-signal=INT`, where `env` has that option |
+| Seven tests on small virtual machines: "Address already in use" | Outgoing connections took their ports from 16384-32767 there. `PortBlock` assumed Linux's default range, so `tidemark run` could fail in the same way | `PortBlock` reads the range, and keeps out of it |
+| The scenario `batch/leftovers` on two cores: only two batches were staged at once | The replica was 8 s behind, and a batch is open for 10 s. The test depended on speed | As in the other variants, the batches are kept open if the machine is late, which counts as a missed goal. All three must still be seen staged while one is open |
+| `SchemaChangeTest.indexesComeAndGo` met a closed table | It altered a table just after its `VACUUM FULL`, which [is resynced](../docs/schema-changes.md). Usually an index build in between took over a second | The `VACUUM FULL` comes last |
+
+**Static analysis once passed code that it had not seen.** It is part of compiling, and `./tidemark` compiles without it, so a `mvn verify` after that found nothing to compile.
+A build without `-Dquick` now deletes the classes first. With a planted `==` on strings, a quick build and then `mvn verify` fails.
