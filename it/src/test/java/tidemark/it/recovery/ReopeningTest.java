@@ -107,7 +107,7 @@ class ReopeningTest {
       source.execute("INSERT INTO t VALUES (2); ALTER TABLE t ADD COLUMN v int");
       awaitRows(second, "1", "2");
       String caughtUp =
-          "SELECT EXISTS (SELECT FROM tidemark_data.current_shard WHERE since = pg_postmaster_start_time()) AND lsn >= %d FROM tidemark.consistent"
+          "SELECT EXISTS (SELECT FROM tidemark_data.shard_is_current WHERE since = pg_postmaster_start_time()) AND lsn >= %d FROM tidemark.consistent"
               .formatted(replication.sourceLsn().bits());
       sharded
           .copies()

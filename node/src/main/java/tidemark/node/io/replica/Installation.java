@@ -140,7 +140,7 @@ public final class Installation {
         DELETE FROM tidemark.consistent; DELETE FROM tidemark.serving; DELETE FROM tidemark_data.channel;
         DELETE FROM tidemark_data.stage; DELETE FROM tidemark_data.handover; DELETE FROM tidemark_data.inserted;
         DELETE FROM tidemark_data.fragment; DELETE FROM tidemark_data.arrival; DELETE FROM tidemark_data.quarantine;
-        DELETE FROM tidemark_data.view_deferral; DELETE FROM tidemark_data.current_shard; DELETE FROM tidemark.definitions; COMMIT
+        DELETE FROM tidemark_data.view_deferral; DELETE FROM tidemark_data.shard_is_current; DELETE FROM tidemark.definitions; COMMIT
         """);
     if (found.isPresent()) {
       // An older snapshot would still see the consistent LSN, and the new tables empty.

@@ -41,7 +41,7 @@ CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL);
 
 -- The same for a copy behind a head, which has no readers of its own. While all copies of a shard have this row, the
 -- highest of their LSNs bounds what the site has published, and a head that restarts need reach no more than that.
-CREATE UNLOGGED TABLE tidemark_data.current_shard (since timestamptz NOT NULL);
+CREATE UNLOGGED TABLE tidemark_data.shard_is_current (since timestamptz NOT NULL);
 
 -- On a single server: the apply nodes that name its site, each with the session and server start that wrote the row.
 -- They vouch for the server when it restarts without a gate; see ServerReopener.

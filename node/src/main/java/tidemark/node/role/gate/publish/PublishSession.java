@@ -203,7 +203,7 @@ public final class PublishSession {
   }
 
   private String currentMark() {
-    return site.heads().isEmpty() ? "tidemark.serving" : "tidemark_data.current_shard";
+    return site.heads().isEmpty() ? "tidemark.serving" : "tidemark_data.shard_is_current";
   }
 
   private Object[] parameters(PublishProposal proposal, Object... more) {
