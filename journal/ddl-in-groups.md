@@ -40,6 +40,15 @@ are made one by one, so quarantine and eviction are as they were.
 **What failed:** at first drops and renames joined groups too. The fuzzer found in three of four rounds that a table was unknown while the consistent
 LSN was still several commits before its drop. Such a schema change is now made alone.
 
+## Channels that wait at a barrier
+The [fault test](../docs/promises.md) saw a replica of two cores fall behind at 200 tx/s and 1.3 DDL statements a second. Over half of its active samples were one query:
+each waiting channel polled for the barrier's state by itself, and so slowed the channel that it was waiting for. Now a node's channels share one answer
+(`BarrierStateCache`), which is dropped when the node itself arrives or makes the change.
+
+We queued 30 s of such traffic behind a pause: 150 tables, 40 channels, 60 times `ADD COLUMN`, the replica on two cores of a busy machine. In one run each, the polls fell
+from 34,100 to 4,601, and the time to catch up from 15.5 to 11.5 s. Most of the rest is planning: after each schema change every apply session runs `DISCARD PLANS`,
+and plans the functions of all 150 tables again.
+
 ## What is left
 The aim was ten times the rate, and this is five. Over half of what PostgreSQL now spends is `CREATE TABLE` and `CREATE INDEX`: the replica has three
 tables and two sets of indexes for each of the source's, and `ADD PRIMARY KEY` on an empty table makes them anew.

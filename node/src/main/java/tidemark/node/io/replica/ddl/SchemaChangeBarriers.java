@@ -77,6 +77,7 @@ public final class SchemaChangeBarriers {
 
   private final boolean behindHead;
   private final ReaderEviction eviction;
+  private final BarrierStateCache stateCache = new BarrierStateCache(System.nanoTime());
   private volatile Current current = new Current(-1, Catalog.EMPTY, Map.of(), Map.of(), Map.of());
 
   /**
@@ -148,16 +149,33 @@ public final class SchemaChangeBarriers {
     if (passed.contains(barrier)) {
       return StagedChanges.BarrierState.OVER;
     }
+    long askedNanos = System.nanoTime();
+    Optional<StagedChanges.BarrierState> cached = stateCache.get(barrier, askedNanos);
+    if (cached.isPresent()) {
+      return cached.get();
+    }
     BarrierArrivals arrivals = lookUp(session, barrier);
     if (arrivals.over().isEmpty()) {
-      return arrivals.commonRunLength() > 0
-          ? StagedChanges.BarrierState.COMPLETE
-          : StagedChanges.BarrierState.GATHERING;
+      StagedChanges.BarrierState state =
+          arrivals.commonRunLength() > 0
+              ? StagedChanges.BarrierState.COMPLETE
+              : StagedChanges.BarrierState.GATHERING;
+      stateCache.put(barrier, state, askedNanos, System.nanoTime());
+      return state;
     }
     refresh(session);
     passed = arrivals.over();
     currentChange = Optional.empty();
     return StagedChanges.BarrierState.OVER;
+  }
+
+  /** Called when this node has committed a batch with these steps. */
+  public void committed(List<StagedChanges.Step> steps) {
+    if (steps.stream()
+        .anyMatch(
+            step -> step instanceof StagedChanges.Arrive || step instanceof StagedChanges.Revise)) {
+      stateCache.invalidate(System.nanoTime());
+    }
   }
 
   private static BarrierArrivals lookUp(Session session, long barrier) throws SQLException {

@@ -124,6 +124,7 @@ public final class ApplySession implements StagedChanges {
         script.advance(positions, epoch, timeout);
       }
       script.steps(batch.steps()).commit();
+      barriers.committed(batch.steps());
     } catch (ExecutionException e) {
       session.execute("ROLLBACK");
       throw e;
