@@ -16,8 +16,8 @@ def load(folder):
         for line in open(path):
             if line.endswith("\n"):
                 entry = json.loads(line)
-                # While the run goes on, a file that is loaded later must not show reads of writes that an earlier one lacks.
-                if entry["entry"] != "read" or entry["end"] < now:
+                # While the run goes on, a file that is loaded later must not show what depends on entries that an earlier one lacks.
+                if entry["entry"] not in ("read", "status", "readyz") or entry["end"] < now:
                     record[entry["entry"]].append(entry)
     for entries in record.values():
         entries.sort(key=lambda entry: entry["end"])

@@ -130,7 +130,7 @@ def watch_server(layout, recorder, name):
             if layout.clustered and layout.roles[name] == "copy":
                 rows = connection.value("select json_agg(p) from tidemark.progress p") or []
                 applied = [parse_lsn(row["applied_lsn"]) for row in rows if row["applied_lsn"]]
-                resolved = [parse_lsn(lsn) for row in rows if (lsn := row.get("resolved_lsn") or row.get("reach_lsn"))]
+                resolved = [parse_lsn(row["resolved_lsn"]) for row in rows if row["resolved_lsn"]]
                 if applied and resolved:
                     recorder.add("skew", server=name, bytes=max(applied) - min(resolved))
             else:

@@ -23,6 +23,8 @@ def plant(layout, record):
     record["blocked"].append({**now, "seconds": 5, "holder": "planted", "query": ""})
     record["readyz"].append({**now, "start": late["end"] - 0.002, "end": late["end"], "node": "planted", "code": 200,
                              "allows_closed": False})
+    record["status"].append({**record["readyz"][-1], "state": "degraded", "summary": "planted", "closed": [], "copies": {},
+                             "throttled": False, "decoder": None})
     record["refused"] += [{"site": site, "table": "bank.holds", "end": late["end"] + i / 2} for i in range(-20, 6)]
     record["command"].append({**now, "command": "verify", "code": 1, "seconds": 0, "output": "planted"})
     expected = ["wrong rows", "shows a transaction above its LSN", "lacks a transaction at or below its LSN", "LSN went backward",

@@ -13,7 +13,8 @@ def main(settings, site, start, end):
         if entry["site"] == site and start <= clock(entry["end"]) <= end:
             text = {"error": "{server} {state} {message}", "status": "{state}: {summary}", "read": "{server} answered"}[entry["entry"]]
             text = re.sub(r"\(bank[^)]*\)|Every table.*", "", text.format_map(entry))
-            spans.setdefault(re.sub(r"[0-9A-F/.]*\d[0-9A-F/.]*( m?s)?", "N", text[3:])[:110] + text[:3], (text, []))[1].append(entry["end"])
+            without_numbers = text[:3] + re.sub(r"[0-9A-F/.]*\d[0-9A-F/.]*( m?s)?", "N", text[3:])[:110]
+            spans.setdefault(without_numbers, (text, []))[1].append(entry["end"])
     for text, times in sorted(spans.values(), key=lambda span: min(span[1])):
         print(clock(min(times)), f"+{max(times) - min(times):.0f} s {len(times)}x", text[:260])
 
