@@ -50,6 +50,8 @@ final class LagPhaseEvents implements AutoCloseable {
   }
 
   private Optional<Double> timeQueueing() {
+    // The first question takes half a second to load its classes, at both ends.
+    replicator.applying().ifPresent(receiver -> receiver.hasReceived(Lsn.ZERO));
     await("the batch does not commit", () -> bank.committedBatch(0).isPresent());
     Bank.CommittedBatch batch = bank.committedBatch(0).orElseThrow();
     overdueAtCommit = bank.overdue();
