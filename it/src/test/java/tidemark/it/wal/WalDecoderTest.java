@@ -38,6 +38,9 @@ class WalDecoderTest {
   private static final String BATCH =
       "INSERT INTO bulk SELECT i, repeat('x', 1000) FROM generate_series(1, 5000) i";
 
+  /** The servers that the build fetches have no lz4; see {@code docs/testing.md}. */
+  private static final String COMPRESSION = System.getProperty("wal.compression", "pglz");
+
   private static final Map<Postgres.Version, Postgres> SERVERS = new TreeMap<>();
   private static final AtomicInteger DATABASES = new AtomicInteger();
 
@@ -63,10 +66,16 @@ class WalDecoderTest {
       throws Exception {
     Map<String, String> settings =
         Map.of(
-            "shared_buffers", "32MB",
-            "max_prepared_transactions", "20",
-            "wal_compression", "pglz",
-            "fsync", "off");
+            "shared_buffers",
+            "32MB",
+            "max_prepared_transactions",
+            "20",
+            "wal_compression",
+            COMPRESSION,
+            "default_toast_compression",
+            COMPRESSION,
+            "fsync",
+            "off");
     server = SERVERS.computeIfAbsent(version, unused -> Postgres.start(version, settings));
     database = server.createDatabase("wal_" + DATABASES.incrementAndGet());
     database.execute(RandomWriter.SCHEMA);

@@ -30,6 +30,12 @@ final class PostgresBinaries {
 
   /** The folder with {@code postgres} and {@code initdb}. */
   static synchronized Path of(String version) {
+    // The fetched servers are built without lz4, so another build may stand in for a release.
+    String installed =
+        System.getenv("TIDEMARK_LAB_POSTGRES_" + version.substring(0, version.indexOf('.')));
+    if (installed != null) {
+      return Path.of(installed);
+    }
     try {
       Path cache = ownCache();
       Path home = cache.resolve(version);
