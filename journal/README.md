@@ -86,7 +86,7 @@ Start here.
 | [baseline](baseline.md) | The first complete version's figures, against which later ones are compared |
 | [hot-path](hot-path.md) | A profile of lag and CPU at the bank's load, and four optimizations |
 | [reading-the-walsender](reading-the-walsender.md) | Getting more throughput from one walsender by limiting the TCP window |
-| [decoder-handover](decoder-handover.md) | Switching between the physical decoder and the walsender, and auditing one against the other |
+| [decoder-handover](decoder-handover.md) | Switching between the physical decoder and the walsender, auditing one against the other, and where the lag is |
 | [catching-up](catching-up.md) | Decoding a WAL backlog in several SQL sessions |
 | [physical-decoder](physical-decoder.md) | Turning the physical WAL into `pgoutput`'s messages, and noticing schema changes in it |
 | [large-parts](large-parts.md) | Applying one channel's share of a large transaction on several connections |

@@ -1,4 +1,4 @@
-# A local walsender is read through a bounded window
+# A walsender is read through a bounded window
 
 ## The problem
 The first version drained a PostgreSQL backlog at 74,000 rows a second, and lost to one native subscription (94,000). No part of
@@ -97,4 +97,24 @@ second stream of every large transaction, kept in step with the first. [The patc
 Not built: binary values, which saved 7% on a backlog; and calling the decoder in SQL every few milliseconds, which costs half as much for each row but
 starts each time at the slot's `restart_lsn`. A backlog is [read in that way](catching-up.md).
 
-So **the goal of 50 ms is missed:** it was met in one trial, and in none of [the final runs](../docs/performance.md#lag), which had 74 to 673 ms. The pacing applies only to a source on the same machine.
+So **the goal of 50 ms is missed:** it was met in one trial, and in none of [the final runs](../docs/performance.md#lag), which had 74 to 673 ms.
+
+## Across a network
+At first the pacing applied only to a source on the same machine, and that hid how much the figures rested on it. With the source in a network namespace, p99 at the bank's load was
+15,720, 17,056 and 13,926 ms. A trial that always paced had 183, 130 and 87 ms, and on another machine 212, 2,271 and 110. So `SourceNetworkPath` measures the round trip and the source's
+clock, and sizes the window by the former. With that, and a limit of 1 ms on the round trip, p99 was 117, 442 and 278 ms.
+
+Two virtual machines then turned out to be 1.0 to 1.2 ms apart, just beyond that limit. [A bare reader](experiments/walsender) on one of them took the bank's load from the other, in segments of
+1,460 bytes. This is the p99 age of a commit on arrival, in ms, one run of 11 s each. The network goes through tunnels, and is slower than a real one.
+
+| Round trip | No pacing | Window in kB / ms behind: p99 |
+|---|---|---|
+| 1 ms | 2,211, 2,516 | 12 / 7: **12,280**; 64 / 7: 77; 128 / 7: 48; 128 / 25: 116; 256 / 40: 56 |
+| 4 ms | 2,581 | 128 / 15: 33; 200 / 7: 52; 200 / 19: 145; 400 / 7: **781**; 400 / 31: 34 |
+
+We had guessed that a real network would combine the packets by itself. It does not, and pacing works there too, on two conditions: the window must cover the round trip, and the reader must stay
+behind for as long as the window takes to fill. So the window now carries 50 MB/s or more, the reader stays behind by the window's size at 13 MB/s, and the limit is 20 ms. Where
+`net.core.rmem_max` would cut the window down there is no pacing, since a socket cannot go back to sizing its own buffer. [The results](../docs/performance.md#physical-and-logical-decoding) are of the whole path.
+
+**The reflection into the JDK stays.** Without `TCP_MAXSEG` the window has to be large enough not to stick. In a namespace, one run each, p99 was 74 ms as it is, 821 ms with 64 kB and 12 ms behind, and
+299 ms with 128 kB and 25 ms. The walsender is at its limit there, so single runs prove little, but neither was as good.
