@@ -132,25 +132,32 @@ class ObstaclesTest {
     // Not the shared server: open transactions hold up every new slot.
     try (Postgres server = Servers.small(Postgres.Version.OLDEST)) {
       Database source = server.createDatabase("source");
-      source.execute("CREATE TYPE pair AS (a int); CREATE TABLE t (k int PRIMARY KEY, p pair)");
+      source.execute(
+          "CREATE TYPE pair AS (a int); CREATE TYPE mood AS ENUM ('calm')",
+          "CREATE TABLE t (k int PRIMARY KEY, m mood DEFAULT 'calm', p pair)");
       try (Replication replication = Replication.between(source, Servers.newDatabase())) {
         replication.catchUp();
         // A session that has met the type before can still write it.
         try (OpenTransaction writer =
                 OpenTransaction.on(
                     source,
-                    "CREATE TEMP TABLE ready AS SELECT ROW(1)::pair p; INSERT INTO t SELECT 0, p FROM ready WHERE false");
+                    "CREATE TEMP TABLE ready AS SELECT ROW(1)::pair p; INSERT INTO t (k, p) SELECT 0, p FROM ready WHERE false");
             OpenTransaction altering =
                 OpenTransaction.on(
                     source,
                     "SET application_name = altering; BEGIN; ALTER TYPE pair ADD ATTRIBUTE b int")) {
-          writer.execute("INSERT INTO t SELECT 1, p FROM ready");
+          writer.execute("INSERT INTO t (k, p) SELECT 1, p FROM ready");
           String pid =
               source.value("SELECT pid FROM pg_stat_activity WHERE application_name = 'altering'");
           eventually(
               () ->
                   assertThat(replication.cluster().status().at("/waiting_for/reason").asText())
                       .contains("public.pair", "pid " + pid, "pg_terminate_backend(" + pid + ")"));
+          // This waits for older snapshots. The walsender took one to open pg_enum.
+          source.execute(
+              "CREATE TABLE unrelated (k int)",
+              "SET statement_timeout = '60s'",
+              "CREATE INDEX CONCURRENTLY ON unrelated (k)");
           altering.execute("ROLLBACK");
         }
         replication.assertSame();

@@ -19,6 +19,7 @@ import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
@@ -30,6 +31,9 @@ import tidemark.node.io.source.objects.SourceObjects;
 public final class SchemaProbe {
   private static final RateLimitedLog FAILURES =
       new RateLimitedLog(LoggerFactory.getLogger(SchemaProbe.class));
+
+  private static final String END_BLOCKING_DECODER =
+      Sql.load(SchemaProbe.class, "end-blocking-decoder.sql");
 
   private final Database database;
   private final Session session;
@@ -97,8 +101,12 @@ public final class SchemaProbe {
     return failed;
   }
 
-  /** See {@link SourceCatalog#unpublishRequested}. */
+  /**
+   * Gets out of the way of statements that wait for Tidemark. See {@link
+   * SourceCatalog#unpublishRequested}.
+   */
   public void serveRequests() throws SQLException {
+    session.call(END_BLOCKING_DECODER, objectsSchema);
     try {
       catalog.unpublishRequested(session);
     } catch (SQLException e) {

@@ -143,10 +143,24 @@ entries AS (SELECT oid, max(depth) AS depth FROM used GROUP BY oid), types AS MA
         WHEN typtype = 'r' THEN (
           SELECT format(
             'CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s%s%s)', name, rngsubtype::regtype,
-            rngmultitypid::regtype, ', COLLATION = ' || nullif(rngcollation, 0)::regcollation,
+            CASE WHEN apart THEN format('%s.%s', typnamespace::regnamespace, provisional)
+                 ELSE rngmultitypid::regtype::text END,
+            ', COLLATION = ' || nullif(rngcollation, 0)::regcollation,
             (SELECT format(', SUBTYPE_OPCLASS = %s.%I', opcnamespace::regnamespace, opcname)
              FROM pg_opclass WHERE pg_opclass.oid = rngsubopc AND NOT opcdefault LIMIT 1))
-          FROM pg_range WHERE rngtypid = y.oid) END AS statement OFFSET 0) made
+            -- A multirange's constructors are created in its range's schema, where another's may have their name.
+            || CASE WHEN apart THEN format('; CREATE SCHEMA IF NOT EXISTS %s', multi_schema) || (
+                 SELECT string_agg(format(
+                   '; ALTER %1$s %2$s.%3$s%4$s SET SCHEMA %5$s; ALTER %1$s %5$s.%3$s%4$s RENAME TO %6$I',
+                   kind, typnamespace::regnamespace, provisional, arguments, multi_schema, multi_name), '')
+                 FROM (VALUES ('FUNCTION', '()'), ('FUNCTION', format('(%s)', name)),
+                              ('FUNCTION', format('(%s[])', name)), ('TYPE', '')) objects(kind, arguments))
+               ELSE '' END
+          FROM pg_range, LATERAL (
+            SELECT m.typnamespace::regnamespace AS multi_schema, m.typname AS multi_name,
+              m.typnamespace <> y.typnamespace AS apart, format('tidemark_%s_multirange', y.oid) AS provisional
+            FROM pg_type m WHERE m.oid = rngmultitypid LIMIT 1) multirange
+          WHERE rngtypid = y.oid) END AS statement OFFSET 0) made
   UNION ALL
   SELECT c.oid, name, true, collnamespace, own, NULL, NULL, '{}',
     CASE
