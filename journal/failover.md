@@ -40,7 +40,8 @@ an earlier one. A gate in doubt only waited 0.5 s, to let its successor answer f
 | Read the term from ZooKeeper for each answer | No status while ZooKeeper is down, though replication goes on |
 | **For each answer, a heartbeat sent after the request came, which ZooKeeper or every spare acknowledges** | Chosen (`Leadership.awaitProof`). It needs no clock, and a gate without a spare needs no proof, so a starved `run` cannot flap |
 
-A spare's acknowledgement counts only if it has read this term from ZooKeeper: after a restart it acknowledges any heartbeat, though it may have led meanwhile.
+A spare's acknowledgement counts only if it has read a term from ZooKeeper: after a restart it acknowledges any heartbeat, though it may have led meanwhile.
+At first the heads' lease was exempt from that rule, and the [simulation](simulation.md#what-was-found-in-the-cluster) showed two heads answering.
 The price: a leader that has lost both ZooKeeper and a spare gives no status, and the caller gets what the databases can tell. The added round trip was not measured.
 
 ## Measured

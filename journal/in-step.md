@@ -56,4 +56,5 @@ We did not make the site wait for its spare copies: a spare exists so that one s
 within each copy, and the shards that the head reads, but not how far a spare may fall behind.
 
 One race was left: a server returns with an old disk, and its workers connect before the gate has noticed that it was gone.
-The workers now compare the limit with the server's own consistent LSN before they start. No test forces that race.
+At first the workers compared the limit with the server's own consistent LSN before they started. The [simulation](simulation.md) showed that the gate can
+raise it just afterwards. So they now cap it at the skew from that LSN until a gate has published on the server again (`MaxSkew.ceiling`).

@@ -116,7 +116,7 @@ public final class Worker {
    * committed.
    */
   public ResolvedLsn advanceWithoutWriting(ApplyLimit applyLimit) {
-    resolved = resolved.max(resolvedUnder(applyLimit));
+    resolve(applyLimit);
     return new ResolvedLsn(resolved, applied.lsn());
   }
 
@@ -134,7 +134,7 @@ public final class Worker {
     while (!pendingFrames.isEmpty() && room > 0 && step(batch, staged)) {
       // Each step finishes one item or one frame.
     }
-    resolved = resolved.max(resolvedUnder(applyLimit));
+    resolve(applyLimit);
     ChannelProgress.Cursor cursor =
         new ChannelProgress.Cursor(pendingFrames.frame(), pendingFrames.item(), passed, attempt);
     return new ChannelProgress(applied, ordinal, resolved, cursor);
@@ -148,6 +148,17 @@ public final class Worker {
    */
   public boolean mayFillAhead() {
     return mayFillAhead;
+  }
+
+  /**
+   * The same LSN may come again with a later time: a copy that was filled from a snapshot knows no
+   * time for the snapshot's LSN. In-step mode would hold the site's other shards at the old time.
+   */
+  private void resolve(ApplyLimit applyLimit) {
+    TimedLsn next = resolvedUnder(applyLimit);
+    if (!resolved.covers(next) || (next.covers(resolved) && next.micros() > resolved.micros())) {
+      resolved = next;
+    }
   }
 
   /** How far this channel is known to have nothing left to apply, within the gate. */

@@ -11,4 +11,8 @@ import tidemark.core.log.TimedLsn;
  * @param ends the end of each of its channels' queues
  */
 public record AssignmentLimit(
-    Assignment assignment, TimedLsn gate, TimedLsn limit, List<QueueEnd> ends) {}
+    Assignment assignment, TimedLsn gate, TimedLsn limit, List<QueueEnd> ends) {
+  public AssignmentLimit cappedAt(TimedLsn ceiling) {
+    return new AssignmentLimit(assignment, gate, limit.floor(ceiling), ends);
+  }
+}

@@ -6,7 +6,8 @@ import tidemark.core.publish.PublishProposal;
 /**
  * One step of the gate's session with a copy. It is answered by exactly one {@link
  * CopyEvent.Answer}, and the next comes only after that. Any step may be answered by {@link
- * CopyEvent.Failed}, which ends the session. A session never outlives a restart of the server.
+ * CopyEvent.Failed}, which ends the session. A session never outlives a restart of the server, or
+ * the emptying of the copy by a rebuild.
  */
 public sealed interface CopyAction extends Action {
   String copy();
@@ -37,7 +38,8 @@ public sealed interface CopyAction extends Action {
 
   /**
    * Durably raise the copy's fencing token to at least this, so that it refuses heads with any
-   * other. Answered by {@link CopyEvent.Fenced}.
+   * other. A server that has just started refuses every head until this is done, or a lease has
+   * passed, since its disk may be old. Answered by {@link CopyEvent.Fenced}.
    */
   record Fence(String copy, long epoch) implements CopyAction {}
 

@@ -100,7 +100,7 @@ final class CopyPublisher {
       return Optional.of(new CopyAction.Disconnect(name));
     } else if (!connected) {
       return copy.isBeingRebuilt() ? Optional.empty() : Optional.of(new CopyAction.Connect(name));
-    } else if (copy.fence() < site.headEpoch()) {
+    } else if (copy.isTrusted() && copy.fence() < site.headEpoch()) {
       return Optional.of(new CopyAction.Fence(name, site.headEpoch()));
     } else if (withholds() && !revealed.equals(Optional.of(site.publishable(copy.consistent())))) {
       revealed = Optional.of(site.publishable(copy.consistent()));
@@ -120,10 +120,15 @@ final class CopyPublisher {
         : Optional.empty();
   }
 
+  /**
+   * A single server that was rebuilt from another site may stand at an LSN which its own site would
+   * not have published, because a table is closed there. It waits until the table is open.
+   */
   private boolean hasRecovered() {
+    TimedLsn shown = site.consistent();
     return recovery.isPresent()
         && recovery.get().isReachedBy(copy.consistent())
-        && (copy.isBehindHead() || site.canShow(site.consistent()));
+        && (copy.isBehindHead() || (site.canShow(shown) && site.publishable(shown).covers(shown)));
   }
 
   /**

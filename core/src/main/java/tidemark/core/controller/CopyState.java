@@ -145,6 +145,10 @@ final class CopyState {
     return beingRebuilt;
   }
 
+  boolean isTrusted() {
+    return trusted;
+  }
+
   boolean hasProblems() {
     return !problems.isEmpty();
   }

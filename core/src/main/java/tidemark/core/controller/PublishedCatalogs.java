@@ -4,7 +4,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.TimedLsn;
 
 /** The catalogs that a site's copies have published, for its heads to follow. */
 public final class PublishedCatalogs {
@@ -12,6 +11,7 @@ public final class PublishedCatalogs {
   private final NavigableMap<Lsn, CatalogVersion> bySince = new TreeMap<>();
 
   private final boolean siteWaits;
+  private Lsn published = Lsn.ZERO;
 
   /** {@code first} stands in until a copy has reported its own. */
   PublishedCatalogs(CatalogVersion first, boolean siteWaits) {
@@ -31,20 +31,21 @@ public final class PublishedCatalogs {
 
   void add(CatalogVersion version) {
     bySince.put(version.since(), version);
-    TimedLsn closing = version.catalog().incompleteSince();
-    if (siteWaits && !closing.equals(TimedLsn.ZERO)) {
-      // The site will publish none of these, and a long wait must not pile them up. The first stays
-      // to say that a table is closed from there on.
-      Lsn first = Objects.requireNonNullElse(bySince.ceilingKey(closing.lsn()), Lsn.MAX);
-      if (!first.covers(version.since())) {
-        bySince.subMap(first, false, version.since(), false).clear();
-      }
+    Lsn closing = version.catalog().incompleteSince().lsn();
+    if (siteWaits && !published.covers(closing) && !closing.covers(version.since())) {
+      // The site will publish none of these, and a long wait must not pile them up. One stays to
+      // say that a table is closed from there on. It must be at that very LSN, since a copy that
+      // was
+      // filled from the source keeps its tables closed for longer, and so removes other entries.
+      bySince.putIfAbsent(closing, version);
+      bySince.subMap(closing, false, version.since(), false).clear();
     }
   }
 
-  void forgetBelow(Lsn published) {
+  void forgetBelow(Lsn lsn) {
+    published = lsn;
     if (bySince.size() > 1) {
-      bySince.headMap(at(published).since()).clear();
+      bySince.headMap(Objects.requireNonNullElse(bySince.floorKey(lsn), Lsn.ZERO)).clear();
     }
   }
 

@@ -10,8 +10,9 @@ public sealed interface RebuildAction extends Action {
   String copy();
 
   /**
-   * Read which frame is the first in the queue of each of the copy's channels. Answered by {@link
-   * RebuildEvent.FirstFramesRead}.
+   * Read which frame is the first in the queue of each of the copy's channels, and then confirm
+   * that this term still lasts: a deposed gate knows only old queue positions, and would give up
+   * copies that lack nothing. Answered by {@link RebuildEvent.FirstFramesRead}.
    */
   record ReadFirstFrames(String copy) implements RebuildAction {}
 

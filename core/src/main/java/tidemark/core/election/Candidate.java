@@ -16,12 +16,15 @@ public final class Candidate {
     REPLACE_LEADER
   }
 
+  /** The answer to a heartbeat while this process has read no term from ZooKeeper. */
+  public static final int NO_TERM = 0;
+
   private final String self;
   private final List<String> rivals;
   private final ElectionTimeouts timeouts;
 
-  /** The number of the latest term that this process has read from ZooKeeper; 0 before that. */
-  private int latestTerm;
+  /** The number of the latest term that this process has read from ZooKeeper. */
+  private int latestTerm = NO_TERM;
 
   private Optional<LeaderObservation> observed = Optional.empty();
   private long observedNanos;

@@ -15,12 +15,6 @@ public final class LeaderLease {
   /** For each other candidate, when the last heartbeat that it has acknowledged was sent. */
   private final Map<String, Long> acknowledgedNanos = new HashMap<>();
 
-  /**
-   * The same, but only while the candidate knew this term as the latest. One that has restarted,
-   * and not yet read ZooKeeper, acknowledges any heartbeat, though it may have led in the meantime.
-   */
-  private final Map<String, Long> recognizedNanos = new HashMap<>();
-
   /** When the last heartbeat that ZooKeeper has accepted was sent. */
   private long zooKeeperNanos;
 
@@ -31,7 +25,6 @@ public final class LeaderLease {
     this.predecessorsAssuredNanos = predecessorsAssuredNanos;
     zooKeeperNanos = predecessorsAssuredNanos;
     rivals.forEach(rival -> acknowledgedNanos.put(rival, predecessorsAssuredNanos));
-    recognizedNanos.putAll(acknowledgedNanos);
   }
 
   public Term term() {
@@ -43,15 +36,15 @@ public final class LeaderLease {
     zooKeeperNanos = sentNanos;
   }
 
-  /** Another candidate has answered a direct heartbeat. A later term ends this one. */
+  /**
+   * Another candidate has answered a direct heartbeat. A later term ends this one. A candidate that
+   * has restarted, and not yet read ZooKeeper, proves nothing: it may have led in the meantime.
+   */
   public void rivalAnswered(String rival, int latestTerm, long sentNanos) {
     if (latestTerm > term.number()) {
       end();
-      return;
-    }
-    acknowledgedNanos.put(rival, sentNanos);
-    if (latestTerm == term.number()) {
-      recognizedNanos.put(rival, sentNanos);
+    } else if (latestTerm != Candidate.NO_TERM) {
+      acknowledgedNanos.put(rival, sentNanos);
     }
   }
 
@@ -89,6 +82,6 @@ public final class LeaderLease {
   public boolean isProvenAfter(long nanos) {
     return !over
         && (zooKeeperNanos - nanos > 0
-            || recognizedNanos.values().stream().allMatch(sentNanos -> sentNanos - nanos > 0));
+            || acknowledgedNanos.values().stream().allMatch(sentNanos -> sentNanos - nanos > 0));
   }
 }

@@ -38,6 +38,17 @@ public record MaxSkew(long bytes, long micros) {
     return limit.floor(limit(consistent)).equals(limit);
   }
 
+  /**
+   * The most that workers may take of the gate's limit, on a server whose consistent LSN was {@code
+   * found} when they connected. That is all of it once a gate has published there since, and so
+   * knows the server's present disk.
+   */
+  public TimedLsn ceiling(TimedLsn gatesLimit, TimedLsn found, TimedLsn consistent) {
+    return !consistent.equals(found) && permits(gatesLimit, consistent)
+        ? TimedLsn.MAX
+        : limit(consistent);
+  }
+
   private static long add(long base, long distance) {
     return base > Long.MAX_VALUE - distance ? Long.MAX_VALUE : base + distance;
   }

@@ -59,6 +59,16 @@ class CandidateTest {
     assertThat(old.assuredNanos(70)).isLessThanOrEqualTo(30);
   }
 
+  @Test
+  void aCandidateThatHasRestartedDoesNotExtendTheLease() {
+    LeaderLease old = new Candidate("a", List.of("b"), TIMEOUTS, 0).beginTerm(SILENT.term());
+
+    old.rivalAnswered("b", spare.acknowledgeHeartbeat(1, 30), 20);
+
+    assertThat(old.assuredNanos(40)).isZero();
+    assertThat(old.isProvenAfter(10)).isFalse();
+  }
+
   private void assertTakesOverAfter(Duration wait, long start, LongConsumer afterEachPoll) {
     long now = start;
     for (; spare.observe(SILENT, now) == Decision.WAIT; now += POLL) {

@@ -143,6 +143,8 @@ public final class Installation {
         DELETE FROM tidemark_data.view_deferral; DELETE FROM tidemark_data.shard_is_current; DELETE FROM tidemark.definitions; COMMIT
         """);
     if (found.isPresent()) {
+      // A deposed gate's rebuild may come this far. The leader's session would notice nothing.
+      endSessions("application_name = 'tidemark publish' AND pg_has_role(usesysid, 'USAGE')");
       // An older snapshot would still see the consistent LSN, and the new tables empty.
       endSessions(awaitPresentReaders(session));
     }

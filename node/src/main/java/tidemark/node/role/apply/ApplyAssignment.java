@@ -10,6 +10,7 @@ import tidemark.core.controller.Assignment;
 import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.controller.AssignmentProgress;
 import tidemark.core.gate.MaxSkew;
+import tidemark.core.log.TimedLsn;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
@@ -41,6 +42,13 @@ final class ApplyAssignment implements AutoCloseable {
   private volatile Optional<ChannelScheduler> scheduler = Optional.empty();
   private volatile AssignmentLimit latest;
 
+  /**
+   * Caps the gate's in-step limit until the gate is known to have noticed the server as it is now.
+   * The server may have come back with an old disk, and the gate's limit would then still count
+   * from a consistent LSN that it has lost.
+   */
+  private TimedLsn ceiling = TimedLsn.MAX;
+
   ApplyAssignment(Scope parent, Resources resources, AssignmentLimit first) {
     this.resources = resources;
     latest = first;
@@ -69,7 +77,7 @@ final class ApplyAssignment implements AutoCloseable {
 
   synchronized void setApplyLimit(AssignmentLimit limit) {
     latest = limit;
-    scheduler.ifPresent(running -> running.setApplyLimit(limit));
+    scheduler.ifPresent(running -> running.setApplyLimit(limit.cappedAt(ceiling)));
   }
 
   Optional<AssignmentProgress> progressReport() {
@@ -84,7 +92,7 @@ final class ApplyAssignment implements AutoCloseable {
     SchemaChangeBarriers barriers = new SchemaChangeBarriers(resources.config(), copy);
     ReplicaBackends backends = new ReplicaBackends(run, replica, barriers);
     backends.endZombies(placement.epoch());
-    awaitSafeLimit(backends);
+    TimedLsn found = backends.consistent();
     long cacheBytes = ChannelScheduler.batchBytes(placement.channels().size()) / 2;
     List<AssignedChannel> channels =
         placement.channels().stream()
@@ -98,7 +106,7 @@ final class ApplyAssignment implements AutoCloseable {
             placement, channels, resources.progressed(), resources.config().reportInterval());
     synchronized (this) {
       scheduler = Optional.of(fresh);
-      fresh.setApplyLimit(latest);
+      setCeiling(resources.config().apply().skew().limit(found));
     }
     new FramePushLinks(resources.setup().queues(), channels).keep(run, resources.config());
     List<ApplyConnection> connections = new CopyOnWriteArrayList<>();
@@ -115,28 +123,29 @@ final class ApplyAssignment implements AutoCloseable {
             applyConnection.run(fresh);
           });
     }
-    keepWatching(backends, connections);
+    keepWatching(backends, connections, found);
   }
 
-  /**
-   * The server may have come back with an old disk before the gate has noticed that it was down.
-   * The gate's in-step limit then still counts from a consistent LSN that the server has lost.
-   */
-  private void awaitSafeLimit(ReplicaBackends backends) throws SQLException, InterruptedException {
-    MaxSkew skew = resources.config().apply().skew();
-    while (!skew.permits(latest.limit(), backends.consistent())) {
-      Thread.sleep(WATCH_MILLIS);
-    }
+  private synchronized void setCeiling(TimedLsn next) {
+    ceiling = next;
+    setApplyLimit(latest);
   }
 
   /**
    * Notices a restart of the server even while no connection has work, and explains slow batches.
    */
-  private static void keepWatching(ReplicaBackends backends, List<ApplyConnection> connections)
+  private void keepWatching(
+      ReplicaBackends backends, List<ApplyConnection> connections, TimedLsn found)
       throws SQLException, InterruptedException {
-    while (true) {
+    MaxSkew skew = resources.config().apply().skew();
+    for (boolean capped = !skew.equals(MaxSkew.UNLIMITED); ; ) {
       Thread.sleep(WATCH_MILLIS);
       backends.ping();
+      if (capped) {
+        TimedLsn next = skew.ceiling(latest.limit(), found, backends.consistent());
+        capped = !next.equals(TimedLsn.MAX);
+        setCeiling(next);
+      }
       for (ApplyConnection applyConnection : connections) {
         applyConnection.explainDelay(backends);
       }

@@ -13,7 +13,14 @@ CREATE TABLE tidemark_data.uncatalogued_type (name text NOT NULL);
 
 -- One row, for heads. "collected" is the LSN below which row versions may have been removed. "fence" is the epoch of
 -- the one head that may read.
-CREATE TABLE tidemark_data.shard AS SELECT 0::int8 AS collected, 0::int8 AS fence;
+CREATE TABLE tidemark_data.shard AS SELECT 0::int8 AS collected, 0::int8 AS fence, NULL::timestamptz AS fenced_at_start;
+
+-- The fence as heads see it. An old disk has an old one, whose head may hold its lease for a few seconds more. So after
+-- a start it is null, and refuses every head, until a gate has raised it again or that lease must have expired.
+CREATE VIEW tidemark_data.trusted_fence AS
+SELECT CASE WHEN fenced_at_start = pg_postmaster_start_time() OR pg_postmaster_start_time() < now() - interval '3.3 s'
+            THEN fence END AS fence
+FROM tidemark_data.shard;
 
 -- One row, once the initial sync is complete: the consistent LSN. Updating it makes whole transactions visible on all
 -- channels at once. If the site "waits" for closed tables, all channels may be durably applied beyond it, up to

@@ -73,6 +73,7 @@ class LeaderElectionTest {
     Node first = start("a", true);
     Leadership leader = first.lead().get();
     Node second = start("b", true);
+    awaitKnownTerm("b", leader.number());
 
     zooKeeper.close();
     awaitAssuredForLong(leader);
@@ -154,6 +155,18 @@ class LeaderElectionTest {
     scope.spawnWithRetry(
         new Retry(name), unused -> node.lead().complete(election.lead(node.term())));
     return node;
+  }
+
+  /** A rival's answers count only once it has read a term from ZooKeeper. */
+  private void awaitKnownTerm(String rival, int term) throws InterruptedException {
+    new Retry("asking " + rival)
+        .run(
+            asking -> {
+              NodeLink link = NodeLink.connect(asking, config, config.member(rival));
+              do {
+                link.send(new Message.Heartbeat("gate", 0));
+              } while (link.receive(Message.Heartbeat.class).term() != term);
+            });
   }
 
   private static void awaitAssuredForLong(Leadership leader) throws InterruptedException {

@@ -192,7 +192,7 @@ public final class PublishSession {
         epoch);
     return session
         .first(
-            "UPDATE tidemark_data.shard SET fence = greatest(fence, ?) RETURNING fence",
+            "UPDATE tidemark_data.shard SET fence = greatest(fence, ?), fenced_at_start = pg_postmaster_start_time() RETURNING fence",
             row -> row.getLong(1),
             epoch)
         .orElseThrow();

@@ -143,9 +143,11 @@ final class PeerSnapshot {
         stored().setup().orElseThrow(),
         peer.queues(),
         holder.text(
-            "SELECT format('INSERT INTO tidemark.consistent VALUES (%s, %s); UPDATE tidemark_data.shard"
+            "SELECT format('INSERT INTO tidemark.consistent (lsn, micros, durable_lsn, durable_micros)"
+                + " VALUES (%s, %s, %s, %s); UPDATE tidemark_data.shard"
                 + " SET collected = %s; UPDATE tidemark_data.catalog SET shown = true;"
-                + " UPDATE tidemark_data.channel SET epoch = 0', lsn, micros, greatest(collected, ?))"
+                + " UPDATE tidemark_data.channel SET epoch = 0', lsn, micros,"
+                + " durable_lsn, durable_micros, greatest(collected, ?))"
                 + " FROM tidemark.consistent, tidemark_data.shard",
             revision.since().bits()));
   }

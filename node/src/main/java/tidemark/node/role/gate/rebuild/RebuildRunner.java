@@ -57,6 +57,7 @@ public final class RebuildRunner {
       for (int channel : copy.shard().channels(term.setup().channels())) {
         first.add(QueueReader.firstFrame(term.zooKeeper(), channel));
       }
+      term.leadership().confirm();
       return new RebuildEvent.FirstFramesRead(copy.name(), first);
     } else if (action instanceof RebuildAction.CreatePlaceholders) {
       rebuild.createPlaceholders(scope, copy);

@@ -43,7 +43,8 @@ CREATE FUNCTION tidemark.lsn() RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE RE
 
 {readable}
 
-CREATE FOREIGN TABLE tidemark.fence (fence int8) SERVER tidemark_0 OPTIONS (schema_name 'tidemark_data', table_name 'shard');
+CREATE FOREIGN TABLE tidemark.fence (fence int8) SERVER tidemark_0
+  OPTIONS (schema_name 'tidemark_data', table_name 'trusted_fence');
 CREATE VIEW tidemark.fenced AS
 SELECT (SELECT fence FROM tidemark.fence) IS DISTINCT FROM (SELECT epoch FROM tidemark.consistent) AS fenced;
 
