@@ -99,7 +99,7 @@ Start here.
 ## Testing
 | Entry | Subject |
 |---|---|
-| [simulation](simulation.md) | The seeded simulation of the protocol |
+| [simulation](simulation.md) | The seeded simulation of the pipeline and the cluster, and the bugs that it found |
 | [generator](generator.md) | The synthetic source |
 | [loading-the-source](loading-the-source.md) | Making a real PostgreSQL commit 25,000 transactions a second |
 | [fuzzer](fuzzer.md) | Random DDL, with the replica's answers checked against the source |

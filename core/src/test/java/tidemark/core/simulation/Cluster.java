@@ -1,28 +1,48 @@
 package tidemark.core.simulation;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import tidemark.core.apply.ChannelProgress;
 import tidemark.core.capture.Capture;
+import tidemark.core.controller.ClusterSpec;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 
-/** Everything that takes part in one run. A replaced node lives on until someone kills it. */
+/**
+ * Everything that takes part in one run. The source, the queues, ZooKeeper and capture are at site
+ * 0. The gate's candidates are spread over the sites.
+ */
 final class Cluster {
   private final World world;
   private final Scenario scenario;
   private final Sabotage sabotage;
-  private final History history;
+  private final Workload workload;
   private final Source source;
   private final Network network;
-  private final Replica replica;
-  private final long[] stalledUntil;
-  private final List<Node> nodes = new ArrayList<>();
-  private final ApplyNode[] apply = new ApplyNode[Network.APPLY_NODES];
+  private final List<Site> sites = new ArrayList<>();
+  private final Map<String, CopyServer> copies = new LinkedHashMap<>();
+  private final List<Host> queueHosts;
+  private final List<Host> gateHosts;
+  private final List<Host> captureHosts;
+  private final List<Host> applyHosts;
+  private final Host zooKeeperHost;
+  private final Map<Host, ApplyNode> applyNodes = new HashMap<>();
+  private final List<GateClient> gateClients = new ArrayList<>();
+  private final NoNeededFrameTrimmed trimming = new NoNeededFrameTrimmed();
+  private final ClusterSpec spec;
   private RecoveredGate recoveredGate;
   private Queues queues;
-  private CaptureNode capture;
-  private GateNode gate;
-  private long attempts;
+  private ZooKeeper zooKeeper;
+  private Role gate;
+  private Role capture;
+  private Optional<CaptureAttempt> latestAttempt = Optional.empty();
   private boolean manifests;
   private long completeBeforeLoss;
 
@@ -30,66 +50,156 @@ final class Cluster {
     this.world = world;
     this.scenario = scenario;
     this.sabotage = sabotage;
-    history = Workload.write(world, scenario);
-    source = new Source(world, history);
+    workload = new Workload(world, scenario);
+    source = new Source(world, history());
     network = new Network(world, scenario);
-    replica = new Replica(world, sabotage, history, scenario.channels());
-    stalledUntil = new long[scenario.channels()];
     manifests = scenario.capture().manifests();
-    createQueues(0, history.start());
+    scenario.sites().forEach(layout -> sites.add(new Site(this, sites.size(), layout)));
+    sites.forEach(site -> site.copies.forEach(copy -> copies.put(copy.host.name(), copy)));
+    queueHosts = hosts("queue", scenario.channels() + 1, 1);
+    gateHosts = hosts("gate", scenario.candidates(), sites.size());
+    captureHosts = hosts("capture", scenario.candidates(), 1);
+    applyHosts = hosts("apply", scenario.applyNodesPerSite() * sites.size(), sites.size());
+    zooKeeperHost = network.add("zookeeper", 0);
+    spec =
+        new ClusterSpec(
+            scenario.channels(),
+            1,
+            SourceSchema.version(0, Lsn.ZERO, workload.schema().first()),
+            sites.stream().map(Site::spec).toList(),
+            applyHosts.stream().map(this::applySpec).toList(),
+            scenario.skew(),
+            4,
+            scenario.giveUp(),
+            scenario.rowRetention(),
+            Duration.ofMillis(1));
   }
 
-  /** Kills every node, and starts one for each role. */
-  void restart() {
-    nodes.forEach(Node::kill);
-    startCapture();
-    startGate();
-    IntStream.range(0, apply.length).forEach(this::startApply);
+  private List<Host> hosts(String role, int count, int overSites) {
+    return IntStream.range(0, count).mapToObj(i -> network.add(role + i, i % overSites)).toList();
   }
 
-  /** The machine with the only copy of the queues is gone. The source knows no time for its LSN. */
+  private ClusterSpec.ApplyNode applySpec(Host host) {
+    return new ClusterSpec.ApplyNode(
+        host.name(),
+        host.name(),
+        Optional.of(sites.get(host.site()).name).filter(unused -> scenario.applyNodesNameSites()));
+  }
+
+  /** Makes the initial sync, and starts all processes. */
+  void start() {
+    TimedLsn start = history().start();
+    for (CopyServer copy : copies()) {
+      Map<Integer, ChannelProgress> positions = new HashMap<>();
+      copy.channels.forEach(
+          channel ->
+              positions.put(channel, ChannelProgress.start(start, QueueOffset.start(start))));
+      copy.fillFromSource(
+          copy.beginBuilding(), history(), start.lsn(), workload.schema().first(), positions);
+    }
+    startOnNewQueues(start);
+    workload.start();
+  }
+
+  /**
+   * The machine with the only copy of the queues, and with ZooKeeper, is gone. The source knows no
+   * time for its LSN.
+   */
   void loseQueues() {
     world.reach(Rare.QUEUES_LOST);
     completeBeforeLoss = completeThrough();
-    createQueues(queues.generation() + 1, new TimedLsn(source.released(), 0));
-    restart();
+    processes().forEach(Node::kill);
+    TimedLsn start = new TimedLsn(source.released(), 0);
+    copies().forEach(copy -> copy.attachToNewQueues(start));
+    startOnNewQueues(start);
   }
 
-  private void createQueues(int generation, TimedLsn start) {
-    IntStream all = IntStream.rangeClosed(0, scenario.channels());
-    queues = new Queues(generation, all.mapToObj(q -> new Queue(world, sabotage, start)).toList());
+  private void startOnNewQueues(TimedLsn start) {
+    queues =
+        new Queues(
+            queueHosts.stream().map(host -> new Queue(world, host, sabotage, start)).toList());
     recoveredGate = new RecoveredGate();
+    zooKeeper = new ZooKeeper(world, zooKeeperHost);
+    gate = new Role(this, gateHosts, zooKeeper.gate, Rare.GATE_FAILOVER, GateNode::lead);
+    capture =
+        new Role(
+            this, captureHosts, zooKeeper.capture, Rare.CAPTURE_FAILOVER, CaptureAttempt::lead);
+    nodeHosts().forEach(host -> restartNode(host, 0));
   }
 
-  void startCapture() {
+  /** The machines that run a process of Tidemark. */
+  List<Host> nodeHosts() {
+    List<Host> hosts = new ArrayList<>(gateHosts);
+    hosts.addAll(captureHosts);
+    hosts.addAll(applyHosts);
+    return hosts;
+  }
+
+  /** The latest process on that machine. It may be dead. */
+  Node processOn(Host host) {
+    return applyHosts.contains(host) ? applyNodes.get(host) : roleOf(host).processOn(host);
+  }
+
+  void restartNode(Host host, int downMillis) {
+    if (!applyHosts.contains(host)) {
+      roleOf(host).restart(host, downMillis);
+    } else if (downMillis == 0) {
+      Optional.ofNullable(applyNodes.put(host, new ApplyNode(this, host))).ifPresent(Node::kill);
+    } else {
+      applyNodes.get(host).kill();
+      world.after(downMillis, () -> restartNode(host, 0));
+    }
+  }
+
+  private Role roleOf(Host host) {
+    return gateHosts.contains(host) ? gate : capture;
+  }
+
+  private List<Node> processes() {
+    return nodeHosts().stream().map(this::processOn).toList();
+  }
+
+  Capture.Settings nextCaptureSettings() {
     if (scenario.switchesManifests() && world.percent(50)) {
-      world.reachIf(attempts > 0, Rare.MANIFESTS_SWITCHED);
+      world.reachIf(latestAttempt.isPresent(), Rare.MANIFESTS_SWITCHED);
       manifests = !manifests;
     }
     Capture.Settings drawn = scenario.capture();
-    Capture.Settings settings =
-        new Capture.Settings(
-            drawn.heldBytes(),
-            drawn.flushBytes(),
-            drawn.unacknowledgedBytes(),
-            drawn.queueCapBytes(),
-            manifests);
-    capture = started(new CaptureNode(this, ++attempts, settings));
+    return new Capture.Settings(
+        drawn.heldBytes(),
+        drawn.flushBytes(),
+        drawn.unacknowledgedBytes(),
+        drawn.queueCapBytes(),
+        manifests);
   }
 
-  void startGate() {
-    gate = started(new GateNode(this));
+  void captureStarted(CaptureAttempt attempt) {
+    latestAttempt = Optional.of(attempt);
   }
 
-  void startApply(int index) {
-    apply[index] = started(new ApplyNode(this, index));
+  Optional<CaptureAttempt> latestAttempt() {
+    return latestAttempt;
   }
 
-  private <T extends Node> T started(T node) {
-    nodes.removeIf(other -> !other.isAlive());
-    nodes.add(node);
-    node.start();
-    return node;
+  /** Since when these processes and servers have all run, and been able to reach each other. */
+  long undisturbedSince(List<Host> nodes, List<Server> servers) {
+    List<Host> hosts = new ArrayList<>(nodes);
+    long since = 0;
+    for (Host host : nodes) {
+      Node process = processOn(host);
+      since = Math.max(since, process.isAlive() ? process.startedAt : world.now());
+      since = Math.max(since, process.processor.frozenUntil());
+    }
+    for (Server server : servers) {
+      since = Math.max(since, server.runningSince());
+      hosts.add(server.host);
+    }
+    for (Host one : hosts) {
+      for (Host other : hosts) {
+        since = Math.max(since, network.connectedSince(one, other));
+      }
+    }
+    return since;
   }
 
   /** The true gate: the queues hold, or once held, every part up to here on their disks. */
@@ -97,38 +207,52 @@ final class Cluster {
     long complete = Long.MAX_VALUE;
     for (int channel = 0; channel < scenario.channels(); channel++) {
       TimedLsn mark = queues.of(channel).durableEnd().watermark();
-      complete = Math.min(complete, history.completeThrough(channel, mark.lsn()));
+      complete = Math.min(complete, history().completeThrough(channel, mark.lsn()));
     }
     return Math.max(complete, completeBeforeLoss);
   }
 
-  /** The channel waits for a lock in the replica. */
-  void stall(int channel, int millis) {
-    stalledUntil[channel] = world.now() + millis;
+  List<Site> sites() {
+    return sites;
   }
 
-  boolean isStalled(int channel) {
-    return stalledUntil[channel] > world.now();
+  List<CopyServer> copies() {
+    return List.copyOf(copies.values());
   }
 
-  /** Zombies too. */
-  List<ApplyNode> applyNodes() {
-    return nodes.stream()
-        .filter(node -> node.isAlive() && node instanceof ApplyNode)
-        .map(ApplyNode.class::cast)
+  CopyServer copy(String name) {
+    return copies.get(name);
+  }
+
+  List<Host> applyHosts() {
+    return applyHosts;
+  }
+
+  /** The apply nodes that name this site in the cluster file. */
+  List<Host> applyHostsOf(Site site) {
+    return applyHosts.stream()
+        .filter(host -> scenario.applyNodesNameSites() && host.site() == site.number)
         .toList();
   }
 
-  ApplyNode apply(int index) {
-    return apply[index];
+  List<GateClient> gateClients() {
+    return gateClients;
   }
 
-  CaptureNode capture() {
+  Role gate() {
+    return gate;
+  }
+
+  Role capture() {
     return capture;
   }
 
-  GateNode gate() {
-    return gate;
+  ZooKeeper zooKeeper() {
+    return zooKeeper;
+  }
+
+  ClusterSpec spec() {
+    return spec;
   }
 
   World world() {
@@ -143,8 +267,12 @@ final class Cluster {
     return sabotage;
   }
 
+  Workload workload() {
+    return workload;
+  }
+
   History history() {
-    return history;
+    return workload.history();
   }
 
   Source source() {
@@ -159,11 +287,11 @@ final class Cluster {
     return queues;
   }
 
-  Replica replica() {
-    return replica;
-  }
-
   RecoveredGate recoveredGate() {
     return recoveredGate;
+  }
+
+  NoNeededFrameTrimmed trimming() {
+    return trimming;
   }
 }

@@ -3,12 +3,25 @@ package tidemark.core.simulation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Remembers how to take back the replica's asynchronous commits, as a crash may. */
+/** A server's tables. It can take back asynchronous commits, as a crash may, and be backed up. */
 final class Disk {
+  /** All tables at one instant. It fits any disk whose tables were created in the same order. */
+  record Image(List<Map<Object, Object>> tables) {}
+
+  private final List<Map<Object, Object>> tables = new ArrayList<>();
   private final Deque<List<Runnable>> unsynced = new ArrayDeque<>();
+
+  /** Its keys and values must be immutable. */
+  @SuppressWarnings("unchecked")
+  <K, V> Map<K, V> createTable() {
+    Map<K, V> table = new LinkedHashMap<>();
+    tables.add((Map<Object, Object>) table);
+    return table;
+  }
 
   void begin() {
     unsynced.add(new ArrayList<>());
@@ -37,6 +50,22 @@ final class Disk {
         undo.get(i).run();
       }
     }
+    sync();
+  }
+
+  Image image() {
+    return new Image(tables.stream().<Map<Object, Object>>map(LinkedHashMap::new).toList());
+  }
+
+  void restore(Image image) {
+    erase();
+    for (int i = 0; i < tables.size(); i++) {
+      tables.get(i).putAll(image.tables().get(i));
+    }
+  }
+
+  void erase() {
+    tables.forEach(Map::clear);
     sync();
   }
 }

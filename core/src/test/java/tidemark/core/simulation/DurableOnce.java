@@ -14,15 +14,22 @@ final class DurableOnce implements Promise {
   }
 
   @Override
-  public void check(Cluster cluster) {
-    replicated = replicated.max(cluster.replica().consistent().lsn());
-    for (int channel = 0; channel < cluster.scenario().channels(); channel++) {
-      Lsn applied = cluster.replica().progress(channel).applied().lsn();
+  public void check(Cluster cluster, CopyServer copy) {
+    Lsn consistent = copy.durable().lsn();
+    replicated = replicated.max(consistent);
+    for (int channel : copy.channels) {
+      Lsn applied = copy.progress(channel).applied().lsn();
       require(
-          cluster.history().completeThrough(channel, applied) >= replicated.bits(),
-          replicated,
+          cluster.history().completeThrough(channel, applied) >= consistent.bits(),
+          consistent,
           "was published, but a channel lacks a part of it");
     }
+  }
+
+  /** Only a single server is run on queues that are not redundant. */
+  @Override
+  public void check(Cluster cluster) {
+    replicated = replicated.max(cluster.history().start().lsn());
     Lsn released = cluster.source().released();
     long safe =
         cluster.scenario().redundantQueues() ? cluster.completeThrough() : replicated.bits();

@@ -2,38 +2,81 @@ package tidemark.core.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Breaks things at random for a while. Each run has only some kinds, so that those go deep. */
 final class Faults {
   private final Cluster cluster;
   private final World world;
-  private final int channels;
+  private final boolean isCluster;
   private final List<Runnable> kinds = new ArrayList<>();
-  private final int meanGapMillis;
+  private int meanGapMillis;
 
   Faults(Cluster cluster) {
     this.cluster = cluster;
     world = cluster.world();
-    channels = cluster.scenario().channels();
-    meanGapMillis = world.oneOf(30, 80, 250);
-    List<Runnable> all =
-        List.of(
-            () -> replace(cluster.capture(), cluster::startCapture),
-            () -> replace(cluster.gate(), cluster::startGate),
-            this::replaceApply,
-            () -> cluster.replica().crash(),
-            () -> cluster.queues().of(world.between(0, channels)).crash(),
-            () -> cut(Network.CAPTURE, Network.queue(world.between(0, channels))),
-            this::cutAnotherLink,
-            () -> cluster.stall(world.between(0, channels - 1), duration()),
-            () -> world.oneOf(List.of(cluster.capture(), cluster.gate())).pause(duration()),
-            this::losePower);
+    isCluster = cluster.scenario().kind() == Scenario.Kind.CLUSTER;
+    meanGapMillis = isCluster ? world.oneOf(300, 900, 2500) : world.oneOf(30, 80, 250);
+    List<Runnable> all = new ArrayList<>(pipelineFaults());
+    if (isCluster) {
+      all.addAll(clusterFaults());
+      all.addAll(sequences());
+    }
+    int percent = isCluster ? world.oneOf(12, 30) : 50;
+    if (isCluster && world.percent(20)) {
+      kinds.add(world.oneOf(sequences())); // Other faults would mostly spoil it.
+      meanGapMillis = 4000;
+    }
     while (kinds.isEmpty()) {
-      all.stream().filter(kind -> world.percent(55)).forEach(kinds::add);
+      all.stream().filter(kind -> world.percent(percent)).forEach(kinds::add);
     }
   }
 
+  private List<Runnable> pipelineFaults() {
+    return List.of(
+        () -> restartOrFreeze(cluster.capture().leader()),
+        () -> restartOrFreeze(cluster.gate().leader()),
+        () -> restartOrFreeze(world.oneOf(cluster.nodeHosts())),
+        this::failAttempt,
+        () -> restart(world.oneOf(cluster.copies())),
+        () -> world.oneOf(cluster.queues().all()).crash(),
+        () -> cut(cluster.capture().leader(), world.oneOf(cluster.queues().all()).host, duration()),
+        this::cutAnotherPath,
+        this::stall,
+        this::losePower);
+  }
+
+  private List<Runnable> clusterFaults() {
+    return List.of(
+        () -> restart(anyHeadOrCopy()),
+        () -> freeze(anyHeadOrCopy()),
+        () -> freeze(cluster.zooKeeper()),
+        () -> partition(world.oneOf(cluster.network().hosts())::equals),
+        () -> partition(cluster.gate().leader()::equals),
+        () -> partition(anyHeadOrCopy().host::equals),
+        () -> partition(host -> host.site() == 0),
+        this::splitBrain,
+        this::cutHeadFromCopies,
+        () -> cut(cluster.gate().leader(), anyHeadOrCopy().host, duration()),
+        () -> cut(world.oneOf(cluster.gate().hosts()), cluster.zooKeeper().host, duration()),
+        () -> replaceDisk(false),
+        () -> replaceDisk(true),
+        this::loseShard,
+        this::resign);
+  }
+
+  /** Several faults in an order that chance would seldom find. */
+  private List<Runnable> sequences() {
+    return List.of(
+        this::splitBrainAndRestartSuccessor,
+        this::switchHeadAndRestoreCopy,
+        this::restartBehindBacklog,
+        this::loseGateThenRestart,
+        this::loseGateTwiceThenRestore);
+  }
+
   void start() {
+    backUp();
     int gap = world.between(0, 2 * meanGapMillis);
     if (world.now() + gap < cluster.scenario().faultMillis()) {
       world.after(
@@ -43,40 +86,148 @@ final class Faults {
             start();
           });
     } else {
-      world.after(cluster.scenario().faultMillis() - world.now(), cluster.network()::heal);
+      world.after(cluster.scenario().faultMillis() - world.now(), cluster.network()::calm);
     }
   }
 
-  private void replaceApply() {
-    int index = world.between(0, Network.APPLY_NODES - 1);
-    replace(cluster.apply(index), () -> cluster.startApply(index));
+  private void backUp() {
+    cluster.copies().forEach(CopyServer::backUp);
+    cluster.sites().forEach(site -> site.heads.forEach(HeadServer::backUp));
   }
 
-  /** The old node is dead, or a zombie that works on until it learns that it was replaced. */
-  private void replace(Node old, Runnable successor) {
-    if (world.percent(50)) {
-      old.kill();
-    } else {
-      int pause = world.oneOf(0, 20, 100);
-      old.pause(pause);
-      world.after(pause + world.between(10, 150), old::kill);
-    }
-    successor.run();
-  }
-
-  private void cutAnotherLink() {
-    int apply = Network.apply(world.between(0, Network.APPLY_NODES - 1));
-    int queue = Network.queue(world.between(0, channels - 1));
-    if (world.percent(50)) {
-      cut(apply, world.oneOf(Network.GATE, Network.REPLICA, queue));
-    } else {
-      cut(Network.GATE, world.oneOf(Network.CAPTURE, Network.REPLICA));
-    }
-  }
-
-  private void cut(int one, int other) {
-    int direction = world.between(0, 2);
+  /** A leader that is frozen for long enough wakes up as a zombie. */
+  private void restartOrFreeze(Host host) {
     int millis = duration();
+    if (world.percent(50)) {
+      int down = world.oneOf(0, millis);
+      trace("kills", host, down);
+      cluster.restartNode(host, down);
+    } else {
+      trace("freezes", host, millis);
+      cluster.processOn(host).processor.freeze(millis);
+    }
+  }
+
+  private void failAttempt() {
+    trace("ends", "capture's attempt", 0);
+    cluster.latestAttempt().ifPresent(attempt -> attempt.run(attempt::fail));
+  }
+
+  private void resign() {
+    trace("ends", "the gate's term", 0);
+    ElectedNode leader = cluster.gate().processOn(cluster.gate().leader());
+    leader.run(() -> leader.leadership().ifPresent(ElectedNode.Leadership::resign));
+  }
+
+  private void restart(Server server) {
+    int down = downtime();
+    trace("restarts", server, down);
+    server.restart(down);
+  }
+
+  private void freeze(Server server) {
+    int millis = duration();
+    trace("freezes", server, millis);
+    server.processor.freeze(millis);
+  }
+
+  private void replaceDisk(boolean empty) {
+    replaceDisk(anyHeadOrCopy(), empty);
+  }
+
+  private void replaceDisk(Server server, boolean empty) {
+    int down = downtime();
+    trace(empty ? "empties the disk of" : "restores an old disk of", server, down);
+    world.reach(empty ? Rare.DISK_EMPTIED : Rare.OLD_DISK_RESTORED);
+    cluster.trimming().diskReplaced(server);
+    if (server instanceof CopyServer copy && empty) {
+      copy.restartWithEmptyDisk(down);
+    } else if (server instanceof CopyServer copy) {
+      copy.restartWithOldDisk(down);
+    } else if (empty) {
+      ((HeadServer) server).restartWithEmptyDisk(down);
+    } else {
+      ((HeadServer) server).restartWithOldDisk(down);
+    }
+  }
+
+  /** Only the source is left to rebuild from. */
+  private void loseShard() {
+    CopyServer one = world.oneOf(cluster.copies());
+    boolean empty = world.percent(50);
+    cluster.copies().stream()
+        .filter(copy -> copy.shard.equals(one.shard))
+        .forEach(copy -> replaceDisk(copy, empty));
+  }
+
+  private void stall() {
+    stall(world.oneOf(cluster.copies()), duration());
+  }
+
+  private void stall(CopyServer copy, int millis) {
+    int channel = world.oneOf(copy.channels);
+    trace("stalls channel " + channel + " on", copy, millis);
+    copy.stall(channel, millis);
+  }
+
+  /** A site falls behind, and then the server that its readers use restarts. */
+  private void restartBehindBacklog() {
+    Site site = world.oneOf(cluster.sites());
+    site.copiesOf(0).forEach(copy -> stall(copy, 9000));
+    world.after(
+        world.between(200, 1500),
+        () -> (site.heads.isEmpty() ? site.copies : site.heads).forEach(this::restart));
+  }
+
+  /**
+   * A site is cut off from the gate for long, and then the server that its readers use restarts.
+   */
+  private void loseGateThenRestart() {
+    Site site = world.oneOf(cluster.sites());
+    cutOffFromGate(site, 11_000);
+    world.after(world.between(100, 4000), () -> restart(site.readerEndpoint()));
+  }
+
+  /** The site catches up between two outages, and then goes back to the disks of the first. */
+  private void loseGateTwiceThenRestore() {
+    Site site = world.oneOf(cluster.sites());
+    cutOffFromGate(site, 1000);
+    world.after(900, this::backUp);
+    world.after(1800, () -> cutOffFromGate(site, 6000));
+    List<Server> victims = world.percent(50) ? site.servers() : List.of(site.readerEndpoint());
+    world.after(world.between(1900, 3000), () -> victims.forEach(each -> replaceDisk(each, false)));
+  }
+
+  private void cutOffFromGate(Site site, int millis) {
+    List<Host> side = new ArrayList<>(cluster.applyHostsOf(site));
+    site.servers().forEach(server -> side.add(server.host));
+    partition(side::contains, millis);
+  }
+
+  private void cutAnotherPath() {
+    Host copy = world.oneOf(cluster.copies()).host;
+    Host gate = cluster.gate().leader();
+    Host zooKeeper = cluster.zooKeeper().host;
+    if (world.percent(50)) {
+      Host queue = world.oneOf(cluster.queues().all()).host;
+      cut(world.oneOf(cluster.applyHosts()), world.oneOf(List.of(gate, copy, queue)), duration());
+    } else {
+      cut(gate, world.oneOf(List.of(cluster.capture().leader(), copy, zooKeeper)), duration());
+    }
+  }
+
+  private void cutHeadFromCopies() {
+    Site site = world.oneOf(cluster.sites());
+    if (!site.heads.isEmpty()) {
+      Host head = world.oneOf(site.heads).host;
+      int millis = duration();
+      site.copiesOf(0).forEach(copy -> cut(head, copy.host, millis));
+    }
+  }
+
+  private void cut(Host one, Host other, int millis) {
+    int direction = world.between(0, 2);
+    trace("cuts", one + List.of(" <- ", " -> ", " <-> ").get(direction) + other, millis);
     if (direction != 0) {
       cluster.network().cut(one, other, millis);
     }
@@ -85,19 +236,99 @@ final class Faults {
     }
   }
 
-  private void losePower() {
-    if (world.percent(50)) {
-      cluster.replica().crash();
+  /** The gate's leader is cut off together with some of the servers, and goes on with those. */
+  private void splitBrain() {
+    splitBrain(duration());
+  }
+
+  /** The successor dies, and its next process hears the old leader before it reads ZooKeeper. */
+  private void splitBrainAndRestartSuccessor() {
+    Host old = cluster.gate().leader();
+    Host zooKeeper = cluster.zooKeeper().host;
+    int millis = world.between(2000, 8000);
+    cluster.network().cut(old, zooKeeper, millis + 3000);
+    splitBrain(millis);
+    world.after(
+        millis - 10,
+        () -> {
+          Host successor = cluster.gate().leader();
+          cut(successor, zooKeeper, duration());
+          cluster.restartNode(successor, 0);
+        });
+  }
+
+  /** A copy forgets the new head's fencing token while the old head still has its lease. */
+  private void switchHeadAndRestoreCopy() {
+    Site site = world.oneOf(cluster.sites());
+    site.answers()
+        .forEach(answer -> cut(cluster.gate().leader(), answer.server().host, duration()));
+    site.copies.forEach(CopyServer::backUp);
+    world.after(world.between(1500, 3000), () -> replaceDisk(world.oneOf(site.copies), false));
+  }
+
+  private void splitBrain(int millis) {
+    List<Host> side = new ArrayList<>(List.of(cluster.gate().leader()));
+    for (Site site : cluster.sites()) {
+      site.answers().forEach(answer -> side.add(answer.server().host));
+      for (int shard = 0; shard < site.shards(); shard++) {
+        side.add(world.oneOf(site.copiesOf(shard)).host);
+      }
     }
-    if (!cluster.scenario().redundantQueues() && world.percent(60)) {
-      cluster.loseQueues();
-    } else {
-      cluster.queues().all().forEach(Queue::crash);
-      cluster.restart();
+    cluster.nodeHosts().stream().filter(host -> world.percent(15)).forEach(side::add);
+    partition(side::contains, millis);
+  }
+
+  private void partition(Predicate<Host> isOnOneSide) {
+    partition(isOnOneSide, duration());
+  }
+
+  private void partition(Predicate<Host> isOnOneSide, int millis) {
+    List<Host> all = cluster.network().hosts();
+    List<Host> side = all.stream().filter(isOnOneSide).toList();
+    trace("cuts off", side, millis);
+    for (Host other : all) {
+      for (Host one : side.contains(other) ? List.<Host>of() : side) {
+        cluster.network().cut(one, other, millis);
+        cluster.network().cut(other, one, millis);
+      }
     }
   }
 
+  /** All processes of one site die at once, and perhaps its databases too. */
+  private void losePower() {
+    Site site = world.oneOf(cluster.sites());
+    trace("cuts the power of", site, 0);
+    if (world.percent(50)) {
+      site.servers().forEach(this::restart);
+    }
+    if (!cluster.scenario().redundantQueues() && world.percent(60)) {
+      cluster.loseQueues();
+      return;
+    } else if (site.number == 0) {
+      cluster.queues().all().forEach(Queue::crash);
+      cluster.zooKeeper().restart(downtime());
+    }
+    cluster.nodeHosts().stream()
+        .filter(host -> host.site() == site.number)
+        .forEach(host -> cluster.restartNode(host, downtime()));
+  }
+
+  private Server anyHeadOrCopy() {
+    Site site = world.oneOf(cluster.sites());
+    return !site.heads.isEmpty() && world.percent(40)
+        ? world.oneOf(site.heads)
+        : world.oneOf(site.copies);
+  }
+
   private int duration() {
-    return world.between(10, world.oneOf(60, 200, 900));
+    return world.between(10, isCluster ? world.oneOf(500, 3000, 9000) : world.oneOf(60, 200, 900));
+  }
+
+  private int downtime() {
+    return world.percent(isCluster ? 60 : 90) ? world.between(1, 30) : duration();
+  }
+
+  private void trace(String verb, Object victim, int millis) {
+    world.trace(() -> "FAULT %s %s for %d ms".formatted(verb, victim, millis));
   }
 }

@@ -1,99 +1,202 @@
 package tidemark.core.simulation;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import tidemark.core.gate.ApplyLimit;
-import tidemark.core.gate.Gate;
-import tidemark.core.log.DurableWatermark;
-import tidemark.core.log.TimedLsn;
-import tidemark.core.publish.PublishProposal;
-import tidemark.core.publish.Publisher;
-import tidemark.core.publish.ResolvedLsn;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import tidemark.core.controller.Action;
+import tidemark.core.controller.AssignmentLimit;
+import tidemark.core.controller.AssignmentProgress;
+import tidemark.core.controller.Controller;
+import tidemark.core.controller.CopyAction;
+import tidemark.core.controller.Event;
+import tidemark.core.controller.HeadAction;
+import tidemark.core.controller.MaintainSpareHead;
+import tidemark.core.controller.ProbeCopy;
+import tidemark.core.controller.RebuildAction;
+import tidemark.core.controller.Retention;
+import tidemark.core.election.LeaderLease;
+import tidemark.core.election.Term;
+import tidemark.core.routing.CapturePartition;
 
-/** Turns marks into clearances, and the workers' hints into a consistent LSN. */
+/**
+ * One term of the gate's leader. It decides nothing: it carries out the actions of the production
+ * {@link Controller} on the simulated servers, and tells it what happens.
+ */
 final class GateNode extends Node {
-  private static final int ANSWER_TIMEOUT_MILLIS = 30;
+  static final int RETRY_MILLIS = 50;
+  private static final int WELCOME_MILLIS = 100;
 
-  private final int channels;
-  private final Gate gate;
-  private final Publisher publisher;
-  private long lastRequest;
-  private long waitingUntil;
+  final Controller controller;
+  private final LeaderLease lease;
+  private final ControllerSabotage sabotage;
+  private final Deque<Event> inbox = new ArrayDeque<>();
+  private final Map<String, CopySession> copies = new HashMap<>();
+  private final Map<String, CopyRebuild> rebuilds = new HashMap<>();
+  private final Map<String, HeadSession> heads = new HashMap<>();
+  private final Map<String, List<SpareHeadSession>> spareHeads = new HashMap<>();
+  private final List<GateLink.End> applyLinks = new ArrayList<>();
+  private final List<GateLink.End> captureLinks = new ArrayList<>();
+  private boolean handling;
 
-  GateNode(Cluster cluster) {
-    super(cluster, Network.GATE);
-    channels = cluster.scenario().channels();
-    gate = new Gate(channels);
-    publisher = new Publisher(channels);
-  }
-
-  @Override
-  void start() {
-    every(TICK_MILLIS, this::clear);
-    if (cluster.sabotage() != Sabotage.PUBLISH_ONLY_WHEN_DUE) {
-      // Staging moves cursors and no reach, and capture waits for those cursors to be durable.
-      every(3 * TICK_MILLIS, this::publish);
+  private GateNode(ElectedNode.Leadership leadership) {
+    super(leadership);
+    lease = leadership.lease();
+    sabotage = new ControllerSabotage(this);
+    controller = new Controller(cluster.spec(), lease.predecessorsAssuredNanos(), nanos());
+    for (Site site : cluster.sites()) {
+      for (CopyServer copy : site.copies) {
+        copies.put(copy.host.name(), new CopySession(this, copy));
+        rebuilds.put(copy.host.name(), new CopyRebuild(this, copy));
+      }
+      heads.put(site.name, new HeadSession(this, site));
+      List<HeadServer> spares = site.heads.size() > 1 ? site.heads : List.of();
+      spareHeads.put(
+          site.name, spares.stream().map(head -> new SpareHeadSession(this, site, head)).toList());
     }
   }
 
-  void report(List<DurableWatermark> tails) {
-    for (int channel = 0; channel < channels; channel++) {
-      gate.report(channel, tails.get(channel));
+  static void lead(ElectedNode.Leadership leadership) {
+    GateNode gate = new GateNode(leadership);
+    gate.tick();
+    gate.welcome();
+    gate.every((int) Event.Tick.INTERVAL.toMillis(), gate::tick);
+    gate.every(WELCOME_MILLIS, gate::welcome);
+  }
+
+  Term term() {
+    return lease.term();
+  }
+
+  /** An action may be answered at once, and that event waits for the other actions. */
+  void post(Event event) {
+    inbox.add(sabotage.distort(event));
+    if (!handling) {
+      handling = true;
+      while (!inbox.isEmpty()) {
+        trace(inbox.getFirst());
+        controller.handle(inbox.remove(), nanos()).forEach(this::carryOut);
+      }
+      handling = false;
     }
   }
 
-  void hint(Map<Integer, ResolvedLsn> reaches) {
-    reaches.forEach(publisher::hint);
-    if (publisher.isDue()) {
-      publish();
-    }
-  }
-
-  private void clear() {
-    List<ApplyLimit> clearances = IntStream.range(0, channels).mapToObj(this::clearance).toList();
-    for (ApplyNode node : cluster.applyNodes()) {
-      tell(node, () -> node.clear(clearances));
-    }
-  }
-
-  private ApplyLimit clearance(int channel) {
-    DurableWatermark watermark = gate.tail(channel);
-    TimedLsn position =
-        cluster.sabotage() == Sabotage.NO_GATE ? watermark.watermark() : gate.position();
-    TimedLsn limit = cluster.scenario().skew().limit(publisher.consistent());
-    world.reachIf(
-        !limit.covers(position) && !publisher.consistent().equals(TimedLsn.ZERO),
-        Rare.SKEW_HELD_BACK_THE_GATE);
-    return new ApplyLimit(
-        position, cluster.sabotage() == Sabotage.NO_SKEW_LIMIT ? TimedLsn.MAX : limit, watermark);
-  }
-
-  private void publish() {
-    if (world.now() < waitingUntil) {
-      return;
-    }
-    waitingUntil = world.now() + ANSWER_TIMEOUT_MILLIS;
-    long request = ++lastRequest;
-    PublishProposal proposal = publisher.propose(channel -> channel);
-    Network network = cluster.network();
-    network.send(
-        host,
-        Network.REPLICA,
+  void serveCapture(GateLink link, CaptureAttempt capture) {
+    CapturePartition whole = CapturePartition.whole(cluster.scenario().channels());
+    captureLinks.add(link.atGate);
+    link.atGate.open(
         () -> {
-          if (queues.generation() == cluster.queues().generation()) {
-            Replica.Published answer = cluster.replica().publish(queues, proposal);
-            network.send(Network.REPLICA, host, () -> run(() -> published(request, answer)));
+          Retention retention = controller.retention(whole, nanos());
+          link.atGate.send(() -> capture.retain(retention));
+        },
+        () -> captureLinks.remove(link.atGate));
+  }
+
+  void watermarksReported(Event.WatermarksReported report) {
+    post(report);
+  }
+
+  void serveApplyNode(GateLink link, long number, ApplyNode node) {
+    applyLinks.add(link.atGate);
+    post(new Event.ApplyNodeJoined(number, node.host.name()));
+    link.atGate.open(
+        () -> {
+          Optional<List<AssignmentLimit>> limits =
+              controller.applyLimits(number).map(sabotage::distort);
+          link.atGate.send(() -> limits.ifPresent(node::receive));
+        },
+        () -> {
+          applyLinks.remove(link.atGate);
+          post(new Event.ApplyNodeLeft(number));
+        });
+  }
+
+  void progressReported(long link, List<AssignmentProgress> progress) {
+    post(new Event.ProgressReported(link, progress));
+  }
+
+  /** One request on a session of its own. */
+  <T> void askZooKeeper(Node client, Supplier<T> request, Consumer<T> then, Runnable onFailure) {
+    new Connection(client, cluster.zooKeeper(), ZooKeeper.TIMEOUT_MILLIS, onFailure)
+        .call(request, then);
+  }
+
+  private void tick() {
+    post(new Event.Tick(lease.assuredNanos(nanos())));
+  }
+
+  private void welcome() {
+    for (GateClient client : cluster.gateClients()) {
+      if (client.node.isAlive() && client.prefers(this)) {
+        cluster
+            .network()
+            .send(host, client.node.host, () -> client.node.run(() -> client.welcome(this)));
+      }
+    }
+  }
+
+  private void carryOut(Action action) {
+    trace(action);
+    ZooKeeper zooKeeper = cluster.zooKeeper();
+    if (sabotage.swallows(action)) {
+      return;
+    } else if (action instanceof Action.SendApplyLimits) {
+      applyLinks.forEach(GateLink.End::changed);
+    } else if (action instanceof Action.SendRetention) {
+      captureLinks.forEach(GateLink.End::changed);
+    } else if (action instanceof CopyAction step) {
+      copies.get(step.copy()).carryOut(step);
+    } else if (action instanceof HeadAction step) {
+      heads.get(step.site()).carryOut(step);
+    } else if (action instanceof ProbeCopy probe) {
+      heads.get(probe.site()).probe(probe);
+    } else if (action instanceof MaintainSpareHead step) {
+      spareHeads.get(step.site()).get(step.head()).carryOut(step);
+    } else if (action instanceof RebuildAction step) {
+      rebuilds.get(step.copy()).carryOut(step);
+    } else if (action instanceof Action.IssueAssignmentEpoch) {
+      keepAsking(() -> new Event.AssignmentEpochIssued(zooKeeper.gate.nextEpoch(term())));
+    } else if (action instanceof Action.ReadCaptureEpochs read) {
+      keepAsking(
+          () -> {
+            zooKeeper.gate.confirm(term());
+            return new Event.CaptureEpochsRead(
+                read.request(), List.of(zooKeeper.capture.latestEpoch()));
+          });
+    } else if (action instanceof Action.ConfirmLeadership confirm) {
+      awaitProof(nanos(), new Event.LeadershipConfirmed(confirm.request()));
+    } else if (!(action instanceof Action.Log)) {
+      throw new IllegalStateException("the simulation cannot carry out " + action);
+    }
+  }
+
+  private void keepAsking(Supplier<Event> request) {
+    askZooKeeper(this, request, this::post, () -> after(RETRY_MILLIS, () -> keepAsking(request)));
+  }
+
+  private void awaitProof(long askedNanos, Event confirmed) {
+    after(
+        world.between(1, 40),
+        () -> {
+          if (lease.isProvenAfter(askedNanos)) {
+            post(confirmed);
+          } else {
+            awaitProof(askedNanos, confirmed);
           }
         });
   }
 
-  private void published(long request, Replica.Published answer) {
-    if (request == lastRequest) {
-      waitingUntil = 0;
-      publisher.published(answer.consistent());
-      CaptureNode capture = cluster.capture();
-      tell(capture, () -> capture.published(answer));
+  private void trace(Object step) {
+    if (!(step instanceof Event.Tick)) {
+      world.trace(
+          () ->
+              "%s/%d %s %s"
+                  .formatted(host, term().number(), step instanceof Event ? "<-" : "->", step));
     }
   }
 }

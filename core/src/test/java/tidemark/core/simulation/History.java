@@ -1,6 +1,7 @@
 package tidemark.core.simulation;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,6 +12,7 @@ import java.util.TreeSet;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.Router;
+import tidemark.core.schema.Catalog;
 
 /** The source's log, and the truth: every row's values after every commit. */
 final class History {
@@ -20,13 +22,15 @@ final class History {
   private final NavigableMap<Long, Map<RowId, Values>> states = new TreeMap<>();
   private final NavigableMap<Long, Long> commitStarts = new TreeMap<>();
   private final List<NavigableSet<Long>> parts = new ArrayList<>();
+  private final Map<RowId, Integer> channels = new HashMap<>();
+  private final Map<Integer, Long> firstClosed = new HashMap<>();
   private int largestRowBytes;
 
-  History(Scenario scenario, TimedLsn start, Map<RowId, Values> copied) {
+  History(Scenario scenario, Catalog catalog, TimedLsn start, Map<RowId, Values> copied) {
     this.start = start;
-    router = new Router(scenario.subject().catalog(), scenario.subject().plan());
+    router = new Router(catalog, scenario.plan());
     copied.forEach((row, values) -> noteSize(row.with(values).sizeBytes()));
-    states.put(start.lsn().bits(), Map.copyOf(copied));
+    states.put(start.lsn().bits(), new TreeMap<>(copied));
     for (int channel = 0; channel < scenario.channels(); channel++) {
       parts.add(new TreeSet<>());
     }
@@ -39,17 +43,33 @@ final class History {
     }
   }
 
-  private void noteSize(int bytes) {
+  /** A row, or a piece of a resync, has this size. */
+  void noteSize(int bytes) {
     largestRowBytes = Math.max(largestRowBytes, bytes);
   }
 
   /** The last record was a commit, which wrote these rows and left this state. */
   void committed(Set<RowId> written, Map<RowId, Values> state) {
-    states.put(end(), Map.copyOf(state));
+    states.put(end(), new TreeMap<>(state));
     commitStarts.put(end(), log.get(log.size() - 1).start());
     for (RowId row : written) {
-      parts.get(router.route(row.table()).orElseThrow().channel(row.keyOnly())).add(end());
+      parts.get(channelOf(row)).add(end());
     }
+  }
+
+  /** The transaction that is about to commit closes the table. */
+  void closes(int table) {
+    firstClosed.putIfAbsent(table, end());
+  }
+
+  /** Whether the table has been closed at or before this LSN, and so has needed a resync. */
+  boolean wasClosed(int table, Lsn lsn) {
+    return firstClosed.getOrDefault(table, Long.MAX_VALUE) < lsn.bits();
+  }
+
+  int channelOf(RowId row) {
+    return channels.computeIfAbsent(
+        row, same -> router.route(row.table()).orElseThrow().channel(row.keyOnly()));
   }
 
   TimedLsn start() {

@@ -3,12 +3,8 @@ package tidemark.core.simulation;
 import java.util.List;
 import tidemark.core.source.WalsenderMessages;
 
-/**
- * A record in the source's log.
- *
- * @param writtenAt when it appears, by the world's clock
- */
-record LogRecord(long start, long end, long writtenAt, Body body) {
+/** A record in the source's WAL. */
+record LogRecord(long start, long end, Body body) {
   sealed interface Body {}
 
   record Write(int xid, int subXid, WalsenderMessages.Content content) implements Body {}

@@ -1,70 +1,111 @@
 package tidemark.core.simulation;
 
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 
-/** One-way links that lose, delay, repeat and reorder messages, or are cut for a while. */
+/** One-way paths between hosts that lose, delay and reorder packets, or are cut for a while. */
 final class Network {
-  static final int CAPTURE = 0;
-  static final int GATE = 1;
-  static final int REPLICA = 2;
-  static final int APPLY_NODES = 2;
-  private static final int FIRST_APPLY = 3;
-  private static final int FIRST_QUEUE = FIRST_APPLY + APPLY_NODES;
+  private static final int MOST_HOSTS = 48;
 
   private final World world;
-  private final long[][] cutUntil;
+  private final List<Host> hosts = new ArrayList<>();
+  private final long[][] cutUntil = new long[MOST_HOSTS][MOST_HOSTS];
   private int lossPercent;
-  private int slowPercent = 3;
+  private int slowPercent;
 
   Network(World world, Scenario scenario) {
     this.world = world;
     lossPercent = scenario.lossPercent();
-    int hosts = queue(scenario.channels()) + 1;
-    cutUntil = new long[hosts][hosts];
+    slowPercent = scenario.slowPercent();
   }
 
-  static int apply(int node) {
-    return FIRST_APPLY + node;
+  Host add(String name, int site) {
+    Host host = new Host(hosts.size(), name, site);
+    hosts.add(host);
+    return host;
   }
 
-  static int queue(int queue) {
-    return FIRST_QUEUE + queue;
+  List<Host> hosts() {
+    return hosts;
   }
 
-  void send(int from, int to, Runnable delivery) {
+  /** A message that may be lost, or overtaken by a later one. */
+  void send(Host from, Host to, Runnable delivery) {
     if (passes(from, to)) {
       world.after(delay(), delivery);
     }
   }
 
-  /** For reports, which must be harmless however late or often they come. */
-  void report(int from, int to, Runnable delivery) {
-    send(from, to, delivery);
-    if (world.percent(slowPercent)) {
-      send(from, to, delivery);
-    }
-  }
-
   /** Whether a request and its answer would both get through now. */
-  boolean answers(int from, int to) {
+  boolean answers(Host from, Host to) {
     return passes(from, to) && passes(to, from);
   }
 
-  void cut(int from, int to, int millis) {
-    cutUntil[from][to] = world.now() + millis;
+  void cut(Host from, Host to, int millis) {
+    long[] paths = cutUntil[from.number()];
+    paths[to.number()] = Math.max(paths[to.number()], world.now() + millis);
   }
 
-  void heal() {
+  /** Since when the two hosts have been connected both ways; a later time while they are not. */
+  long connectedSince(Host one, Host other) {
+    return Math.max(cutUntil[one.number()][other.number()], cutUntil[other.number()][one.number()]);
+  }
+
+  boolean isCut(Host from, Host to) {
+    return cutUntil[from.number()][to.number()] > world.now();
+  }
+
+  /** Ends all loss and delay. Cuts end by themselves. */
+  void calm() {
     lossPercent = 0;
     slowPercent = 0;
-    Arrays.stream(cutUntil).forEach(links -> Arrays.fill(links, 0));
   }
 
-  private boolean passes(int from, int to) {
-    return cutUntil[from][to] <= world.now() && !world.percent(lossPercent);
+  private boolean passes(Host from, Host to) {
+    return !isCut(from, to) && !world.percent(lossPercent);
   }
 
   private int delay() {
     return world.between(0, world.percent(slowPercent) ? 200 : 2);
+  }
+
+  /** One direction of a TCP connection: what is sent arrives in order, however late. */
+  final class Stream {
+    private final Host from;
+    private final Host to;
+    private final Deque<Runnable> unsent = new ArrayDeque<>();
+    private boolean busy;
+
+    Stream(Host from, Host to) {
+      this.from = from;
+      this.to = to;
+    }
+
+    void send(Runnable delivery) {
+      unsent.add(delivery);
+      if (!busy) {
+        transmit();
+      }
+    }
+
+    private void transmit() {
+      busy = !unsent.isEmpty();
+      if (busy && passes(from, to)) {
+        int count = unsent.size();
+        world.after(delay(), () -> deliver(count));
+      } else if (busy) {
+        long cut = Math.max(0, cutUntil[from.number()][to.number()] - world.now());
+        world.after(cut + world.between(1, cut > 0 ? 200 : 20), this::transmit);
+      }
+    }
+
+    private void deliver(int count) {
+      for (int i = 0; i < count; i++) {
+        unsent.remove().run();
+      }
+      transmit();
+    }
   }
 }

@@ -1,60 +1,85 @@
 package tidemark.core.simulation;
 
-/** A process. It does nothing once killed, and while paused it saves everything for later. */
-abstract class Node {
+/**
+ * A process of Tidemark, or some of its work that ends together, as a {@code Scope} does in the
+ * product. It does nothing once it or its parent has been killed.
+ */
+class Node {
   static final int TICK_MILLIS = 8;
 
   final Cluster cluster;
   final World world;
   final Queues queues;
-  final int host;
-  private boolean alive = true;
-  private long pausedUntil;
+  final Host host;
+  final Processor processor;
+  final long startedAt;
+  private final Node parent;
+  private boolean killed;
 
-  Node(Cluster cluster, int host) {
+  /** A new process. */
+  Node(Cluster cluster, Host host) {
     this.cluster = cluster;
     this.host = host;
     world = cluster.world();
     queues = cluster.queues();
+    processor = new Processor(world);
+    startedAt = world.now();
+    parent = null;
   }
 
-  abstract void start();
+  Node(Node parent) {
+    this.parent = parent;
+    cluster = parent.cluster;
+    world = parent.world;
+    queues = parent.queues;
+    host = parent.host;
+    processor = parent.processor;
+    startedAt = world.now();
+  }
+
+  /**
+   * False for a process from before the queues were lost, which the servers no longer listen to.
+   */
+  final boolean hasCurrentQueues() {
+    return queues.equals(cluster.queues());
+  }
 
   final void kill() {
-    alive = false;
+    killed = true;
   }
 
   final boolean isAlive() {
-    return alive;
-  }
-
-  final void pause(int millis) {
-    pausedUntil = world.now() + millis;
+    return !killed && (parent == null || parent.isAlive());
   }
 
   final void run(Runnable action) {
-    if (alive && pausedUntil > world.now()) {
-      world.after(pausedUntil - world.now(), () -> run(action));
-    } else if (alive) {
-      action.run();
-    }
+    processor.run(
+        () -> {
+          if (isAlive()) {
+            action.run();
+          }
+        });
   }
 
-  final void after(int millis, Runnable action) {
+  final void after(long millis, Runnable action) {
     world.after(millis, () -> run(action));
   }
 
-  /** Clocks drift, so no two periods are quite alike. */
+  /** Timers are not exact, so no two periods are quite alike. */
   final void every(int millis, Runnable action) {
     after(
-        world.between(millis / 2, millis * 3 / 2),
+        world.between(millis * 3 / 4, millis * 5 / 4),
         () -> {
           action.run();
           every(millis, action);
         });
   }
 
-  final void tell(Node other, Runnable message) {
-    cluster.network().report(host, other.host, () -> other.run(message));
+  /** This machine's monotonic clock. Each has its own origin, and some are about to overflow. */
+  final long nanos() {
+    return (host.number() % 2 == 0
+            ? Long.MAX_VALUE - 3_000_000_000L
+            : -7L << (30 + host.number() % 20))
+        + world.now() * 1_000_000;
   }
 }

@@ -10,6 +10,7 @@ import tidemark.core.log.TimedLsn;
 
 /** One queue on a disk that is slow to sync, and may forget whatever it has not synced. */
 final class Queue {
+  final Host host;
   private final World world;
   private final Sabotage sabotage;
   private final QueueOffset start;
@@ -20,8 +21,9 @@ final class Queue {
   private long fence;
   private int crashes;
 
-  Queue(World world, Sabotage sabotage, TimedLsn start) {
+  Queue(World world, Host host, Sabotage sabotage, TimedLsn start) {
     this.world = world;
+    this.host = host;
     this.sabotage = sabotage;
     this.start = QueueOffset.start(start);
     syncMillis = world.oneOf(1, 4, 20);
@@ -77,6 +79,10 @@ final class Queue {
     crashes++;
   }
 
+  String describe() {
+    return "%s holds %s to %s".formatted(host, begin(), durableEnd());
+  }
+
   QueueOffset durableEnd() {
     return synced == 0 ? start : frames.get(synced - 1).end();
   }
@@ -98,6 +104,16 @@ final class Queue {
     return index >= trimmed && index < frames.size()
         ? Optional.of(frames.get((int) index))
         : Optional.empty();
+  }
+
+  /** The last offset outside any body that spans frames, among the first so many frames. */
+  QueueOffset lastBreak(long count) {
+    for (int index = (int) count - 1; index >= 0; index--) {
+      if (!frames.get(index).continues()) {
+        return frames.get(index).end();
+      }
+    }
+    return start;
   }
 
   void trimBefore(long index) {

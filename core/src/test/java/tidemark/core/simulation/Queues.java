@@ -2,8 +2,8 @@ package tidemark.core.simulation;
 
 import java.util.List;
 
-/** Each channel's queue and then the manifests'. Losing them all begins a new generation. */
-record Queues(int generation, List<Queue> all) {
+/** Each channel's queue and then the manifests'. They are replaced if all are lost. */
+record Queues(List<Queue> all) {
   Queue of(int queue) {
     return all.get(queue);
   }

@@ -4,7 +4,14 @@ import tidemark.core.Fixtures;
 import tidemark.core.log.Tuple;
 
 /** Names a row. */
-record RowId(int table, int key) {
+record RowId(int table, int key) implements Comparable<RowId> {
+  @Override
+  public int compareTo(RowId other) {
+    return table == other.table
+        ? Integer.compare(key, other.key)
+        : Integer.compare(table, other.table);
+  }
+
   static RowId of(int table, Tuple row) {
     return new RowId(table, Integer.parseInt(row.text(0)));
   }

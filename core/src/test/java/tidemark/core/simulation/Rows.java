@@ -1,7 +1,6 @@
 package tidemark.core.simulation;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,13 +15,18 @@ final class Rows {
 
   private final World world;
   private final Disk disk;
-  private final Map<RowId, Version> current = new HashMap<>();
-  private final Map<Long, Version> undo = new HashMap<>();
-  private long undone;
+  private final Map<RowId, Version> current;
+  private final Map<Long, Version> undo;
 
-  Rows(World world, Disk disk, Map<RowId, Values> copied) {
+  Rows(World world, Disk disk) {
     this.world = world;
     this.disk = disk;
+    current = disk.createTable();
+    undo = disk.createTable();
+  }
+
+  /** Fills the tables from a snapshot of the source. */
+  void load(Map<RowId, Values> copied) {
     copied.forEach((row, values) -> current.put(row, new Version(row, values, Lsn.ZERO, Lsn.MAX)));
   }
 
@@ -30,7 +34,7 @@ final class Rows {
     int table = writes.table().id();
     for (TableWrites.Version version : writes.passing()) {
       world.reach(Rare.VERSION_PASSED_WITHIN_BATCH);
-      disk.put(undo, undone++, filled(table, version, version.to()));
+      disk.put(undo, world.nextId(), filled(table, version, version.to()));
     }
     writes.deleted().forEach(version -> retire(RowId.of(table, version.row()), version.to()));
     for (TableWrites.Version version : writes.updated()) {
@@ -87,7 +91,7 @@ final class Rows {
   private void retire(RowId row, Lsn to) {
     Version old = stored(row);
     DurableOnce.require(to.covers(old.from()), row, "is changed again by an earlier transaction");
-    disk.put(undo, undone++, new Version(row, old.values(), old.from(), to));
+    disk.put(undo, world.nextId(), new Version(row, old.values(), old.from(), to));
     disk.remove(current, row);
   }
 

@@ -25,6 +25,42 @@ enum Sabotage {
   NO_SKEW_LIMIT,
   /** Capture reads on while it is throttled. */
   NO_THROTTLE,
-  /** Nothing is published, and so no cursor becomes durable, unless the consistent LSN can move. */
-  PUBLISH_ONLY_WHEN_DUE
+  /** The controller never learns how far the copies have read the queues. */
+  CURSORS_NEVER_READ,
+  /** In-step mode counts from the site's consistent LSN, also on a copy that is behind it. */
+  SKEW_COUNTED_FROM_THE_SITE,
+  /** Workers take the gate's in-step limit although their server may have an old disk. */
+  LIMIT_TRUSTED_AFTER_RESTART,
+  /** The queues are trimmed as if each shard had only its first copy. */
+  TRIMS_FOR_THE_FIRST_COPY_ONLY,
+  /** A candidate that has restarted answers heartbeats as if it had read their term. */
+  RESTARTED_SPARE_COUNTS,
+  /** A new head does not wait until the copies have stored its fencing token. */
+  FENCE_NOT_AWAITED,
+  /** A copy answers any head that holds a lease. */
+  COPIES_IGNORE_THE_FENCE,
+  /** A copy that has just restarted goes by the fencing token on its disk. */
+  OLD_FENCE_TRUSTED,
+  /** A copy answers a head whose LSN it has not reached, or whose row versions it has removed. */
+  COPIES_SERVE_ANY_LSN,
+  /** A gate renews a head's lease without proof that it still leads. */
+  LEASE_COUNTED_FROM_NOW,
+  /** A server that has restarted lets readers in at once, whatever disk it has. */
+  SERVES_AFTER_ANY_RESTART,
+  /** A server that has restarted refuses readers until it has reached the gate. */
+  REOPENS_ONLY_AT_THE_GATE,
+  /** Only a gate opens a server that has restarted. */
+  NO_REOPENING_WITHOUT_GATE,
+  /** A copy that has restarted vouches for its head too. */
+  ANY_COPY_VOUCHES,
+  /** An apply node vouches for its server with an LSN from before it last heard from a gate. */
+  OLD_MEMORY_VOUCHES,
+  /** No copy that lacks frames is rebuilt. */
+  NO_REBUILD,
+  /** A closed table shows the rows that it happens to have. */
+  CLOSED_TABLE_ANSWERS,
+  /** A resync takes its snapshot to have all the changes that were deferred. */
+  RESYNC_REPLAYS_NOTHING,
+  /** A resync reopens its table before the queues hold its rows. */
+  OPEN_BEFORE_ROWS_ARE_SAFE
 }

@@ -2,40 +2,72 @@ package tidemark.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
+import static tidemark.core.simulation.Scenario.Kind.CLUSTER;
+import static tidemark.core.simulation.Scenario.Kind.PIPELINE;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Shows that each invariant can fail. {@link SimulationTest} passes the same seeds unsabotaged. */
 class SabotageTest {
-  private static final int SEEDS = 2000;
-
   static List<Arguments> sabotage() {
     return List.of(
-        arguments(Sabotage.NO_GATE, Waits.class),
-        arguments(Sabotage.MARK_BEFORE_SYNC, RecoveredGate.class),
-        arguments(Sabotage.MARK_BEFORE_SYNC, DurableOnce.class),
-        arguments(Sabotage.NO_QUEUE_FENCE, Whole.class),
-        arguments(Sabotage.NO_WORKER_FENCE, DurableOnce.class),
-        arguments(Sabotage.WRITE_AHEAD_BLINDLY, DurableOnce.class),
-        arguments(Sabotage.NO_MEETING, DurableOnce.class),
-        arguments(Sabotage.PUBLISH_HIGHEST, Whole.class),
-        arguments(Sabotage.PUBLISH_ON_TRUST, Whole.class),
-        arguments(Sabotage.PUBLISH_BEFORE_SYNC, Forward.class),
-        arguments(Sabotage.NO_SKEW_LIMIT, Waits.class),
-        arguments(Sabotage.NO_THROTTLE, Throttles.class),
-        arguments(Sabotage.PUBLISH_ONLY_WHEN_DUE, CatchesUp.class));
+        arguments(Sabotage.NO_GATE, Waits.class, PIPELINE),
+        arguments(Sabotage.MARK_BEFORE_SYNC, RecoveredGate.class, PIPELINE),
+        arguments(Sabotage.MARK_BEFORE_SYNC, DurableOnce.class, PIPELINE),
+        arguments(Sabotage.NO_QUEUE_FENCE, RecoveredGate.class, PIPELINE),
+        arguments(Sabotage.NO_WORKER_FENCE, DurableOnce.class, PIPELINE),
+        arguments(Sabotage.WRITE_AHEAD_BLINDLY, DurableOnce.class, PIPELINE),
+        arguments(Sabotage.NO_MEETING, DurableOnce.class, PIPELINE),
+        arguments(Sabotage.PUBLISH_HIGHEST, Whole.class, PIPELINE),
+        arguments(Sabotage.PUBLISH_ON_TRUST, Whole.class, PIPELINE),
+        arguments(Sabotage.PUBLISH_BEFORE_SYNC, Forward.class, PIPELINE),
+        arguments(Sabotage.PUBLISH_BEFORE_SYNC, NoNeededFrameTrimmed.class, PIPELINE),
+        arguments(Sabotage.NO_SKEW_LIMIT, InStep.class, PIPELINE),
+        arguments(Sabotage.NO_THROTTLE, Throttles.class, PIPELINE),
+        arguments(Sabotage.CURSORS_NEVER_READ, CatchesUp.class, PIPELINE),
+        arguments(Sabotage.CLOSED_TABLE_ANSWERS, ClosedTables.class, PIPELINE),
+        arguments(Sabotage.RESYNC_REPLAYS_NOTHING, ClosedTables.class, PIPELINE),
+        arguments(Sabotage.OPEN_BEFORE_ROWS_ARE_SAFE, ClosedTables.class, PIPELINE),
+        arguments(Sabotage.SKEW_COUNTED_FROM_THE_SITE, InStep.class, CLUSTER),
+        arguments(Sabotage.LIMIT_TRUSTED_AFTER_RESTART, InStep.class, CLUSTER),
+        arguments(Sabotage.TRIMS_FOR_THE_FIRST_COPY_ONLY, NoNeededFrameTrimmed.class, CLUSTER),
+        arguments(Sabotage.FENCE_NOT_AWAITED, OneHeadServes.class, CLUSTER),
+        arguments(Sabotage.COPIES_IGNORE_THE_FENCE, OneHeadServes.class, CLUSTER),
+        arguments(Sabotage.OLD_FENCE_TRUSTED, OneHeadServes.class, CLUSTER),
+        arguments(Sabotage.LEASE_COUNTED_FROM_NOW, OneHeadServes.class, CLUSTER),
+        arguments(Sabotage.RESTARTED_SPARE_COUNTS, OneHeadServes.class, CLUSTER),
+        arguments(Sabotage.COPIES_SERVE_ANY_LSN, Whole.class, CLUSTER),
+        arguments(Sabotage.SERVES_AFTER_ANY_RESTART, ReadsNeverGoBack.class, CLUSTER),
+        arguments(Sabotage.REOPENS_ONLY_AT_THE_GATE, AnswersAfterRestart.class, CLUSTER),
+        arguments(Sabotage.NO_REOPENING_WITHOUT_GATE, AnswersWhenCutOff.class, CLUSTER),
+        arguments(Sabotage.ANY_COPY_VOUCHES, ReadsNeverGoBack.class, CLUSTER),
+        arguments(Sabotage.OLD_MEMORY_VOUCHES, ReadsNeverGoBack.class, CLUSTER),
+        arguments(Sabotage.NO_REBUILD, CatchesUp.class, CLUSTER));
   }
 
   @ParameterizedTest(name = "{0} breaks {1}")
   @MethodSource("sabotage")
-  void aBrokenRuleIsCaught(Sabotage sabotage, Class<? extends Promise> promise) {
-    boolean caught =
-        LongStream.range(0, SEEDS).anyMatch(seed -> Simulation.run(seed, sabotage).broke(promise));
+  void aBrokenRuleIsCaught(
+      Sabotage sabotage, Class<? extends Promise> promise, Scenario.Kind kind) {
+    long seeds = SimulationTest.defaultSeeds(kind);
 
-    assertThat(caught).as("caught within %d seeds", SEEDS).isTrue();
+    boolean caught =
+        LongStream.range(0, seeds)
+            .anyMatch(seed -> Simulation.run(kind, seed, sabotage).broke(promise));
+
+    assertThat(caught).as("caught within %d seeds", seeds).isTrue();
+  }
+
+  @Test
+  void everySabotageIsTried() {
+    assertThat(sabotage().stream().map(each -> (Sabotage) each.get()[0]))
+        .containsAll(
+            Arrays.stream(Sabotage.values()).filter(each -> each != Sabotage.NONE).toList());
   }
 }

@@ -1,47 +1,92 @@
 package tidemark.core.simulation;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import tidemark.core.Fixtures;
 import tidemark.core.capture.Capture;
+import tidemark.core.election.ElectionTimeouts;
 import tidemark.core.gate.MaxSkew;
+import tidemark.core.log.Lsn;
+import tidemark.core.routing.RoutingPlan;
 
 /**
  * The settings of one run. They lean towards the extremes, where the bugs are.
  *
+ * @param candidates how many machines can lead the gate, and how many capture
  * @param switchesManifests each capture attempt decides anew whether to use them
- * @param records roughly how long the source's log is
+ * @param records how long the WAL is that the source's clients write
  * @param faultMillis how long the source writes and faults happen
  */
 record Scenario(
-    Capture.Input subject,
+    Kind kind,
+    RoutingPlan plan,
+    List<SiteLayout> sites,
+    int candidates,
+    int applyNodesPerSite,
+    boolean applyNodesNameSites,
     Capture.Settings capture,
     boolean switchesManifests,
     boolean redundantQueues,
     MaxSkew skew,
     int batchBytes,
+    Duration giveUp,
+    Duration rowRetention,
     int lossPercent,
+    int slowPercent,
     int records,
+    int ddlPercent,
     int faultMillis,
     boolean hugeValues) {
   static final int TABLES = 3;
+  static final Duration NEVER = Duration.ofDays(1);
   private static final int PLENTY = 1 << 28;
 
-  static Scenario draw(World world) {
-    int channels = world.between(1, 6);
-    Map<Integer, List<Integer>> slices = new TreeMap<>();
-    for (int table = 1; table <= TABLES; table++) {
-      IntStream slice = IntStream.range(0, world.between(1, 3));
-      slices.put(table, slice.mapToObj(i -> world.between(0, channels - 1)).toList());
+  /** A fifteenth of the product's, so that a short run sees many leaders, and false alarms too. */
+  private static final ElectionTimeouts HASTY =
+      new ElectionTimeouts(
+          Duration.ofMillis(10),
+          Duration.ofMillis(20),
+          Duration.ofMillis(15),
+          Duration.ofMillis(70),
+          Duration.ofMillis(35),
+          Duration.ofMillis(30),
+          Duration.ofSeconds(1));
+
+  /** What a run concentrates on. */
+  enum Kind {
+    /** One server, tiny buffers, and a second or so of dense faults on the way of the rows. */
+    PIPELINE,
+    /** Shards, copies, heads and sites, for long enough that leases and timeouts run out. */
+    CLUSTER
+  }
+
+  /** Without heads, a site is one server. */
+  record SiteLayout(int shards, int copies, int heads, boolean waitsForClosedTables) {}
+
+  static Scenario draw(World world, Kind kind) {
+    boolean cluster = kind == Kind.CLUSTER;
+    int shards = cluster ? world.oneOf(1, 2, 2) : 1;
+    int channels = cluster ? shards * world.between(1, 4 / shards) : world.between(1, 6);
+    List<SiteLayout> sites = new ArrayList<>();
+    for (int left = cluster ? world.oneOf(1, 1, 2) : 1; left > 0; left--) {
+      boolean waits = world.percent(20);
+      sites.add(
+          cluster && world.percent(sites.isEmpty() ? 85 : 50)
+              ? new SiteLayout(shards, world.oneOf(1, 2, 2), world.oneOf(1, 1, 2, 2, 2), waits)
+              : new SiteLayout(1, 1, 0, waits));
     }
     Capture.Settings capture =
         new Capture.Settings(
             world.oneOf(1, 400, 1500, PLENTY),
             world.oneOf(1, 300, PLENTY),
             world.oneOf(1, 2000, PLENTY, PLENTY),
-            world.oneOf(1, 1000, 5000, PLENTY, PLENTY),
+            // A rebuild from the source needs room for the WAL up to its snapshot.
+            cluster
+                ? world.oneOf(3000, 10_000, PLENTY)
+                : world.oneOf(1, 1000, 5000, PLENTY, PLENTY),
             world.percent(65));
     List<MaxSkew> skews =
         List.of(
@@ -52,19 +97,45 @@ record Scenario(
             MaxSkew.ofBytes(world.oneOf(500, 1 << 24)),
             MaxSkew.ofMicros(world.oneOf(5_000, 1_000_000)));
     return new Scenario(
-        Fixtures.subject(channels, slices),
+        kind,
+        drawPlan(world, channels, shards),
+        sites,
+        world.oneOf(1, 2, 2, 2, 3),
+        world.between(1, 2),
+        world.percent(cluster ? 70 : 20),
         capture,
         world.percent(30),
-        world.percent(60),
+        cluster || world.percent(60),
         world.oneOf(skews),
         world.oneOf(1, 200, 4000, PLENTY),
-        world.oneOf(0, 2, 20),
+        cluster && world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER,
+        Duration.ofMillis(world.oneOf(600, 10_000)),
+        cluster ? world.oneOf(0, 0, 2) : world.oneOf(0, 2, 20),
+        cluster ? world.oneOf(0, 0, 1) : 3,
         world.oneOf(40, 120, 300),
-        world.oneOf(500, 1500),
-        world.percent(2));
+        world.oneOf(0, 0, 2, 6),
+        cluster ? world.oneOf(8000, 16_000) : world.oneOf(500, 1500),
+        !cluster && world.percent(2));
+  }
+
+  private static RoutingPlan drawPlan(World world, int channels, int shards) {
+    Map<Integer, List<Integer>> slices = new TreeMap<>();
+    for (int table = 1; table <= TABLES; table++) {
+      IntStream slice = IntStream.range(0, world.between(1, 3));
+      slices.put(table, slice.mapToObj(i -> world.between(0, channels - 1)).toList());
+    }
+    return new RoutingPlan(Lsn.ZERO, channels, shards, slices);
   }
 
   int channels() {
-    return subject.plan().channels();
+    return plan.channels();
+  }
+
+  ElectionTimeouts election() {
+    return kind == Kind.CLUSTER ? ElectionTimeouts.DEFAULT : HASTY;
+  }
+
+  int heartbeatMillis() {
+    return kind == Kind.CLUSTER ? 1000 : 200;
   }
 }

@@ -57,6 +57,10 @@ final class Session {
     written.put(row, values);
   }
 
+  boolean writesTo(int table) {
+    return locked.stream().anyMatch(row -> row.table() == table);
+  }
+
   boolean hasLocked(RowId row) {
     return locked.contains(row);
   }

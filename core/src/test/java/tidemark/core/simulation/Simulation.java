@@ -1,11 +1,15 @@
 package tidemark.core.simulation;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** One run, which follows from its seed alone. */
+/** One run, which follows from its kind and its seed alone. */
 final class Simulation {
+  private static final int CHECK_MILLIS = 50;
+
   /**
    * How a run ended.
    *
@@ -24,36 +28,72 @@ final class Simulation {
     }
   }
 
-  private Simulation() {}
+  private final Cluster cluster;
+  private final CatchesUp catchesUp = new CatchesUp();
+  private final List<Promise> promises;
+  private final long[] siteRevisions;
+  private final Map<CopyServer, Long> copyRevisions = new HashMap<>();
 
-  static Outcome run(long seed, Sabotage sabotage) {
+  private Simulation(Cluster cluster) {
+    this.cluster = cluster;
+    siteRevisions = new long[cluster.sites().size()];
+    promises =
+        List.of(
+            new Forward(),
+            new Whole(),
+            new Waits(),
+            new InStep(),
+            new DurableOnce(),
+            new OneHeadServes(),
+            new ReadsNeverGoBack(),
+            new ClosedTables(),
+            cluster.trimming(),
+            new AnswersAfterRestart(),
+            new AnswersWhenCutOff(),
+            catchesUp);
+  }
+
+  static Outcome run(Scenario.Kind kind, long seed, Sabotage sabotage) {
     World world = new World(seed);
-    Cluster cluster = new Cluster(world, Scenario.draw(world), sabotage);
+    Cluster cluster = new Cluster(world, Scenario.draw(world, kind), sabotage);
     Optional<RuntimeException> failure = Optional.empty();
     try {
-      run(cluster);
+      new Simulation(cluster).run();
     } catch (RuntimeException e) {
       failure = Optional.of(e);
+      cluster.copies().forEach(copy -> world.trace(() -> "END " + copy.describe()));
+      cluster.queues().all().forEach(queue -> world.trace(() -> "END " + queue.describe()));
     }
     return new Outcome(
         seed, cluster.scenario(), world.now(), world.events(), world.reached(), failure);
   }
 
-  private static void run(Cluster cluster) {
-    List<Promise> promises =
-        List.of(new Forward(), new Whole(), new Waits(), new DurableOnce(), new Throttles());
-    Promise catchesUp = new CatchesUp();
-    cluster.restart();
+  private void run() {
+    cluster.start();
     new Faults(cluster).start();
-    long checked = -1;
-    while (!CatchesUp.isDone(cluster)) {
+    checkRegularly();
+    while (!catchesUp.isDone()) {
       cluster.world().step();
-      catchesUp.check(cluster);
-      if (cluster.replica().revision() != checked) {
-        checked = cluster.replica().revision();
-        promises.forEach(promise -> promise.check(cluster));
-        cluster.recoveredGate().check(cluster);
+      cluster.sites().forEach(this::checkIfChanged);
+    }
+  }
+
+  private void checkRegularly() {
+    promises.forEach(promise -> promise.check(cluster));
+    cluster.recoveredGate().check(cluster);
+    cluster.world().after(CHECK_MILLIS, this::checkRegularly);
+  }
+
+  private void checkIfChanged(Site site) {
+    if (site.revision() != siteRevisions[site.number]) {
+      siteRevisions[site.number] = site.revision();
+      for (CopyServer copy : site.copies) {
+        if (!Long.valueOf(copy.revision()).equals(copyRevisions.put(copy, copy.revision()))
+            && copy.isBuilt()) {
+          promises.forEach(promise -> promise.check(cluster, copy));
+        }
       }
+      promises.forEach(promise -> promise.check(cluster, site));
     }
   }
 }

@@ -10,51 +10,67 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
+  /** Such as {@code CLUSTER:146}. */
   private static final String SEED = "simulation.seed";
+
+  /** A situation that fewer runs reach could be lost by any small change. */
+  private static final int FEWEST_RUNS = 2;
+
+  static long defaultSeeds(Scenario.Kind kind) {
+    return kind == Scenario.Kind.PIPELINE ? 4000 : 2000;
+  }
 
   @Test
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void everyPromiseHoldsUnderFaultsAndEveryRareBranchIsReached() {
     long first = Long.getLong("simulation.first", 0);
-    long seeds = Long.getLong("simulation.seeds", 8000);
     Map<Rare, Integer> reached = new ConcurrentSkipListMap<>();
     LongAdder events = new LongAdder();
 
-    LongStream.range(first, first + seeds)
-        .parallel()
-        .mapToObj(SimulationTest::runOrFail)
-        .forEach(
-            outcome -> {
-              events.add(outcome.events());
-              outcome.reached().forEach(branch -> reached.merge(branch, 1, Integer::sum));
-            });
+    for (Scenario.Kind kind : Scenario.Kind.values()) {
+      LongStream.range(first, first + Long.getLong("simulation.seeds", defaultSeeds(kind)))
+          .parallel()
+          .mapToObj(seed -> runOrFail(kind, seed))
+          .forEach(
+              outcome -> {
+                events.add(outcome.events());
+                outcome.reached().forEach(branch -> reached.merge(branch, 1, Integer::sum));
+              });
+    }
 
-    System.out.printf("%d seeds, %d events; seeds by branch: %s%n", seeds, events.sum(), reached);
-    assertThat(reached).containsKeys(Rare.values());
+    System.out.printf("%d events; runs by branch: %s%n", events.sum(), reached);
+    assertThat(Rare.values())
+        .filteredOn(branch -> reached.getOrDefault(branch, 0) < FEWEST_RUNS)
+        .isEmpty();
   }
 
   @Test
   @EnabledIfSystemProperty(named = SEED, matches = ".+")
   void theChosenSeedKeepsEveryPromise() {
-    runOrFail(Long.getLong(SEED));
+    String[] chosen = System.getProperty(SEED).split(":", 2);
+    runOrFail(Scenario.Kind.valueOf(chosen[0]), Long.parseLong(chosen[1]));
   }
 
-  @Test
-  void aSeedRunsTheSameWayEveryTime() {
+  @ParameterizedTest
+  @EnumSource
+  @DisabledIfSystemProperty(named = SEED, matches = ".+")
+  void aSeedRunsTheSameWayEveryTime(Scenario.Kind kind) {
     for (long seed = 0; seed < 50; seed++) {
-      assertThat(runOrFail(seed)).isEqualTo(runOrFail(seed));
+      assertThat(runOrFail(kind, seed)).isEqualTo(runOrFail(kind, seed));
     }
   }
 
-  private static Simulation.Outcome runOrFail(long seed) {
-    Simulation.Outcome outcome = Simulation.run(seed, Sabotage.NONE);
+  private static Simulation.Outcome runOrFail(Scenario.Kind kind, long seed) {
+    Simulation.Outcome outcome = Simulation.run(kind, seed, Sabotage.NONE);
     if (outcome.failure().isPresent()) {
       RuntimeException failure = outcome.failure().get();
       fail(
-          "%s%nafter %d ms of %s%nReplay: mvn test -pl core -Dtest=SimulationTest -D%s=%d"
-              .formatted(failure, outcome.millis(), outcome.scenario(), SEED, seed),
+          "%s%nafter %d ms of %s%nReplay: mvn test -pl core -Dtest=SimulationTest -D%s=%s:%d -Dsimulation.trace=true"
+              .formatted(failure, outcome.millis(), outcome.scenario(), SEED, kind, seed),
           failure);
     }
     return outcome;

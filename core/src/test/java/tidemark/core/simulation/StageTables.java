@@ -1,44 +1,72 @@
 package tidemark.core.simulation;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import tidemark.core.Fixtures;
 import tidemark.core.apply.StagedChanges;
+import tidemark.core.controller.CatalogVersion;
 import tidemark.core.ddl.SchemaChange;
+import tidemark.core.ddl.SchemaChangeGroup;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
+import tidemark.core.schema.Catalog;
 
-/** The replica's staged chunks and handed-over rows. */
+/** A copy's staged chunks, handed-over rows, barriers and catalogs. */
 final class StageTables implements StagedChanges {
   private static final int EVERYONE = -1;
 
-  private record ChunkId(int channel, long stream, long number) {}
+  private record ChunkId(int channel, long stream, long number) {
+    boolean isDeferred() {
+      return stream < 0 && stream >= -Scenario.TABLES;
+    }
+  }
 
   private record Handed(Tuple row, Lsn commit) {}
 
   private final World world;
   private final Disk disk;
   private final Rows rows;
-  private final Map<ChunkId, Staged> chunks = new HashMap<>();
-  private final Map<Long, Handed> handovers = new HashMap<>();
+  private final Map<ChunkId, Staged> chunks;
+  private final Map<Long, Handed> handovers;
 
-  private final Map<Integer, Arrive> arrivals = new HashMap<>();
+  private final Map<Integer, Arrive> arrivals;
 
   /** Under {@link #EVERYONE}, the barriers that the last meeting has ended. */
-  private final Map<Integer, List<Long>> ended = new HashMap<>();
+  private final Map<Integer, List<Long>> ended;
+
+  private final Map<Long, CatalogVersion> catalogs;
+  private final SourceSchema schema;
 
   /** So many channels make a meeting complete. */
   private final int quorum;
 
-  StageTables(World world, Disk disk, Rows rows, int quorum) {
+  StageTables(World world, Disk disk, Rows rows, SourceSchema schema, int quorum) {
     this.quorum = quorum;
     this.world = world;
     this.disk = disk;
     this.rows = rows;
+    this.schema = schema;
+    chunks = disk.createTable();
+    handovers = disk.createTable();
+    arrivals = disk.createTable();
+    ended = disk.createTable();
+    catalogs = disk.createTable();
+  }
+
+  void addCatalog(Lsn since, Catalog catalog) {
+    long number = catalogs.size();
+    disk.put(catalogs, number, SourceSchema.version(number, since, catalog));
+  }
+
+  /** The first catalog stands in for those before it. */
+  CatalogVersion catalogAt(Lsn lsn) {
+    long number = catalogs.size() - 1L;
+    while (number > 0 && !lsn.covers(catalogs.get(number).since())) {
+      number--;
+    }
+    return catalogs.get(number);
   }
 
   @Override
@@ -77,11 +105,16 @@ final class StageTables implements StagedChanges {
     } else if (step instanceof Remove remove) {
       ChunkId id = new ChunkId(remove.channel(), remove.stream(), remove.number());
       DurableOnce.require(chunks.containsKey(id), id, "is applied twice");
+      world.reachIf(id.isDeferred(), Rare.DEFERRED_CHANGE_REPLAYED);
       disk.remove(chunks, id);
     } else if (step instanceof Clear clear) {
-      List<ChunkId> left = find(id -> id.channel() == clear.channel());
+      List<ChunkId> left = find(id -> id.channel() == clear.channel() && !id.isDeferred());
       world.reachIf(!left.isEmpty(), Rare.STAGE_CLEARED_FOR_NEW_ATTEMPT);
       left.forEach(id -> disk.remove(chunks, id));
+    } else if (step instanceof Defer defer) {
+      world.reach(Rare.CHANGE_DEFERRED);
+      ChunkId id = new ChunkId(defer.channel(), defer.stream(), world.nextId());
+      disk.put(chunks, id, new Staged(id.number(), Integer.MAX_VALUE, defer.encoded()));
     } else if (step instanceof Arrive arrive) {
       disk.put(arrivals, arrive.channel(), arrive);
     } else if (step instanceof Revise revise) {
@@ -99,17 +132,35 @@ final class StageTables implements StagedChanges {
       return;
     }
     int common = arrivals.values().stream().mapToInt(Arrive::runLength).min().orElseThrow();
-    List<Barrier> run = step.run().subList(0, common);
-    world.reachIf(
-        !run.get(0).commit().equals(run.get(common - 1).commit()), Rare.MEETING_SPANNED_COMMITS);
-    for (Barrier barrier : run) {
-      if (Fixtures.TRUNCATES.read(barrier.encodedChange())
-          instanceof SchemaChange.Truncate truncate) {
-        world.reach(Rare.TABLE_TRUNCATED);
-        truncate.tables().forEach(table -> rows.truncate(table, barrier.commit()));
-      }
+    SchemaChangeGroup group = new SchemaChangeGroup(catalogAt(Lsn.MAX).catalog(), 100);
+    int joined = 0;
+    while (joined < common
+        && group.offer(changeAt(step.run().get(joined)), step.run().get(joined).commit())) {
+      joined++;
     }
+    List<Barrier> run = step.run().subList(0, Math.max(1, joined));
+    world.reachIf(
+        !run.get(0).commit().equals(run.get(run.size() - 1).commit()),
+        Rare.MEETING_SPANNED_COMMITS);
+    run.forEach(this::migrate);
     disk.put(ended, EVERYONE, run.stream().map(Barrier::name).toList());
+  }
+
+  private SchemaChange changeAt(Barrier barrier) {
+    return (SchemaChange) schema.read(barrier.encodedChange());
+  }
+
+  private void migrate(Barrier barrier) {
+    SchemaChange change = changeAt(barrier);
+    world.reachIf(change instanceof SchemaChange.Truncate, Rare.TABLE_TRUNCATED);
+    world.reachIf(change instanceof SchemaChange.Open, Rare.TABLE_REOPENED);
+    SchemaChange.Outcome outcome = change.applyTo(catalogAt(Lsn.MAX).catalog());
+    for (int table : outcome.emptied()) {
+      rows.truncate(table, barrier.commit());
+      find(id -> id.stream() == StagedChanges.deferredStream(table))
+          .forEach(id -> disk.remove(chunks, id));
+    }
+    addCatalog(barrier.commit(), outcome.catalog());
   }
 
   void collect(Lsn consistent) {
@@ -122,6 +173,11 @@ final class StageTables implements StagedChanges {
 
   boolean isEmpty() {
     return chunks.isEmpty() && handovers.isEmpty();
+  }
+
+  @Override
+  public String toString() {
+    return "chunks %s, moved rows %s, %s".formatted(chunks.keySet(), handovers.keySet(), arrivals);
   }
 
   private void rollBack(ChunkId id, int savepoint) {

@@ -11,21 +11,12 @@ import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 
 /**
- * P5: capture reads only while its buffers and the queues have room, no buffer outgrows its bound
- * by more than one change, and no frame is discarded before the replica has it.
+ * P5: capture reads only while its buffers and the queues have room, and no buffer outgrows its
+ * bound by more than one change.
  */
 final class Throttles implements Promise {
   /** More than the headers of a channel's frames and items in one cut. */
   private static final int HEADER_BYTES = 120;
-
-  @Override
-  public void check(Cluster cluster) {
-    for (int channel = 0; channel < cluster.scenario().channels(); channel++) {
-      QueueOffset begin = cluster.queues().of(channel).begin();
-      QueueOffset cursor = cluster.replica().progress(channel).cursor().frame();
-      require(begin.frames(), cursor.frames(), "frames are trimmed");
-    }
-  }
 
   /**
    * Each worker may overshoot by one chunk and the rest of its part, and the last transaction may
@@ -67,6 +58,7 @@ final class Throttles implements Promise {
     private final List<QueueOffset> recovered;
     private long unacknowledged;
     private long queued;
+    private long applied;
     private long burst;
 
     Meter(Cluster cluster, List<QueueOffset> recovered) {
@@ -93,9 +85,13 @@ final class Throttles implements Promise {
       queued += frame.queue() < cluster.scenario().channels() ? frame.sizeBytes() : 0;
     }
 
+    void applied(long bytes) {
+      applied = bytes;
+    }
+
     void checkMayRead(TimedLsn read) {
       require(unacknowledged, settings.unacknowledgedBytes(), "bytes are unacknowledged");
-      long unapplied = queued - cluster.replica().lastPublished().appliedBytes();
+      long unapplied = queued - applied;
       boolean again = false;
       for (QueueOffset end : recovered.subList(0, cluster.scenario().channels())) {
         unapplied += end.bytes();

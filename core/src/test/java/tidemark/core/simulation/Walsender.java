@@ -54,8 +54,12 @@ final class Walsender {
     return Optional.ofNullable(outbox.poll());
   }
 
+  boolean hasMore() {
+    return !outbox.isEmpty() || isWritten(next);
+  }
+
   private boolean isWritten(int index) {
-    return index < log.size() && log.get(index).writtenAt() <= world.now();
+    return index < log.size();
   }
 
   private void decode(LogRecord record) {

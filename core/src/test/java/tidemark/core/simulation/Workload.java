@@ -1,33 +1,42 @@
 package tidemark.core.simulation;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tidemark.core.Fixtures;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.log.XidSnapshot;
+import tidemark.core.schema.ClosureReason;
 import tidemark.core.source.WalsenderMessages;
 
-/** Writes a history: a few sessions at once, on few keys, so that they meet often. */
+/**
+ * The source's clients. They write the history: a few sessions at once, on few keys, so that they
+ * meet often.
+ */
 final class Workload {
   private final World world;
   private final Scenario scenario;
+  private final SourceSchema schema = new SourceSchema();
   private final History history;
-  private final Map<RowId, Values> committed = new HashMap<>();
+  private final Map<RowId, Values> committed = new TreeMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private final int keys;
   private final int commitPercent;
   private final int truncatePercent;
   private long micros = 1_800_000_000_000_000L;
   private int nextXid;
+  private int records;
   private int writes;
   private int hugeValuesLeft;
 
-  private Workload(World world, Scenario scenario) {
+  Workload(World world, Scenario scenario) {
     this.world = world;
     this.scenario = scenario;
     keys = world.oneOf(2, 5, 10);
@@ -38,16 +47,59 @@ final class Workload {
       committed.put(anyRow(), values());
     }
     hugeValuesLeft = scenario.hugeValues() ? 2 : 0;
-    history = new History(scenario, new TimedLsn(new Lsn(1 << 24), micros), committed);
+    history =
+        new History(scenario, schema.first(), new TimedLsn(new Lsn(1 << 24), micros), committed);
   }
 
-  static History write(World world, Scenario scenario) {
-    Workload workload = new Workload(world, scenario);
-    while (workload.history.log().size() < scenario.records()) {
-      workload.step();
+  /** Spreads the scenario's records over the time of its faults, in bursts. */
+  void start() {
+    long due = (world.now() + 1) * scenario.records() / scenario.faultMillis();
+    for (; records < Math.min(due, scenario.records()); records++) {
+      for (long before = history.end(); history.end() == before; ) {
+        step();
+      }
     }
-    List.copyOf(workload.sessions).forEach(workload::commit);
-    return workload.history;
+    if (records < scenario.records()) {
+      int gap = scenario.faultMillis() / scenario.records();
+      world.after(world.between(1, 1 + gap * world.oneOf(1, 1, 1, 8)), this::start);
+    } else {
+      List.copyOf(sessions).forEach(this::commit);
+    }
+  }
+
+  boolean isFinished() {
+    return records == scenario.records();
+  }
+
+  History history() {
+    return history;
+  }
+
+  SourceSchema schema() {
+    return schema;
+  }
+
+  /** Commits a logical message in a transaction of its own, and returns its commit LSN. */
+  Lsn announce(SourceMessage message) {
+    Session session = new Session(nextXid++);
+    send(session, message);
+    commit(session);
+    return new Lsn(history.end());
+  }
+
+  /** As creating a replication slot does, once the transactions that were open have ended. */
+  Lsn markSnapshot() {
+    append(new LogRecord.Unrelated(), 50);
+    return new Lsn(history.end());
+  }
+
+  List<Session> openSessions() {
+    return List.copyOf(sessions);
+  }
+
+  /** The transactions whose changes {@code history.stateAt(history.end())} has. */
+  XidSnapshot snapshot() {
+    return new XidSnapshot(nextXid, sessions.stream().map(Session::xid).toList());
   }
 
   private void step() {
@@ -68,6 +120,8 @@ final class Workload {
       sessions.remove(session);
     } else if (world.percent(truncatePercent)) {
       truncate(session);
+    } else if (world.percent(scenario.ddlPercent())) {
+      alter(session);
     } else {
       change(session);
       if (world.percent(commitPercent)) {
@@ -96,17 +150,52 @@ final class Workload {
     append(new LogRecord.Write(session.xid(), session.subXid(), content), 64);
   }
 
-  /** It stands for all revisions: each is a barrier in the middle of its transaction. */
+  /** A barrier in the middle of its transaction. */
   private void truncate(Session session) {
     int table = world.between(1, Scenario.TABLES);
-    List<RowId> rows =
-        IntStream.rangeClosed(1, keys).mapToObj(key -> new RowId(table, key)).toList();
-    if (rows.stream().noneMatch(row -> isLocked(row, session))) {
-      rows.forEach(row -> session.write(row, Optional.empty()));
+    if (lock(table, session)) {
+      rowsOf(table).forEach(row -> session.write(row, Optional.empty()));
       append(
           new LogRecord.Write(session.xid(), session.subXid(), WalsenderMessages.truncate(table)),
           64);
     }
+  }
+
+  /** A rename, which the replica follows, or something that closes the table. Then it commits. */
+  private void alter(Session session) {
+    int table = world.between(1, Scenario.TABLES);
+    if (world.percent(25)) {
+      history.closes(table); // As "tidemark resync" does, whoever is writing to the table.
+      announce(new SchemaChange.Close(List.of(table), ClosureReason.Cause.REQUESTED, ""));
+    } else if (lock(table, session)) {
+      if (world.percent(50)) {
+        send(session, schema.rename(table));
+      } else {
+        // ALTER COLUMN ... USING changes every row, and the WAL shows none of that.
+        history.closes(table);
+        rowsOf(table).stream()
+            .filter(row -> read(row, session).isPresent())
+            .forEach(row -> session.write(row, Optional.of(values())));
+        send(session, schema.rewrite(table));
+      }
+      commit(session);
+    }
+  }
+
+  private void send(Session session, SourceMessage message) {
+    String text = (session.subXid() - session.xid()) + " " + schema.write(message);
+    WalsenderMessages.Content content =
+        WalsenderMessages.logicalMessage(history.end() + 64, "tidemark", text);
+    append(new LogRecord.Write(session.xid(), session.subXid(), content), 64);
+  }
+
+  /** Whether the session can have the table to itself. */
+  private boolean lock(int table, Session session) {
+    return rowsOf(table).stream().noneMatch(row -> isLocked(row, session));
+  }
+
+  private List<RowId> rowsOf(int table) {
+    return IntStream.rangeClosed(1, keys).mapToObj(key -> new RowId(table, key)).toList();
   }
 
   private WalsenderMessages.Content update(Session session, RowId row, Values old) {
@@ -142,8 +231,7 @@ final class Workload {
   }
 
   private void append(LogRecord.Body body, int bytes) {
-    long writtenAt = (long) history.log().size() * scenario.faultMillis() / scenario.records();
-    history.append(new LogRecord(history.end(), history.end() + bytes, writtenAt, body));
+    history.append(new LogRecord(history.end(), history.end() + bytes, body));
   }
 
   private Optional<Values> read(RowId row, Session session) {

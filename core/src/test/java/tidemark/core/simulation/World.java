@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 
 /** The only clock and the only source of chance. Time is in milliseconds. */
 final class World {
@@ -15,11 +16,14 @@ final class World {
     }
   }
 
+  private static final boolean TRACING = Boolean.getBoolean("simulation.trace");
+
   private final PriorityQueue<Pending> pending = new PriorityQueue<>();
   private final SplittableRandom random;
   private final Set<Rare> reached = EnumSet.noneOf(Rare.class);
   private long now;
   private long events;
+  private long ids;
 
   World(long seed) {
     random = new SplittableRandom(seed);
@@ -31,6 +35,18 @@ final class World {
 
   long events() {
     return events;
+  }
+
+  /** A number that no other call returns. */
+  long nextId() {
+    return ++ids;
+  }
+
+  /** Prints what happens, if {@code -Dsimulation.trace} is set. */
+  void trace(Supplier<String> line) {
+    if (TRACING) {
+      System.out.printf("%6d %s%n", now, line.get());
+    }
   }
 
   void after(long millis, Runnable action) {

@@ -1,12 +1,20 @@
 /**
- * Runs the real core between a simulated source, queues and replica, on one thread and one seed.
+ * Runs the production core on a simulated cluster, on one thread and from one seed.
  *
- * <p>A seed draws a {@code Scenario} (the settings), a {@code History} (the source's log, with the
- * true state after every commit) and {@code Faults}. {@code CaptureNode}, {@code GateNode} and
- * {@code ApplyNode} drive the core as the real nodes do. Each {@code Promise} is checked whenever
- * the replica changes, and once the faults stop the replica must catch up.
+ * <p>A seed draws a {@code Scenario} (the layout and settings), the {@code Workload} of the
+ * source's clients, and {@code Faults}. The classes fall into four groups:
  *
- * <p>{@code -Dsimulation.seed=N} replays one run; {@code -Dsimulation.seeds=N} sets how many the
- * suite makes. {@code journal/simulation.md} says what is modelled and what is not.
+ * <ul>
+ *   <li><b>The world:</b> {@code World}, {@code Network}, {@code Connection}, {@code Disk}.
+ *   <li><b>Servers,</b> modelled after their SQL: {@code CopyServer}, {@code HeadServer}, {@code
+ *       ZooKeeper}, {@code Queue}, and the source's {@code Walsender} and true {@code History}.
+ *   <li><b>Nodes,</b> which drive the core as the classes of {@code node} do: {@code ElectedNode},
+ *       {@code GateNode} with its sessions, {@code CaptureAttempt}, {@code ApplyAssignment}.
+ *   <li><b>Invariants:</b> each {@code Promise}. {@code Sabotage} plants a bug for each to catch.
+ * </ul>
+ *
+ * <p>{@code -Dsimulation.seed=CLUSTER:N -Dsimulation.trace=true} replays one run and prints it;
+ * {@code -Dsimulation.seeds=N} sets how many of each kind the suite makes. {@code
+ * journal/simulation.md} says what is modelled and what is not.
  */
 package tidemark.core.simulation;

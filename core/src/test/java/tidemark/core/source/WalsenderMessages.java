@@ -70,8 +70,13 @@ public final class WalsenderMessages {
   }
 
   public static Content logicalMessage(String prefix, String content) {
+    return logicalMessage(0, prefix, content);
+  }
+
+  /** {@code end} is where its WAL record ends. */
+  public static Content logicalMessage(long end, String prefix, String content) {
     byte[] text = content.getBytes(UTF_8);
-    ByteWriter out = cString(new ByteWriter(64).flag(true).int64(0), prefix);
+    ByteWriter out = cString(new ByteWriter(64).flag(true).int64(end), prefix);
     return new Content('M', out.int32(text.length).bytes(text, 0, text.length).toArray());
   }
 

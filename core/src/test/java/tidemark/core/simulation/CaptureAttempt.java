@@ -2,16 +2,23 @@ package tidemark.core.simulation;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.ChannelWatermarks;
 import tidemark.core.capture.WalReleasePolicy;
+import tidemark.core.controller.ChannelEnd;
+import tidemark.core.controller.Event;
+import tidemark.core.controller.Retention;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
@@ -19,7 +26,7 @@ import tidemark.core.source.PgOutput;
 import tidemark.core.source.WalEvent;
 
 /** One capture attempt: fences the queues one by one, recovers the marks, and reads the source. */
-final class CaptureNode extends Node {
+final class CaptureAttempt extends Node {
   private final long attempt;
   private final Capture.Settings settings;
   private final int channels;
@@ -28,30 +35,59 @@ final class CaptureNode extends Node {
   private final List<QueueOffset> ends = new ArrayList<>();
   private final List<Deque<Frame>> unacknowledged = new ArrayList<>();
   private final Throttles.Meter meter;
+  private final Map<Integer, TableResync> resyncs = new TreeMap<>();
+  private final Runnable onFailure;
   private Capture capture;
   private Walsender walsender;
-  private Lsn consistent = Lsn.ZERO;
+  private GateClient gate;
+  private Retention retention = Retention.UNKNOWN;
+  private TimedLsn holdLifted = TimedLsn.ZERO;
+  private boolean ticking;
 
-  CaptureNode(Cluster cluster, long attempt, Capture.Settings settings) {
-    super(cluster, Network.CAPTURE);
+  private CaptureAttempt(Node leadership, long attempt, Runnable onFailure) {
+    super(leadership);
     this.attempt = attempt;
-    this.settings = settings;
+    this.onFailure = onFailure;
+    settings = cluster.nextCaptureSettings();
     channels = cluster.scenario().channels();
     walRelease = new WalReleasePolicy(cluster.scenario().redundantQueues());
     meter = new Throttles.Meter(cluster, ends);
     queues.all().forEach(queue -> unacknowledged.add(new ArrayDeque<>()));
+    cluster.captureStarted(this);
   }
 
-  @Override
-  void start() {
+  /** What capture's leader does: one attempt after another, each with a new fencing token. */
+  static void lead(ElectedNode.Leadership leadership) {
+    Cluster cluster = leadership.cluster;
+    ZooKeeper zooKeeper = cluster.zooKeeper();
+    Runnable again = () -> leadership.after(20, () -> lead(leadership));
+    Connection session = new Connection(leadership, zooKeeper, ZooKeeper.TIMEOUT_MILLIS, again);
+    session.call(
+        zooKeeper.capture::latestEpoch,
+        last ->
+            session.call(
+                () -> {
+                  Server.require(last == zooKeeper.capture.latestEpoch(), "bad version");
+                  return zooKeeper.capture.nextEpoch(leadership.term());
+                },
+                epoch -> new CaptureAttempt(leadership, epoch, again).start()));
+  }
+
+  /** As when its connection to the source breaks. */
+  void fail() {
+    kill();
+    onFailure.run();
+  }
+
+  private void start() {
     after(world.between(0, 4), this::fenceNext);
   }
 
   private void fenceNext() {
     int queue = ends.size();
-    if (cluster.network().answers(host, Network.queue(queue))) {
+    if (cluster.network().answers(host, queues.of(queue).host)) {
       if (!queues.of(queue).fence(attempt)) {
-        kill();
+        fail();
         return;
       }
       ends.add(queues.of(queue).durableEnd());
@@ -75,7 +111,7 @@ final class CaptureNode extends Node {
     world.reachIf(queues.manifests().begin().frames() > 0, Rare.MANIFESTS_TRIMMED_BEFORE_RECOVERY);
     world.reachIf(
         !own.stream().allMatch(watermarks.lowest()::covers), Rare.QUEUE_AHEAD_OF_GATE_AT_RECOVERY);
-    boolean latest = cluster.capture().equals(this);
+    boolean latest = attempt == cluster.zooKeeper().capture.latestEpoch();
     if (latest) {
       cluster.recoveredGate().recovered(watermarks.lowest());
     }
@@ -83,18 +119,37 @@ final class CaptureNode extends Node {
     if (connection.isEmpty()) {
       DurableOnce.require(
           !latest, watermarks.lowest(), "is needed, but the source has released it");
-      kill();
+      fail();
       return;
     }
     walsender = connection.get();
     Capture.Recovered recovered = new Capture.Recovered(attempt, ends, watermarks);
-    capture = new Capture(settings, cluster.scenario().subject(), recovered, this::append);
-    every(TICK_MILLIS, this::tick);
+    SourceSchema schema = cluster.workload().schema();
+    Capture.Input subject =
+        new Capture.Input(
+            schema.archivedAt(watermarks.lowest().lsn()),
+            cluster.scenario().plan(),
+            schema,
+            (commit, catalog, changes) -> schema.archive(commit, catalog));
+    capture = new Capture(settings, subject, recovered, this::append);
+    capture.applied(trimmedBytes());
+    meter.applied(trimmedBytes());
+    gate = new GateClient(this, this::talk);
+    wake();
     every(4 * TICK_MILLIS, this::resend);
-    every(25 * TICK_MILLIS, () -> meter.step(() -> capture.flush(true)));
+    every(cluster.scenario().heartbeatMillis(), () -> meter.step(() -> capture.flush(true)));
+  }
+
+  /** It ticks only while something happens, to keep long runs cheap. */
+  private void wake() {
+    if (!ticking) {
+      ticking = true;
+      after(world.between(TICK_MILLIS / 2, TICK_MILLIS * 3 / 2), this::tick);
+    }
   }
 
   private void tick() {
+    ticking = false;
     for (int left = world.oneOf(1, 8, 40); left > 0 && mayRead(); left--) {
       Optional<byte[]> message = walsender.poll();
       if (message.isEmpty()) {
@@ -104,14 +159,75 @@ final class CaptureNode extends Node {
       decoder.decode(message.get()).ifPresent(this::accept);
     }
     meter.step(() -> capture.flush(false));
-    List<DurableWatermark> tails = IntStream.range(0, channels).mapToObj(capture::tail).toList();
-    GateNode gate = cluster.gate();
-    tell(gate, () -> gate.report(tails));
     cluster.recoveredGate().announced(capture.lowestWatermark());
-    cluster.source().release(walRelease.advance(capture.lowestWatermark().lsn(), consistent));
+    Lsn safe = walRelease.advance(capture.lowestWatermark().lsn(), retention.consistent());
+    cluster.source().release(safe);
     if (world.percent(20)) {
       queues.manifests().trimThrough(capture.lowestWatermark());
     }
+    resync(safe);
+    if (walsender.hasMore() && mayRead()) {
+      wake();
+    }
+  }
+
+  private void resync(Lsn safe) {
+    resyncs.keySet().retainAll(capture.catalog().closed().keySet());
+    resyncs.values().removeIf(resync -> !resync.advance(safe));
+    for (int table : capture.catalog().closed().keySet()) {
+      resyncs.computeIfAbsent(table, same -> new TableResync(cluster, capture, table));
+    }
+    if (!capture.offered().isEmpty()) {
+      holdLifted = capture.catalog().incompleteSince();
+    }
+  }
+
+  /**
+   * As {@code CaptureReporter}: lists only the channels that the default watermark does not fit.
+   */
+  private void talk(GateLink link) {
+    long[] listed = new long[channels];
+    Arrays.fill(listed, -1);
+    link.atClient.send(() -> link.gate.serveCapture(link, this));
+    link.atClient.open(
+        () -> {
+          List<ChannelEnd> changed = new ArrayList<>();
+          for (int channel = 0; channel < channels; channel++) {
+            DurableWatermark tail = capture.tail(channel);
+            if (tail.frames() != listed[channel]
+                || !tail.watermark().covers(capture.defaultWatermark())) {
+              changed.add(new ChannelEnd(channel, new QueueEnd(tail, QueueEnd.Segment.NONE)));
+              listed[channel] = tail.frames();
+            }
+          }
+          cluster.recoveredGate().announced(capture.lowestWatermark());
+          Event.WatermarksReported report =
+              new Event.WatermarksReported(
+                  host.name(),
+                  attempt,
+                  capture.read(),
+                  capture.defaultWatermark(),
+                  changed,
+                  List.of(),
+                  capture.throttle(),
+                  trimmedBytes(),
+                  holdBefore());
+          link.atClient.send(() -> link.gate.watermarksReported(report));
+        },
+        () -> {});
+  }
+
+  /** As {@code CaptureLoop.holdBefore}. */
+  private TimedLsn holdBefore() {
+    TimedLsn closing = capture.catalog().incompleteSince();
+    if (!retention.frames().isEmpty() && capture.areQueuesHalfFull()) {
+      holdLifted = closing;
+    }
+    return closing.lsn().equals(holdLifted.lsn()) ? TimedLsn.ZERO : closing;
+  }
+
+  private long trimmedBytes() {
+    return IntStream.range(0, channels).mapToLong(each -> queues.of(each).begin().bytes()).sum();
   }
 
   private void accept(WalEvent event) {
@@ -141,6 +257,7 @@ final class CaptureNode extends Node {
   }
 
   private void resend() {
+    wake();
     for (int queue = 0; queue <= channels; queue++) {
       if (!unacknowledged.get(queue).isEmpty()) {
         transmit(queue, List.copyOf(unacknowledged.get(queue)));
@@ -150,7 +267,7 @@ final class CaptureNode extends Node {
 
   private void transmit(int queue, List<Frame> frames) {
     Network network = cluster.network();
-    int there = Network.queue(queue);
+    Host there = queues.of(queue).host;
     network.send(
         host,
         there,
@@ -168,6 +285,7 @@ final class CaptureNode extends Node {
     while (!waiting.isEmpty() && waiting.getFirst().start().frames() < durable) {
       meter.acknowledged(waiting.getFirst());
       capture.acknowledged(waiting.removeFirst());
+      gate.changed();
     }
     world.reachIf(
         queue == channels
@@ -175,13 +293,15 @@ final class CaptureNode extends Node {
         Rare.MANIFEST_VOUCHED);
   }
 
-  void published(Replica.Published published) {
-    if (capture != null) {
-      consistent = published.consistent().lsn();
-      capture.applied(published.appliedBytes());
+  void retain(Retention latest) {
+    if (!latest.frames().isEmpty()) {
+      retention = latest;
+      capture.applied(latest.bytes());
+      meter.applied(latest.bytes());
       for (int channel = 0; channel < channels; channel++) {
-        queues.of(channel).trimBefore(published.cursors().get(channel).frames());
+        queues.of(channel).trimBefore(latest.frames().get(channel));
       }
+      cluster.trimming().check(cluster);
     }
   }
 }

@@ -1,0 +1,36 @@
+package tidemark.core.simulation;
+
+import tidemark.core.schema.Catalog;
+
+/**
+ * A table that has been closed refuses readers until its rows are right again; {@link Whole}
+ * compares them. A site that waits for closed tables never shows an LSN at which one is closed.
+ */
+final class ClosedTables implements Promise {
+  @Override
+  public void check(Cluster cluster, Site site) {
+    for (Site.Answer answer : site.answers()) {
+      Catalog catalog = cluster.workload().schema().archivedAt(answer.lsn());
+      cluster.world().reachIf(!catalog.closed().isEmpty(), Rare.READER_MET_CLOSED_TABLE);
+      cluster
+          .world()
+          .reachIf(
+              site.waitsForClosedTables()
+                  && !answer
+                      .copies()
+                      .get(0)
+                      .stage()
+                      .catalogAt(answer.copies().get(0).durable().lsn())
+                      .catalog()
+                      .closed()
+                      .isEmpty(),
+              Rare.SITE_WAITED_FOR_CLOSED_TABLE);
+      Violation.unless(
+          !site.waitsForClosedTables() || catalog.closed().isEmpty(),
+          ClosedTables.class,
+          () ->
+              "%s should wait, but answers at %s, where %s are closed"
+                  .formatted(answer.server(), answer.lsn(), catalog.closed().keySet()));
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package tidemark.core.simulation;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tidemark.core.apply.ChannelProgress;
+import tidemark.core.controller.RebuildAction;
+import tidemark.core.controller.RebuildEvent;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+
+/** Carries out the rebuilds of one copy, in the steps of the product's class of this name. */
+final class CopyRebuild {
+  private static final int TIMEOUT_MILLIS = 5000;
+  private static final int POLL_MILLIS = 100;
+
+  private final GateNode gate;
+  private final Cluster cluster;
+  private final CopyServer copy;
+  private final String name;
+  private final Map<Integer, QueueOffset> offsets = new TreeMap<>();
+  private Node work;
+  private boolean failed;
+  private List<CopyServer> targets;
+  private TimedLsn startGate;
+  private Consumer<RebuildAction.CaptureState.Outcome> onCaptureState;
+
+  CopyRebuild(GateNode gate, CopyServer copy) {
+    this.gate = gate;
+    this.copy = copy;
+    cluster = gate.cluster;
+    name = copy.host.name();
+  }
+
+  void carryOut(RebuildAction action) {
+    if (action instanceof RebuildAction.CaptureState state) {
+      onCaptureState.accept(state.outcome());
+    } else {
+      work = new Node(gate);
+      work.after(failed ? gate.world.between(20, 500) : 0, () -> begin(action));
+      failed = false;
+    }
+  }
+
+  private void begin(RebuildAction action) {
+    if (action instanceof RebuildAction.ReadFirstFrames) {
+      gate.askZooKeeper(
+          work,
+          () -> {
+            cluster.zooKeeper().gate.confirm(gate.term());
+            return copy.channels.stream()
+                .map(each -> gate.queues.of(each).begin().frames())
+                .toList();
+          },
+          first -> gate.post(new RebuildEvent.FirstFramesRead(name, first)),
+          this::fail);
+    } else if (action instanceof RebuildAction.CreatePlaceholders) {
+      connect(copy).call(() -> new RebuildEvent.PlaceholdersCreated(name), gate::post);
+    } else if (action instanceof RebuildAction.FromPeer step) {
+      fromPeer(cluster.copy(step.peer()));
+    } else if (action instanceof RebuildAction.FromSource step) {
+      targets = step.copies().stream().map(cluster::copy).toList();
+      offsets.clear();
+      chooseStart();
+      awaitCapture(new Lsn(cluster.history().end()), this::chooseStart, this::takeSnapshot);
+    } else {
+      throw new IllegalStateException("the simulation cannot carry out " + action);
+    }
+  }
+
+  private void fromPeer(CopyServer peer) {
+    Connection holder = connect(peer);
+    holder.call(
+        peer::snapshot,
+        image ->
+            empty(
+                copy,
+                (connection, attempt) ->
+                    work.after(
+                        loadMillis(),
+                        () ->
+                            holder.execute(
+                                () -> {},
+                                () ->
+                                    connection.execute(
+                                        () -> copy.fillFromPeer(attempt, image),
+                                        () -> finish(Rare.REBUILT_FROM_PEER))))));
+  }
+
+  /** As {@code RetentionPin.hold}: the copies will read the queues from their present ends. */
+  private void chooseStart() {
+    startGate = gate.controller.gate();
+    for (CopyServer target : targets) {
+      for (int channel : target.channels) {
+        long frames = gate.controller.queueEnd(channel).tail().frames();
+        offsets.put(channel, gate.queues.of(channel).lastBreak(frames));
+      }
+    }
+    gate.post(new RebuildEvent.StartChosen(name, startGate, new TreeMap<>(offsets)));
+  }
+
+  private void awaitCapture(Lsn lsn, Runnable meanwhile, Runnable then) {
+    onCaptureState =
+        outcome -> {
+          switch (outcome) {
+            case REACHED -> work.after(1, then);
+            case STALLED -> work.after(1, this::fail);
+            case ADVANCING -> {
+              work.after(1, meanwhile);
+              work.after(POLL_MILLIS, () -> awaitCapture(lsn, meanwhile, then));
+            }
+          }
+        };
+    gate.post(new RebuildEvent.AwaitsCapture(name, lsn));
+  }
+
+  private void takeSnapshot() {
+    chooseStart();
+    awaitEndOf(cluster.workload().openSessions());
+  }
+
+  /** A new slot's snapshot comes after the transactions that were open when it was asked for. */
+  private void awaitEndOf(List<Session> open) {
+    if (cluster.workload().openSessions().stream().anyMatch(open::contains)) {
+      work.after(Node.TICK_MILLIS, () -> awaitEndOf(open));
+    } else {
+      Lsn snapshot = cluster.workload().markSnapshot();
+      awaitCapture(snapshot, () -> {}, () -> load(snapshot));
+    }
+  }
+
+  private void load(Lsn snapshot) {
+    // Some rows of a resync may lie before the offsets, so it has to start over.
+    Catalog archived = cluster.workload().schema().archivedAt(snapshot);
+    SchemaChange.Close close =
+        new SchemaChange.Close(
+            archived.closed().keySet().stream().sorted().toList(),
+            ClosureReason.Cause.NOT_COPIED,
+            "");
+    if (!close.tables().isEmpty()) {
+      gate.world.reach(Rare.REBUILT_WITH_CLOSED_TABLE);
+      cluster.workload().announce(close);
+    }
+    Catalog catalog = close.applyTo(archived).catalog();
+    Map<Integer, ChannelProgress> positions = new TreeMap<>();
+    offsets.forEach(
+        (channel, offset) ->
+            positions.put(
+                channel,
+                new ChannelProgress(
+                    new TimedLsn(snapshot, 0),
+                    0,
+                    startGate,
+                    ChannelProgress.Cursor.start(offset))));
+    int[] left = {targets.size()};
+    Rare kind = targets.size() > 1 ? Rare.SHARDS_REBUILT_TOGETHER : Rare.REBUILT_FROM_SOURCE;
+    for (CopyServer target : targets) {
+      empty(
+          target,
+          (connection, attempt) ->
+              work.after(
+                  loadMillis(),
+                  () ->
+                      connection.execute(
+                          () ->
+                              target.fillFromSource(
+                                  attempt, cluster.history(), snapshot, catalog, positions),
+                          () -> {
+                            if (--left[0] == 0) {
+                              finish(kind);
+                            }
+                          })));
+    }
+  }
+
+  /** Confirms that the term lasts, and empties the copy. */
+  private void empty(CopyServer target, BiConsumer<Connection, Long> then) {
+    gate.askZooKeeper(
+        work,
+        () -> {
+          cluster.zooKeeper().gate.confirm(gate.term());
+          return connect(target);
+        },
+        connection ->
+            connection.call(target::beginBuilding, attempt -> then.accept(connection, attempt)),
+        this::fail);
+  }
+
+  private int loadMillis() {
+    return gate.world.between(1, gate.world.oneOf(20, 300, 2000));
+  }
+
+  private Connection connect(CopyServer server) {
+    return new Connection(work, server, TIMEOUT_MILLIS, this::fail);
+  }
+
+  private void finish(Rare kind) {
+    gate.world.reach(kind);
+    work.kill();
+    gate.post(new RebuildEvent.Finished(name));
+  }
+
+  private void fail() {
+    gate.world.reach(Rare.REBUILD_FAILED);
+    failed = true;
+    work.kill();
+    gate.post(new RebuildEvent.Failed(name, "the rebuild has failed"));
+  }
+}

@@ -1,0 +1,104 @@
+package tidemark.core.simulation;
+
+import java.util.List;
+import java.util.Map;
+import tidemark.core.capture.Capture;
+import tidemark.core.capture.ResyncPiece;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.ddl.SourceMessage;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Tuple;
+import tidemark.core.log.XidSnapshot;
+
+/** One try at the resync of a closed table, in the steps of the product's class of this name. */
+final class TableResync {
+  private enum Step {
+    AWAITING_EARLIER_WRITERS,
+    AWAITING_WRITERS,
+    READING,
+    SENT,
+    OPENING
+  }
+
+  private final Cluster cluster;
+  private final World world;
+  private final Workload source;
+  private final Capture capture;
+  private final int table;
+  private final long token;
+  private Step step = Step.AWAITING_EARLIER_WRITERS;
+  private List<Session> writers;
+  private Lsn announced = Lsn.ZERO;
+  private XidSnapshot snapshot;
+  private List<Tuple> unsent;
+
+  TableResync(Cluster cluster, Capture capture, int table) {
+    this.cluster = cluster;
+    this.capture = capture;
+    this.table = table;
+    world = cluster.world();
+    source = cluster.workload();
+    token = world.nextId();
+    writers = writers();
+  }
+
+  /**
+   * Returns false once this try is over: the table is open, or the token is void.
+   *
+   * @param safe nothing that was queued up to here can be lost any more
+   */
+  boolean advance(Lsn safe) {
+    boolean read = capture.read().lsn().covers(announced);
+    if (step != Step.AWAITING_EARLIER_WRITERS
+        && read
+        && !capture.catalog().isResyncing(table, token)) {
+      world.reachIf(step != Step.OPENING, Rare.RESYNC_OVERTAKEN);
+      return false;
+    }
+    boolean alone = source.openSessions().stream().noneMatch(writers::contains);
+    if (step == Step.AWAITING_EARLIER_WRITERS && alone) {
+      announced = source.announce(source.schema().beginResync(table, token));
+      writers = writers();
+      step = Step.AWAITING_WRITERS;
+    } else if (step == Step.AWAITING_WRITERS && alone && read) {
+      takeSnapshot();
+    } else if (step == Step.READING) {
+      sendPiece();
+    } else if (step == Step.SENT
+        && (safe.covers(announced) || cluster.sabotage() == Sabotage.OPEN_BEFORE_ROWS_ARE_SAFE)) {
+      announced = source.announce(new SchemaChange.Open(table, token, snapshot));
+      step = Step.OPENING;
+    }
+    return true;
+  }
+
+  private void takeSnapshot() {
+    snapshot = source.snapshot();
+    Map<RowId, Values> rows = source.history().stateAt(Lsn.MAX);
+    unsent =
+        rows.keySet().stream()
+            .filter(row -> row.table() == table)
+            .map(row -> row.with(rows.get(row)))
+            .toList();
+    step = Step.READING;
+  }
+
+  private void sendPiece() {
+    int count = Math.min(unsent.size(), world.between(1, 4));
+    SourceMessage.Piece piece = new SourceMessage.Piece(table, token, unsent.size());
+    capture.offered().put(piece, new ResyncPiece.Rows(unsent.subList(0, count)));
+    source
+        .history()
+        .noteSize(unsent.subList(0, count).stream().mapToInt(row -> row.sizeBytes() + 16).sum());
+    announced = source.announce(piece);
+    unsent = unsent.subList(count, unsent.size());
+    step = unsent.isEmpty() ? Step.SENT : Step.READING;
+    if (cluster.sabotage() == Sabotage.RESYNC_REPLAYS_NOTHING) {
+      snapshot = new XidSnapshot(snapshot.xmax() + 1_000_000, List.of());
+    }
+  }
+
+  private List<Session> writers() {
+    return source.openSessions().stream().filter(session -> session.writesTo(table)).toList();
+  }
+}

@@ -1,0 +1,76 @@
+package tidemark.core.simulation;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.election.LeaderObservation;
+import tidemark.core.election.Term;
+
+/** The whole ensemble as one server that loses nothing, but may freeze or be cut off. */
+final class ZooKeeper extends Server {
+  /** As the product's session timeout. */
+  static final int TIMEOUT_MILLIS = 2500;
+
+  /** The znodes of one election: {@code LeaderRecord} and the fencing token of the product. */
+  static final class Election {
+    private Term term = new Term("", 0);
+    private int heartbeats;
+    private long epoch;
+
+    LeaderObservation read() {
+      return new LeaderObservation(term, heartbeats);
+    }
+
+    Optional<Term> take(LeaderObservation seen, String node) {
+      if (!seen.equals(read())) {
+        return Optional.empty();
+      }
+      term = new Term(node, term.number() + 1);
+      return Optional.of(term);
+    }
+
+    /** Returns whether the term still lasts. */
+    boolean heartbeat(Term own) {
+      heartbeats += own.equals(term) ? 1 : 0;
+      return own.equals(term);
+    }
+
+    void vacate(Term own) {
+      term = own.equals(term) ? new Term("", term.number() + 1) : term;
+    }
+
+    void confirm(Term own) {
+      require(own.equals(term), "no longer the leader");
+    }
+
+    long nextEpoch(Term own) {
+      confirm(own);
+      return ++epoch;
+    }
+
+    long latestEpoch() {
+      return epoch;
+    }
+  }
+
+  /** A site's active head and its fencing token. */
+  record ActiveHead(int head, long epoch) {}
+
+  final Election gate = new Election();
+  final Election capture = new Election();
+  private final Map<String, ActiveHead> activeHeads = new HashMap<>();
+
+  ZooKeeper(World world, Host host) {
+    super(world, host);
+  }
+
+  ActiveHead activeHead(String site) {
+    return activeHeads.getOrDefault(site, new ActiveHead(0, 0));
+  }
+
+  void replaceActiveHead(Term own, String site, ActiveHead seen, ActiveHead next) {
+    gate.confirm(own);
+    require(seen.equals(activeHead(site)), "the active head has changed");
+    activeHeads.put(site, next);
+  }
+}
