@@ -112,8 +112,8 @@ class Judge:
 
     def left_out(self, site, text):
         reports = [json.loads(note["output"]) for note in self.record["promoted"] if note["site"] == site.name and note["code"] == 0]
-        names = re.findall(r"\w+\.\w+", text)
-        return any(name in re.findall(r"\w+\.\w+", item["what"]) for report in reports for item in report["left_out"] for name in names)
+        tables = {item["what"].removeprefix("table ") for report in reports for item in report["left_out"]}
+        return bool(tables & set(re.findall(r"\w+\.\w+", text)))
 
     def judge_denial(self, site, error, detail):
         """A table may be denied only if it was missing in some state that the read could have had, or in the next one."""
