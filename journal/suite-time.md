@@ -53,3 +53,9 @@ The profile is flat, so most of the rest was lost to the schedule:
 
 We looked at JUnit 6.1's thread pool, hoping that it would finish one class before it starts the next. It prefers new classes too.
 We had rejected the copy of `initdb` because of the shared system identifier. It is eight bytes in `pg_control`, with a checksum, and eight in the WAL's first page.
+Limiting Maven's own JVM to the first-tier compiler halved the build's processor time (163 and 170 s → 87 and 89 s), but did not shorten it, so we left that out.
+
+## On two cores
+At `50e07f08`, all integration classes but three passed on virtual machines of two cores, split over eight of them: 509 tests in 5,798 s altogether. `ArchiveTest`, `PageTest` and `AlertsTest` need
+the archive, Chromium and `promtool`, and passed on two cores of a larger machine. So did `mvn test`, in 3 min 36 s beside other work. No single `mvn verify` has been run on two cores from start to end.
+The three rounds before that one found [four causes of failure](checking-the-tests.md#tests-that-failed-now-and-then), besides messages that had been reworded.
