@@ -121,8 +121,8 @@ final class ChangeDecoder {
         throw record.undecodable(
             Reason.TOO_LARGE, "adds to more large values than the decoder may hold");
       }
-    } catch (UndecodableWalException doubt) {
-      transaction.addDoubt(record.xid(), doubt);
+    } catch (UndecodableWalException undecodable) {
+      transaction.markUndecodable(record.xid(), undecodable);
     }
   }
 
@@ -231,7 +231,7 @@ final class ChangeDecoder {
     if (record.database() == layouts.database() && layouts.table(record.file()) != null) {
       OpenTransaction transaction = transactions.findOrBegin(record.xid());
       if (!transaction.isUndecodable() && !transaction.confirmSpeculativeInsert()) {
-        transaction.addDoubt(record.xid(), record.unsupported("confirms an unknown insert"));
+        transaction.markUndecodable(record.xid(), record.unsupported("confirms an unknown insert"));
       }
     }
   }
@@ -273,8 +273,8 @@ final class ChangeDecoder {
     }
     try {
       transaction.add(new Change(record.xid(), null, printMessage(record)));
-    } catch (UndecodableWalException doubt) {
-      transaction.addDoubt(record.xid(), doubt);
+    } catch (UndecodableWalException undecodable) {
+      transaction.markUndecodable(record.xid(), undecodable);
     }
   }
 

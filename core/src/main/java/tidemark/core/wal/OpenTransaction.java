@@ -49,7 +49,7 @@ final class OpenTransaction {
   private long incompleteBytes;
 
   /** A row that cannot be decoded matters only if it commits, so the doubt is kept until then. */
-  private UndecodableWalException doubt;
+  private UndecodableWalException undecodable;
 
   private int undecodableXid;
 
@@ -160,13 +160,13 @@ final class OpenTransaction {
 
   /** While this holds, further changes need not be decoded: they share the doubt's fate. */
   boolean isUndecodable() {
-    return doubt != null;
+    return undecodable != null;
   }
 
   /** The transaction cannot be delivered, unless {@code subXid} is rolled back. */
-  void addDoubt(int subXid, UndecodableWalException reason) {
-    if (doubt == null || subXid - undecodableXid < 0) {
-      doubt = reason;
+  void markUndecodable(int subXid, UndecodableWalException reason) {
+    if (undecodable == null || subXid - undecodableXid < 0) {
+      undecodable = reason;
       undecodableXid = subXid;
     }
     clearToast();
@@ -174,9 +174,9 @@ final class OpenTransaction {
   }
 
   /** Why this commit cannot be delivered, if it cannot. */
-  Optional<UndecodableWalException> doubtAt(TransactionEnd commit) {
-    if (doubt != null || subXids.isEmpty()) {
-      return Optional.ofNullable(doubt);
+  Optional<UndecodableWalException> failureAt(TransactionEnd commit) {
+    if (undecodable != null || subXids.isEmpty()) {
+      return Optional.ofNullable(undecodable);
     }
     int[] committed = IntStream.of(commit.subXids()).sorted().toArray();
     return subXids.stream().allMatch(subXid -> Arrays.binarySearch(committed, subXid) >= 0)
@@ -202,7 +202,7 @@ final class OpenTransaction {
       clearToast();
     }
     if (undecodableXid - subXid >= 0) {
-      doubt = null;
+      undecodable = null;
     }
     if (!isStreamed() || highestStreamedXid - subXid < 0) {
       return false;

@@ -49,7 +49,8 @@ final class OpenTransactions {
       requireRoom(topLevel.size(), MAX_TRANSACTIONS, "transactions");
       transaction = new OpenTransaction(xid, memory);
       if (isPast.test(xid)) {
-        transaction.addDoubt(xid, notDecoded); // Saves decoding rows that nobody will receive.
+        transaction.markUndecodable(
+            xid, notDecoded); // Saves decoding rows that nobody will receive.
       }
       topLevel.put(xid, transaction);
     }

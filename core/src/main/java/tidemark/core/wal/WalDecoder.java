@@ -61,7 +61,7 @@ public final class WalDecoder {
   private Lsn layoutsHoldSince = Lsn.MAX;
 
   /** Why decoding has stopped, or null. */
-  private UndecodableWalException doubt;
+  private UndecodableWalException undecodable;
 
   /** The commit at which decoding waits for new layouts, or null. */
   private LayoutChange awaitedChange;
@@ -145,8 +145,8 @@ public final class WalDecoder {
    * @throws UndecodableWalException at a doubt, and at every later call
    */
   public byte[] poll() {
-    if (doubt != null) {
-      throw doubt;
+    if (undecodable != null) {
+      throw undecodable;
     }
     try {
       while (withheld != null || output.isEmpty()) {
@@ -165,7 +165,7 @@ public final class WalDecoder {
         decode(reader.record());
       }
     } catch (UndecodableWalException e) {
-      doubt = e;
+      undecodable = e;
       throw e;
     }
     return output.poll();
@@ -216,14 +216,14 @@ public final class WalDecoder {
     OpenTransaction author = transactions.findOrBegin(change.commit().xid());
     if (!newLayouts.server().equals(layouts.layouts().server())
         || (isDelivered(change.commit()) && !author.writes().isPublishedAlikeIn(next))) {
-      throw doubt;
+      throw undecodable;
     }
     for (OpenTransaction open : transactions.all()) {
       // Locks keep writers away from a table that is altered, but not from types or publications.
       WriteSet writes = open.writes();
       if ((change.anyTable() && writes.hasTables())
           || (change.publications() && (writes.truncates() || !writes.isPublishedAlikeIn(next)))) {
-        open.addDoubt(open.xid(), openAcrossChange());
+        open.markUndecodable(open.xid(), openAcrossChange());
       }
     }
     if (withheld == null) {
@@ -235,7 +235,7 @@ public final class WalDecoder {
     layoutsHoldSince = Lsn.MAX;
     output.forgetDescriptions();
     finishCommit(author, change.commit());
-    doubt = null;
+    undecodable = null;
     return true;
   }
 
@@ -306,7 +306,7 @@ public final class WalDecoder {
     }
     for (OpenTransaction open : transactions.all()) {
       if (open.writes().hasTables() || open.writes().hasUnpublished()) {
-        open.addDoubt(open.xid(), openAcrossChange());
+        open.markUndecodable(open.xid(), openAcrossChange());
       }
     }
   }
@@ -330,7 +330,7 @@ public final class WalDecoder {
       OpenTransaction owner = transactions.find(subXid);
       if (owner != null && owner != transaction) {
         transaction.catalogs().addAll(owner.catalogs());
-        transaction.addDoubt(
+        transaction.markUndecodable(
             commit.xid(), reader.record().unsupported("commits changes from before the start"));
         discard(owner, commit.lsn());
       }
@@ -338,7 +338,7 @@ public final class WalDecoder {
     startCheck.account(commit.xid());
     if (isDelivered(commit)) {
       startCheck.requireAllAccounted();
-      Optional<UndecodableWalException> reason = transaction.doubtAt(commit);
+      Optional<UndecodableWalException> reason = transaction.failureAt(commit);
       if (reason.isPresent()) {
         throw reason.get();
       }
@@ -375,7 +375,7 @@ public final class WalDecoder {
     }
     for (OpenTransaction open : transactions.all()) {
       if (open != author && change.mayAlter(open.writes())) {
-        open.addDoubt(open.xid(), openAcrossChange());
+        open.markUndecodable(open.xid(), openAcrossChange());
       }
     }
   }

@@ -116,7 +116,7 @@ class WalDecoderFuzzTest {
         from = to;
       }
       return messages;
-    } catch (UndecodableWalException doubt) {
+    } catch (UndecodableWalException undecodable) {
       return messages;
     }
   }

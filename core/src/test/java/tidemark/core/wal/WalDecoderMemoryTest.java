@@ -100,6 +100,6 @@ class WalDecoderMemoryTest {
     assertThatThrownBy(writing::run)
         .isInstanceOfSatisfying(
             UndecodableWalException.class,
-            doubt -> assertThat(doubt.reason()).isEqualTo(Reason.TOO_LARGE));
+            undecodable -> assertThat(undecodable.reason()).isEqualTo(Reason.TOO_LARGE));
   }
 }

@@ -46,7 +46,7 @@ public record Database(String host, int port, String name) {
     properties.setProperty("assumeMinServerVersion", "15");
     properties.setProperty("preferQueryMode", "simple");
     properties.setProperty("options", "-c wal_sender_timeout=0");
-    properties.putAll(PacedSockets.driverSettings(PacedSockets.LEAST_WINDOW_BYTES));
+    properties.putAll(PacedSockets.driverSettings(PacedSockets.MIN_WINDOW_BYTES));
     return connect(properties);
   }
 

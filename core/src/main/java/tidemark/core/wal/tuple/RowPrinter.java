@@ -57,9 +57,9 @@ public final class RowPrinter {
       decompressor.startRow();
       out.int16(printColumns(table.columns(), tuple, toast, mayBeUnchanged));
       text.appendTo(out);
-    } catch (UndecodableWalException doubt) {
+    } catch (UndecodableWalException undecodable) {
       throw new UndecodableWalException(
-          doubt.reason(), "in table " + table.qualifiedName() + ", " + doubt.detail());
+          undecodable.reason(), "in table " + table.qualifiedName() + ", " + undecodable.detail());
     } finally {
       text.clear();
     }

@@ -187,9 +187,9 @@ class RowPrinterTest {
     try {
       printer.printOld(table, wal, 19, row.length, out);
       return new String(out.toArray(), ISO_8859_1);
-    } catch (UndecodableWalException doubt) {
+    } catch (UndecodableWalException undecodable) {
       assertThat(out.size()).isZero();
-      return doubt.reason() + " " + doubt.detail();
+      return undecodable.reason() + " " + undecodable.detail();
     }
   }
 
@@ -204,8 +204,8 @@ class RowPrinterTest {
       byte[] row = rows[rows.length - 1];
       printer.printInserted(table(TEXT), row, 0, row.length, toast, out);
       return new String(out.toArray(), ISO_8859_1);
-    } catch (UndecodableWalException doubt) {
-      return doubt.reason() + " " + doubt.detail();
+    } catch (UndecodableWalException undecodable) {
+      return undecodable.reason() + " " + undecodable.detail();
     }
   }
 

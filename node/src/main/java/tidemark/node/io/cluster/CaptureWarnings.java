@@ -25,16 +25,17 @@ public final class CaptureWarnings {
    * @param decoding which decoder is at work; the next leader reads it for a failed audit
    * @param layouts for the next leader's physical decoder; null if there is none
    */
-  public record Page(
+  public record Messages(
       String obstacle,
       String warning,
       String resync,
       SyncProgress copying,
       DecoderStatus decoding,
       LayoutDigest layouts) {
-    public static final Page BLANK = new Page("", "", "", null, DecoderStatus.NOT_ENABLED, null);
+    public static final Messages BLANK =
+        new Messages("", "", "", null, DecoderStatus.NOT_ENABLED, null);
 
-    public Page {
+    public Messages {
       decoding = decoding == null ? DecoderStatus.NOT_ENABLED : decoding;
     }
 
@@ -54,23 +55,24 @@ public final class CaptureWarnings {
     }
   }
 
-  private final AtomicReference<Page> page = new AtomicReference<>(Page.BLANK);
+  private final AtomicReference<Messages> page = new AtomicReference<>(Messages.BLANK);
   private final Signal changed = new Signal();
 
-  public static Page read(ZooKeeperSession zooKeeper) throws Exception {
-    return zooKeeper.read(PATH, Page.class).orElse(Page.BLANK);
+  public static Messages read(ZooKeeperSession zooKeeper) throws Exception {
+    return zooKeeper.read(PATH, Messages.class).orElse(Messages.BLANK);
   }
 
   public void obstacle(String text) {
     page.updateAndGet(
-        now -> new Page(text, now.warning(), now.resync(), null, now.decoding(), now.layouts()));
+        now ->
+            new Messages(text, now.warning(), now.resync(), null, now.decoding(), now.layouts()));
     changed.raise();
   }
 
   public void copying(SyncProgress progress) {
     page.updateAndGet(
         now ->
-            new Page(
+            new Messages(
                 progress.toString(),
                 now.warning(),
                 now.resync(),
@@ -90,7 +92,7 @@ public final class CaptureWarnings {
   public void warning(String text) {
     page.updateAndGet(
         now ->
-            new Page(
+            new Messages(
                 now.obstacle(), text, now.resync(), now.copying(), now.decoding(), now.layouts()));
     changed.raise();
   }
@@ -98,7 +100,7 @@ public final class CaptureWarnings {
   public void resync(String text) {
     page.updateAndGet(
         now ->
-            new Page(
+            new Messages(
                 now.obstacle(), now.warning(), text, now.copying(), now.decoding(), now.layouts()));
     changed.raise();
   }
@@ -106,7 +108,7 @@ public final class CaptureWarnings {
   public void decoding(DecoderStatus status, Optional<LayoutDigest> layouts) {
     page.updateAndGet(
         now ->
-            new Page(
+            new Messages(
                 now.obstacle(),
                 now.warning(),
                 now.resync(),
@@ -117,8 +119,8 @@ public final class CaptureWarnings {
   }
 
   public void keepWriting(ZooKeeperSession zooKeeper) throws Exception {
-    for (Optional<Page> written = Optional.empty(); ; changed.await(Long.MAX_VALUE / 2)) {
-      Page now = page.get();
+    for (Optional<Messages> written = Optional.empty(); ; changed.await(Long.MAX_VALUE / 2)) {
+      Messages now = page.get();
       if (!written.equals(Optional.of(now))) {
         zooKeeper.write(PATH, now);
         written = Optional.of(now);

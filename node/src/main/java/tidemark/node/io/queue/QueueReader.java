@@ -114,7 +114,7 @@ public final class QueueReader {
   private ProblemException trimmed(long frame) {
     return new ProblemException(
         "the replica needs frames of channel %d that have been trimmed".formatted(queue),
-        "The replica is at frame %d, but had confirmed later frames, so it has been restored from an old backup."
+        "The replica is at frame %d. Either it was given up after making no progress, or it has been restored from an old backup."
             .formatted(frame),
         "Nothing to do: Tidemark rebuilds the replica automatically.");
   }

@@ -29,7 +29,7 @@ import tidemark.node.base.postgres.AbortableSockets;
  */
 public final class PacedSockets extends AbortableSockets {
   /** Enough when both ends are on one machine. */
-  public static final int LEAST_WINDOW_BYTES = 12 << 10;
+  public static final int MIN_WINDOW_BYTES = 12 << 10;
 
   private static final String WINDOW_PROPERTY = "pacedWindowBytes";
 
@@ -42,7 +42,7 @@ public final class PacedSockets extends AbortableSockets {
   /** The reader stays behind for somewhat longer than a busy walsender takes to fill the window. */
   private static final long FILLED_BYTES_PER_MICRO = 13;
 
-  private static final long LEAST_BEHIND_MICROS = 7000;
+  private static final long MIN_BEHIND_MICROS = 7000;
 
   private static final long STEP_MICROS = 1000;
 
@@ -94,7 +94,7 @@ public final class PacedSockets extends AbortableSockets {
                 && allowsReceiveBuffer(windowBytes)
                 && SegmentLimit.set(this, SEGMENT_BYTES);
         if (paced) {
-          setReceiveBufferSize(Math.max(windowBytes, LEAST_WINDOW_BYTES));
+          setReceiveBufferSize(Math.max(windowBytes, MIN_WINDOW_BYTES));
         }
         super.connect(address, timeout);
       }
@@ -109,7 +109,7 @@ public final class PacedSockets extends AbortableSockets {
   }
 
   static long behindMicros(int windowBytes) {
-    return Math.max(LEAST_BEHIND_MICROS, windowBytes / FILLED_BYTES_PER_MICRO);
+    return Math.max(MIN_BEHIND_MICROS, windowBytes / FILLED_BYTES_PER_MICRO);
   }
 
   /**

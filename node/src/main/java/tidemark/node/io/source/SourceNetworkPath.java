@@ -64,7 +64,7 @@ final class SourceNetworkPath {
 
   SourceNetworkPath(Measurement first) {
     boolean near = first.roundTripMicros() <= LONGEST_ROUND_TRIP_MICROS;
-    windowBytes = near ? (int) Math.max(PacedSockets.LEAST_WINDOW_BYTES, windowFor(first)) : 0;
+    windowBytes = near ? (int) Math.max(PacedSockets.MIN_WINDOW_BYTES, windowFor(first)) : 0;
     clockOffsetMicros = near ? first.clockOffsetMicros() : 0;
   }
 

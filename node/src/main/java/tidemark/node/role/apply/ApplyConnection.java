@@ -230,7 +230,7 @@ final class ApplyConnection {
               ? ChannelProblem.Kind.SCHEMA_CHANGE
               : ChannelProblem.Kind.OTHER;
       channel.setProblem(kind, Retry.reason(cause));
-      channel.restUntilNanos =
+      channel.backOffUntilNanos =
           System.nanoTime() + (channel.consecutiveFailures > 1 ? FAILURE_REST_NANOS : 0);
       warn(channel, " cannot go on: ", kind, Retry.reason(cause));
     }

@@ -57,7 +57,7 @@ final class AssignedChannel {
   /** How many of its batches in a row have failed. */
   int consecutiveFailures;
 
-  long restUntilNanos = System.nanoTime();
+  long backOffUntilNanos = System.nanoTime();
   private int backoffs;
   private Optional<Claim> claim = Optional.empty();
 
@@ -117,12 +117,12 @@ final class AssignedChannel {
   void awaitOthers() {
     backoffs++;
     if (worker().isAtBarrier()) {
-      restUntilNanos =
+      backOffUntilNanos =
           System.nanoTime()
               + Math.min(1 + backoffs / 8, LONGEST_BARRIER_REST) * HANDOVER_BACKOFF_NANOS;
       return;
     }
-    restUntilNanos = System.nanoTime() + HANDOVER_BACKOFF_NANOS;
+    backOffUntilNanos = System.nanoTime() + HANDOVER_BACKOFF_NANOS;
     if (backoffs >= LONG_WAIT_BACKOFFS) {
       setProblem(
           ChannelProblem.Kind.AWAITS_HANDOVER,

@@ -244,7 +244,7 @@ final class ChannelScheduler {
   /** Channels that wait for locks get half of the connections at most. */
   private boolean isReady(AssignedChannel channel, long now) {
     return !channel.onConnection
-        && now - channel.restUntilNanos >= 0
+        && now - channel.backOffUntilNanos >= 0
         && (channel.consecutiveFailures <= 1
             || longLockWaits < Math.max(1, placement.connections() / 2))
         && channel.hasWork();
@@ -253,8 +253,8 @@ final class ChannelScheduler {
   private long untilBackoffEnds(long now) {
     long shortest = Long.MAX_VALUE;
     for (AssignedChannel channel : channels) {
-      if (!channel.onConnection && channel.restUntilNanos - now > 0) {
-        shortest = Math.min(shortest, channel.restUntilNanos - now);
+      if (!channel.onConnection && channel.backOffUntilNanos - now > 0) {
+        shortest = Math.min(shortest, channel.backOffUntilNanos - now);
       }
     }
     return shortest;

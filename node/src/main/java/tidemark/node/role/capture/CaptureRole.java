@@ -100,7 +100,7 @@ public final class CaptureRole {
     if (config.decoding() != Decoding.PHYSICAL || !(config.source() instanceof DatabaseUri)) {
       return Optional.empty();
     }
-    CaptureWarnings.Page earlier = CaptureWarnings.read(zooKeeper);
+    CaptureWarnings.Messages earlier = CaptureWarnings.read(zooKeeper);
     return Optional.of(
         new PhysicalDecoding(
             earlier.decoding(), Optional.ofNullable(earlier.layouts()), warnings::decoding));

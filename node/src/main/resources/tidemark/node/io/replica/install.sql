@@ -3,10 +3,12 @@ CREATE SCHEMA tidemark_data;
 COMMENT ON SCHEMA tidemark_data IS 'Tidemark''s storage. Its tables hold unpublished rows: read the views instead.';
 
 -- One row. "setup" stays null until the initial sync is complete; "attempt" fences earlier attempts at it.
-CREATE TABLE tidemark_data.setup (id text NOT NULL, attempt int NOT NULL, place text, queues int8, setup text, format int NOT NULL DEFAULT {format});
+CREATE TABLE tidemark_data.setup (
+  id text NOT NULL, attempt int NOT NULL, place text, queues int8, setup text, format int NOT NULL DEFAULT {format});
 
 -- One row, for "resync --all" (see FullResyncRequest).
-CREATE TABLE tidemark_data.full_resync AS SELECT false AS requested, 0::int8 AS floor, NULL::text AS previous, 0::int8 AS previous_queues;
+CREATE TABLE tidemark_data.full_resync AS
+  SELECT false AS requested, 0::int8 AS floor, NULL::text AS previous, 0::int8 AS previous_queues;
 
 -- During a sync: the types that have been created and are not yet in its catalog (see TypeBuilder).
 CREATE TABLE tidemark_data.uncatalogued_type (name text NOT NULL);
@@ -25,10 +27,10 @@ FROM tidemark_data.shard;
 -- One row, once the initial sync is complete: the consistent LSN. Updating it makes whole transactions visible on all
 -- channels at once. If the site "waits" for closed tables, all channels may be durably applied beyond it, up to
 -- "durable_lsn".
-CREATE TABLE tidemark.consistent (lsn int8 NOT NULL, micros int8 NOT NULL, writer xid8 NOT NULL DEFAULT pg_current_xact_id(),
+CREATE TABLE tidemark.consistent (
+  lsn int8 NOT NULL, micros int8 NOT NULL, writer xid8 NOT NULL DEFAULT pg_current_xact_id(),
   durable_lsn int8 NOT NULL DEFAULT 0, durable_micros int8 NOT NULL DEFAULT 0, waits bool NOT NULL DEFAULT false,
-  gate_term int4 NOT NULL DEFAULT 0)
-  WITH (vacuum_truncate = off);
+  gate_term int4 NOT NULL DEFAULT 0) WITH (vacuum_truncate = off);
 CREATE INDEX ON tidemark.consistent (writer);
 
 -- An old snapshot keeps hundreds of versions of that row for each second of its life. The index on "writer", the id of
@@ -38,7 +40,8 @@ DECLARE
   seen int8;
 BEGIN
   SELECT lsn INTO seen FROM tidemark.consistent
-  WHERE writer OPERATOR(pg_catalog.<) pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot()) ORDER BY writer DESC LIMIT 1;
+  WHERE writer OPERATOR(pg_catalog.<) pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot()) ORDER BY writer DESC
+  LIMIT 1;
   RETURN seen;
 END $$;
 
@@ -82,7 +85,8 @@ ALTER TABLE tidemark_data.stage ALTER changes SET STORAGE EXTERNAL;
 
 -- Fragments of large values, until their row is written. "name" is derived from the content, so storing a fragment
 -- twice does no harm.
-CREATE TABLE tidemark_data.fragment (name text COLLATE "C" NOT NULL, start int NOT NULL, bytes bytea NOT NULL, _tm_to int8 NOT NULL);
+CREATE TABLE tidemark_data.fragment (
+  name text COLLATE "C" NOT NULL, start int NOT NULL, bytes bytea NOT NULL, _tm_to int8 NOT NULL);
 ALTER TABLE tidemark_data.fragment ALTER bytes SET STORAGE EXTERNAL;
 CREATE INDEX ON tidemark_data.fragment (name, start);
 
@@ -95,8 +99,11 @@ CREATE TABLE tidemark_data.handover (handover int8 PRIMARY KEY, _tm_to int8 NOT 
 CREATE TABLE tidemark_data.inserted (_tm_to int8 NOT NULL, keys bytea NOT NULL) WITH (vacuum_truncate = off);
 ALTER TABLE tidemark_data.inserted ALTER keys SET STORAGE EXTERNAL;
 
--- For promotion: the source's defaults, constraints, views and so on, as read from time to time (see DefinitionReading).
-CREATE TABLE tidemark.definitions (lsn int8 PRIMARY KEY, unchanged_until int8 NOT NULL, seen_micros int8 NOT NULL, body text NOT NULL, missed_ddl int8 NOT NULL);
+-- For promotion: the source's defaults, constraints, views and so on, as read from time to time (see
+-- DefinitionReading).
+CREATE TABLE tidemark.definitions (
+  lsn int8 PRIMARY KEY, unchanged_until int8 NOT NULL, seen_micros int8 NOT NULL, body text NOT NULL,
+  missed_ddl int8 NOT NULL);
 
 -- Also for promotion: the values of the source's sequences when its WAL had reached "lsn". At most one row.
 CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int8 NOT NULL, body text NOT NULL);
@@ -111,11 +118,14 @@ CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int
 -- the tables that have been changed so far.
 CREATE TABLE tidemark_data.catalog (
   number int8 PRIMARY KEY, lsn int8 NOT NULL, catalog text NOT NULL,
-  revert text NOT NULL DEFAULT '', renewed int4[] NOT NULL DEFAULT '{}', touched int4[] NOT NULL DEFAULT '{}', shown bool NOT NULL DEFAULT true,
-  source text NOT NULL DEFAULT '', schema_change text NOT NULL DEFAULT '', stamp int8 NOT NULL DEFAULT 0, advanced int NOT NULL DEFAULT 0);
+  revert text NOT NULL DEFAULT '', renewed int4[] NOT NULL DEFAULT '{}', touched int4[] NOT NULL DEFAULT '{}',
+  shown bool NOT NULL DEFAULT true,
+  source text NOT NULL DEFAULT '', schema_change text NOT NULL DEFAULT '', stamp int8 NOT NULL DEFAULT 0,
+  advanced int NOT NULL DEFAULT 0);
 CREATE INDEX ON tidemark_data.catalog (number) WHERE NOT shown;
 
--- Has a row while a site that waits for closed tables leaves views on the storage of an earlier catalog (see ViewDeferral).
+-- Has a row while a site that waits for closed tables leaves views on the storage of an earlier catalog (see
+-- ViewDeferral).
 CREATE TABLE tidemark_data.view_deferral (pending bool PRIMARY KEY);
 
 -- The last barrier at which each channel has arrived, and how many consecutive barriers begin there (see
@@ -152,19 +162,24 @@ SELECT channel,
        '0/0'::pg_lsn + greatest(resolved_lsn, applied_lsn, lsn, durable_lsn) AS resolved_lsn
 FROM tidemark_data.channel, tidemark.consistent;
 
-CREATE FUNCTION tidemark_data.advance(progress text[], applied_before int8[], lock_wait text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.advance(progress text[], applied_before int8[], lock_wait text) RETURNS void
+  LANGUAGE plpgsql AS $$
 DECLARE
   done int8;
 BEGIN
   lock_wait := set_config('lock_timeout', lock_wait, true);
   UPDATE tidemark_data.channel c
-  SET (commits, applied_lsn, applied_micros, ordinal, resolved_lsn, resolved_micros,
+    SET
+      (commits, applied_lsn, applied_micros, ordinal, resolved_lsn, resolved_micros,
        frames, bytes, watermark_lsn, watermark_micros, item, passed, attempt)
-    = (n.commits, n.applied_lsn, n.applied_micros, n.ordinal, n.resolved_lsn, n.resolved_micros,
-       n.frames, n.bytes, n.watermark_lsn, n.watermark_micros, n.item, n.passed, n.attempt)
+        = (
+          n.commits, n.applied_lsn, n.applied_micros, n.ordinal, n.resolved_lsn, n.resolved_micros,
+          n.frames, n.bytes, n.watermark_lsn, n.watermark_micros, n.item, n.passed, n.attempt)
   FROM unnest(progress::tidemark_data.channel[]) WITH ORDINALITY n,
-       LATERAL (SELECT ctid AS tid FROM tidemark_data.channel
-                WHERE channel = n.channel AND applied_lsn = applied_before[n.ordinality] AND commits = n.commits - 1 LIMIT 1) stored
+    LATERAL (
+      SELECT ctid AS tid FROM tidemark_data.channel
+      WHERE channel = n.channel AND applied_lsn = applied_before[n.ordinality] AND commits = n.commits - 1
+      LIMIT 1) stored
   -- IS TRUE hides "commits" from the key's index, all of which the planner would read for it when it expects few rows.
   WHERE c.ctid = stored.tid AND (c.epoch = n.epoch AND c.commits = n.commits - 1) IS TRUE;
   GET DIAGNOSTICS done = ROW_COUNT;
@@ -186,13 +201,15 @@ BEGIN
   END IF;
   EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE NOWAIT', undo);
   IF current_setting('server_version_num')::int >= 180000 THEN
-    PERFORM pg_restore_relation_stats('schemaname', 'tidemark_data'::text, 'relname', seen.relname, 'reltuples', seen.relpages::real);
+    PERFORM pg_restore_relation_stats(
+      'schemaname', 'tidemark_data'::text, 'relname', seen.relname, 'reltuples', seen.relpages::real);
   ELSIF has_table_privilege('pg_class', 'UPDATE') THEN
     UPDATE pg_class SET reltuples = relpages WHERE oid = undo;
   END IF;
 END $$;
 
-CREATE FUNCTION tidemark_data.refuse(name text, relation int4) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+CREATE FUNCTION tidemark_data.refuse(name text, relation int4) RETURNS boolean
+  LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   PERFORM tidemark.not_quarantined(name, ARRAY[relation]);
   RAISE 'a shard cannot serve this snapshot' USING ERRCODE = '40001',
@@ -217,8 +234,11 @@ END $$;
 -- A large value, as it is written between the quotes of a row literal.
 CREATE FUNCTION tidemark_data.large_value(wanted text, length int) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-  whole bytea := (SELECT string_agg(bytes, '') FROM (
-    SELECT DISTINCT ON (start) bytes FROM tidemark_data.fragment WHERE name = wanted COLLATE "C" ORDER BY start) each_once);
+  whole bytea := (
+    SELECT string_agg(bytes, '')
+    FROM (
+      SELECT DISTINCT ON (start) bytes FROM tidemark_data.fragment WHERE name = wanted COLLATE "C"
+      ORDER BY start) each_once);
 BEGIN
   IF octet_length(whole) IS DISTINCT FROM length THEN
     RAISE 'a large value has % of its % bytes', coalesce(octet_length(whole), 0), length USING ERRCODE = 'TM002';
@@ -249,7 +269,8 @@ END $$;
 
 -- Encodes a value for the handover table. A small value becomes "=" followed by the value. A large one is stored as
 -- fragments, and becomes "@length name".
-CREATE FUNCTION tidemark_data.handover_value(value text, name text, until int8) RETURNS text LANGUAGE plpgsql STRICT AS $$
+CREATE FUNCTION tidemark_data.handover_value(value text, name text, until int8) RETURNS text
+  LANGUAGE plpgsql STRICT AS $$
 DECLARE
   whole bytea;
 BEGIN
@@ -257,8 +278,8 @@ BEGIN
     RETURN '=' || value;
   END IF;
   whole := convert_to(value, 'UTF8');
-  INSERT INTO tidemark_data.fragment
-  SELECT name, start, substr(whole, start + 1, 262144), until FROM generate_series(0, octet_length(whole) - 1, 262144) start;
+  INSERT INTO tidemark_data.fragment SELECT name, start, substr(whole, start + 1, 262144), until
+  FROM generate_series(0, octet_length(whole) - 1, 262144) start;
   RETURN format('@%s %s', octet_length(whole), name);
 END $$;
 
@@ -288,4 +309,5 @@ END $$;
 {status}
 GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress TO PUBLIC;
-GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.lsn, tidemark.floor, tidemark.is_long_transaction, tidemark.refuse_newer_plan, tidemark.consistent_lsn TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.lsn, tidemark.floor, tidemark.is_long_transaction,
+  tidemark.refuse_newer_plan, tidemark.consistent_lsn TO PUBLIC;

@@ -47,7 +47,7 @@ class SourceNetworkPathTest {
     assertThat(new SourceNetworkPath(new Measurement(10_000, 0)).driverSettings())
         .isEqualTo(PacedSockets.driverSettings(500_000));
     assertThat(PacedSockets.behindMicros(500_000)).isBetween(30_000L, 50_000L);
-    assertThat(PacedSockets.allowsReceiveBuffer(PacedSockets.LEAST_WINDOW_BYTES)).isTrue();
+    assertThat(PacedSockets.allowsReceiveBuffer(PacedSockets.MIN_WINDOW_BYTES)).isTrue();
     assertThat(PacedSockets.allowsReceiveBuffer(Integer.MAX_VALUE)).isFalse();
   }
 

@@ -67,7 +67,7 @@ final class Compaction {
   private final Session session;
   private final Limits blockingLimits;
   private final Map<String, Long> scansAtLastLook = new HashMap<>();
-  private final Map<String, Long> restUntilNanos = new HashMap<>();
+  private final Map<String, Long> backOffUntilNanos = new HashMap<>();
   private Duration pauseAfterFailure = Duration.ofMinutes(1);
 
   /**
@@ -122,11 +122,11 @@ final class Compaction {
 
   private boolean isBackingOff(String table) {
     long now = System.nanoTime();
-    return now - caughtUpNanos < 0 || now - restUntilNanos.getOrDefault(table, now) < 0;
+    return now - caughtUpNanos < 0 || now - backOffUntilNanos.getOrDefault(table, now) < 0;
   }
 
   private void pauseCompacting(String table, Duration pause) {
-    restUntilNanos.put(table, System.nanoTime() + pause.toNanos());
+    backOffUntilNanos.put(table, System.nanoTime() + pause.toNanos());
   }
 
   private void compactBlocking(String table, String statement)

@@ -38,7 +38,7 @@ public final class SourceObjects {
   private static final int POOLED_PUBLICATIONS = 32;
 
   /** A table that stays locked for so many tries at the first start is closed until it is free. */
-  private static final int PUBLISHING_ROUNDS = 5;
+  private static final int PUBLISHING_ATTEMPTS = 5;
 
   /** Those of {@code install.sql} whose bodies are files of their own. */
   private static final List<String> FUNCTIONS =
@@ -107,7 +107,7 @@ public final class SourceObjects {
   private static void publishAll(Session session, String name) throws SQLException {
     List<Integer> tables = new SourceCatalog(name).publishable(session);
     session.execute("SET synchronous_commit = off");
-    for (int round = 0; round < PUBLISHING_ROUNDS && !tables.isEmpty(); round++) {
+    for (int round = 0; round < PUBLISHING_ATTEMPTS && !tables.isEmpty(); round++) {
       List<Integer> locked = new ArrayList<>();
       for (int table : tables) {
         try {

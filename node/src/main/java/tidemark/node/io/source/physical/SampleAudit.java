@@ -19,8 +19,8 @@ import tidemark.node.io.source.objects.SourceObjects;
  * restart_lsn} has passed it, since the source would have to decode all of that too.
  */
 final class SampleAudit {
-  private static final int MOST_MESSAGES = 20_000;
-  private static final long MOST_BYTES = 4 << 20;
+  private static final int MAX_MESSAGES = 20_000;
+  private static final long MAX_BYTES = 4 << 20;
 
   /** A sample ends this long after its first transaction, unless it is full before. */
   private static final long RECORDING_NANOS = Duration.ofMillis(500).toNanos();
@@ -90,7 +90,7 @@ final class SampleAudit {
       return;
     }
     bytes += message.length;
-    if (PgOutput.tagOf(message) == 'S' || ++messages > MOST_MESSAGES || bytes > MOST_BYTES) {
+    if (PgOutput.tagOf(message) == 'S' || ++messages > MAX_MESSAGES || bytes > MAX_BYTES) {
       endSample();
     } else {
       recording.add(message);
@@ -140,7 +140,7 @@ final class SampleAudit {
       throws SQLException {
     long began = System.nanoTime();
     AuditSample expected = new AuditSample(sample.after());
-    int limit = 2 * MOST_MESSAGES; // If the source has more, the sample cannot be right anyway.
+    int limit = 2 * MAX_MESSAGES; // If the source has more, the sample cannot be right anyway.
     session
         .list(
             PEEK,

@@ -50,7 +50,7 @@ public final class UpstreamPoller {
   private final NodeConfig self;
   private final long begunNanos = System.nanoTime();
   private volatile String replicator = "";
-  private volatile CaptureWarnings.Page notes = CaptureWarnings.Page.BLANK;
+  private volatile CaptureWarnings.Messages notes = CaptureWarnings.Messages.BLANK;
   private volatile Optional<SourceReading> sourceReading = Optional.empty();
   private volatile Optional<Exception> refusal = Optional.empty();
   private volatile Catalog captured = Catalog.EMPTY;
@@ -126,7 +126,7 @@ public final class UpstreamPoller {
     }
   }
 
-  CaptureWarnings.Page notes() {
+  CaptureWarnings.Messages notes() {
     return notes;
   }
 
@@ -142,7 +142,9 @@ public final class UpstreamPoller {
   Optional<String> sourceSilence() {
     return sourceReading
         .filter(
-            last -> isStale(last.askedNanos()) && refusal.map(UpstreamPoller::isAway).orElse(true))
+            last ->
+                isStale(last.askedNanos())
+                    && refusal.map(UpstreamPoller::isUnavailable).orElse(true))
         .map(last -> "the source has not answered for " + since(last.askedNanos()));
   }
 
@@ -205,7 +207,7 @@ public final class UpstreamPoller {
 
   /** The status until there are queues. */
   public Status preparing() {
-    CaptureWarnings.Page now = notes;
+    CaptureWarnings.Messages now = notes;
     Status.Wait wait =
         Status.Wait.of(
             now.copying() == null ? Status.Cause.CAPTURE : Status.Cause.SYNC,
@@ -217,7 +219,7 @@ public final class UpstreamPoller {
         nodes(List.of(), Optional.empty()));
   }
 
-  private static boolean isAway(Exception refusal) {
+  private static boolean isUnavailable(Exception refusal) {
     return !(refusal instanceof SQLException answer) || Database.isUnavailable(answer);
   }
 

@@ -25,7 +25,7 @@ record UpstreamState(
     List<ClusterSnapshot.CaptureReport> reports,
     Optional<ClusterSnapshot.CaptureReport> heard,
     Optional<Capture.Throttle> throttle,
-    CaptureWarnings.Page notes,
+    CaptureWarnings.Messages notes,
     Optional<UpstreamPoller.SourceReading> sourceReading,
     Optional<String> sourceSilence) {
   private static final long OVERDUE_NANOS = Duration.ofMillis(800).toNanos();

@@ -90,7 +90,8 @@ BEGIN
 EXCEPTION WHEN OTHERS THEN
   IF $3 THEN
     RAISE;
-  ELSIF t.published AND NOT t.identified OR NOT fresh AND NOT $2 AND (SQLSTATE <> '55P03' OR $1 IN ({exclusive_locks})) THEN
+  ELSIF t.published AND NOT t.identified
+    OR NOT fresh AND NOT $2 AND (SQLSTATE <> '55P03' OR $1 IN ({exclusive_locks})) THEN
     PERFORM {name}.unpublish($1);
   END IF;
 END
