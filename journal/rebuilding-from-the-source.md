@@ -65,3 +65,16 @@ Tidemark's replica looks the same, and so does a cluster that was started on the
 So capture stops, and tells the operator to restore the directories or to run `destroy`.
 
 The options were reasoned about, not measured.
+
+## A peer whose schema keeps changing
+A build from a peer locks the peer's tables, since a snapshot hides no DDL. The fault test found that it never ended if it took longer than the gap
+between two schema changes: 139 tables, a DDL statement about every second, and a build of 10 s. Each change waited 5 s, terminated the build, and the build began again at once.
+After four minutes the copy was still empty, and the live site two minutes behind.
+
+| Option | Verdict |
+|---|---|
+| Let the schema change wait for the build | The site stands still for as long as the build takes, which can be hours |
+| Close the changed table on the new copy only | Reopening it is a resync, which closes it on every copy; and the build would need a lock for each table that it can give up alone |
+| **Release the peer once the rows are read; after giving way twice, build from the source** | Chosen. That way already copes with DDL. It costs the source one read of the shard, and the site two waits of `apply.evict-after` |
+
+The tables are still created while the peer is locked. Creating them first would shorten the window, but not remove it.

@@ -25,8 +25,17 @@ final class CopyBuilder {
 
   private static final long CAPTURE_STALLED_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /**
+   * A peer's snapshot does not survive a schema change, and holds it up first. After giving way
+   * this often, the copy is built from the source, where a table that changes meanwhile is merely
+   * resynced.
+   */
+  private static final int MAX_TIMES_GIVEN_WAY = 2;
+
   /** More than heartbeats add to the queues while capture makes no progress. */
   private static final long HEARTBEAT_BYTES = 128 << 10;
+
+  private static final String GAVE_WAY = "the rebuild has given way to a schema change on its peer";
 
   /**
    * How far capture had got at some time. A large transaction advances no watermark, but fills the
@@ -44,6 +53,9 @@ final class CopyBuilder {
 
   /** Whether an action has yet to be answered. */
   private boolean busy;
+
+  /** Since the last rebuild that was finished, or begun from the source. */
+  private int timesGivenWay;
 
   /** When the copy was last looked at, and its consistent LSN then. */
   private long lookedNanos;
@@ -107,7 +119,12 @@ final class CopyBuilder {
     } else if (answer instanceof RebuildEvent.Failed failed) {
       copy.rebuildFailed(failed.reason());
       end(Optional.of(failed.reason()), step);
+    } else if (answer instanceof RebuildEvent.GaveWay) {
+      timesGivenWay++;
+      copy.rebuildFailed(GAVE_WAY);
+      end(Optional.of(GAVE_WAY), step);
     } else {
+      timesGivenWay = 0;
       end(Optional.empty(), step);
     }
   }
@@ -133,7 +150,11 @@ final class CopyBuilder {
       return;
     }
     WatermarkTracker watermarks = cluster.watermarks();
-    Optional<CopyState> peer = plan.get().peer().map(report -> cluster.copy(report.name()));
+    Optional<CopyState> peer =
+        plan.get()
+            .peer()
+            .filter(unused -> !avoidsPeer(step))
+            .map(report -> cluster.copy(report.name()));
     if (peer.isEmpty() && watermarks.gate().equals(TimedLsn.ZERO)) {
       copy.rebuildFailed("capture has not yet said where the queues end");
       return;
@@ -144,6 +165,7 @@ final class CopyBuilder {
       copy.pinRetention(peer.get().consistent(), peer.get().cursors().orElseThrow());
       start(new RebuildAction.FromPeer(copy.name(), peer.get().name()), step);
     } else {
+      timesGivenWay = 0;
       // Keep every frame, so that the offsets which will be chosen remain in the queues, but count
       // none against their cap.
       for (CopyState each : rebuilding) {
@@ -213,6 +235,16 @@ final class CopyBuilder {
         new QueueCursors(
             offsets.stream().map(QueueOffset::frames).toList(),
             offsets.stream().map(QueueOffset::bytes).toList()));
+  }
+
+  /**
+   * A copy that lacks a moved row stays with its peer: from the source, its whole site would be
+   * rebuilt.
+   */
+  private boolean avoidsPeer(Step step) {
+    RecoveryPolicy policy = step.recoveryPolicy(cluster);
+    return timesGivenWay >= MAX_TIMES_GIVEN_WAY
+        && !policy.lack(policy.copy(copy.name())).equals(Optional.of(RecoveryPolicy.Lack.HANDOVER));
   }
 
   private boolean hasPeer(Step step) {

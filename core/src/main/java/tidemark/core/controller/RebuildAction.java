@@ -25,7 +25,7 @@ public sealed interface RebuildAction extends Action {
   /**
    * Take a snapshot of the peer, confirm that this term still lasts, and replace all that the copy
    * holds with the peer's rows, consistent LSN and queue positions. The queues keep what the peer
-   * has yet to apply. Answered by {@link RebuildEvent.Finished}.
+   * has yet to apply. Answered by {@link RebuildEvent.Finished} or {@link RebuildEvent.GaveWay}.
    */
   record FromPeer(String copy, String peer) implements RebuildAction {}
 

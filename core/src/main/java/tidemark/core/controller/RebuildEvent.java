@@ -33,5 +33,8 @@ public sealed interface RebuildEvent extends Event {
 
   record Finished(String copy) implements RebuildEvent {}
 
+  /** A rebuild from a peer was ended because it held up a schema change there. */
+  record GaveWay(String copy) implements RebuildEvent {}
+
   record Failed(String copy, String reason) implements RebuildEvent {}
 }

@@ -216,6 +216,44 @@ class RebuildTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aCopyWhosePeerChangesItsSchemaTooOftenIsBuiltFromTheSource() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (k int PRIMARY KEY, v int); CREATE TABLE scratch (k int PRIMARY KEY)",
+        "INSERT INTO t SELECT k, k FROM generate_series(1, 5000) k");
+    try (Site site = Site.start(new Site.Layout(2, 2, 1, false), Site::smallServer);
+        Replication replication =
+            replicate(
+                source, site, cluster(source.uri(), site).set("apply.evict-after", "\"500ms\""))) {
+      replication.catchUp();
+      awaitFollowing(replication.cluster());
+      Site.Server peer = site.copiesOf(0).get(0);
+      try (Connection onPeer = peer.database().connect();
+          Statement statement = onPeer.createStatement()) {
+        // A build from the peer waits for this lock while it holds the tables, as if they were
+        // large.
+        statement.execute("BEGIN READ WRITE; LOCK tidemark.definitions");
+        lose(List.of(site.copiesOf(0).get(1)));
+        eventually(
+            () -> {
+              source.execute(
+                  "ALTER TABLE scratch ADD c int; ALTER TABLE scratch DROP c",
+                  "UPDATE t SET v = v + 1 WHERE k % 500 = 0");
+              replication.catchUp();
+              assertThat(replication.run().log()).contains("building [main/0/1] from the source");
+            });
+        eventually(
+            () -> assertThat(replication.run().log()).contains("copy main/0/1 is built, as of"));
+      }
+      awaitFollowing(replication.cluster());
+      peer.postgres().stop();
+      replication.catchUp();
+      eventually(replication::assertSame);
+    }
+  }
+
   /** Capture trims twice a second what was durably applied; the status takes longer to start. */
   private static void awaitTrimming(Replication replication, Transfers load) {
     load.awaitProgress();

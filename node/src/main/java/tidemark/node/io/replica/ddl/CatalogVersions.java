@@ -71,6 +71,11 @@ public final class CatalogVersions {
     store = new CatalogStore(session);
   }
 
+  /** Begins a transaction, until whose end the copy makes no schema change. */
+  public void beginHoldingOffChanges() throws SQLException {
+    session.execute("BEGIN READ WRITE; " + EXCLUSIVELY);
+  }
+
   public Entry latest() throws SQLException {
     return latestAfter(-1).orElseThrow();
   }

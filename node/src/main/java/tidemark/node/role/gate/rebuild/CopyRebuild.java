@@ -113,31 +113,49 @@ final class CopyRebuild {
     }
   }
 
-  /** The peer holds the same shard, and goes on applying. The copy gets its cursors too. */
-  void fromPeer(Scope scope, Copy copy, Copy peer, Consumer<SyncProgress> progress)
+  /**
+   * The peer holds the same shard, and goes on applying. The copy gets its cursors too. Returns
+   * false if a schema change on the peer could not wait until the rows were read.
+   */
+  boolean fromPeer(Scope scope, Copy copy, Copy peer, Consumer<SyncProgress> progress)
       throws Exception {
     PeerSnapshot snapshot = new PeerSnapshot(scope, new Replica(config, peer, setup.queues()));
     LOG.info("building copy {} from {}", copy.name(), peer.name());
     Target target = begin(scope, copy);
     CopyLoader loader = new CopyLoader(scope, copy, target.attempt().attempt());
-    Lsn since = snapshot.revision().since();
+    Lsn since = snapshot.catalogVersion().since();
     loader.create(snapshot.catalog(), since, List.of());
     loader.forgetCatalog(); // The peer's come with its rows.
     int connections = InitialSync.connections(config);
+    PeerSnapshot.Attachment attachment;
     try (SyncProgressMeter meter = new SyncProgressMeter("copy " + copy.name(), progress)) {
-      List<Task> loads = new ArrayList<>();
-      for (PeerSnapshot.Piece piece : snapshot.pieces(loader::accepts)) {
-        meter.expect(piece.bytes());
-        loads.add(() -> meter.copied(snapshot.copy(piece, loader), piece.bytes()));
+      try {
+        List<Task> loads = new ArrayList<>();
+        for (PeerSnapshot.Piece piece : snapshot.pieces(loader::accepts)) {
+          meter.expect(piece.bytes());
+          loads.add(() -> meter.copied(snapshot.copy(piece, loader), piece.bytes()));
+        }
+        // In a scope of its own, so that a failure there leaves time to find its cause.
+        meter.copy(scope.own(new Scope()), connections, loads);
+        attachment = snapshot.release();
+      } catch (SQLException | IOException e) {
+        if (!snapshot.wasTerminated()) {
+          throw e;
+        }
+        LOG.warn(
+            "building copy {} has given way to a schema change on {}", copy.name(), peer.name());
+        return false;
       }
-      meter.copy(scope, connections, loads);
       meter.step(scope, "building the indexes", connections, loader.indexTasks());
       loader.quarantineReduced(since);
       loader.quarantineRejected(since);
       meter.step(scope, "analyzing", connections, loader.analyzeTasks());
     }
-    snapshot.attach(target.installation(), target.attempt());
+    target
+        .installation()
+        .attach(target.attempt(), attachment.setup(), setup.queues(), attachment.script());
     LOG.info("copy {} is built", copy.name());
+    return true;
   }
 
   /**

@@ -45,52 +45,71 @@ final class PeerSnapshot {
       "SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute"
           + " WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attname !~ '^_tm_dropped_'";
 
+  private static final String SERVER_START = "SELECT pg_postmaster_start_time()::text";
+  private static final int PROBE_TIMEOUT_SECONDS = 2;
+
   /** Some pages of one of the peer's tables. */
   record Piece(String table, String columns, String condition, long bytes) {}
+
+  /**
+   * What marks the target as complete: the peer's setup, and SQL that gives it the peer's
+   * consistent LSN.
+   */
+  record Attachment(String setup, String script) {}
 
   private final Scope scope;
   private final Replica peer;
   private final Session holder;
   private final String exported;
-  private final CatalogVersions.Entry revision;
+  private final String serverStart;
+  private final CatalogVersions.Entry catalogVersion;
   private final List<QuarantinedRelation> quarantined;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
-  PeerSnapshot(Scope scope, Replica peer) throws SQLException, CopyNotBuiltException {
-    this.scope = scope;
+  PeerSnapshot(Scope parent, Replica peer) throws SQLException, CopyNotBuiltException {
     this.peer = peer;
+    scope = parent.own(new Scope());
+    Session guard = peer.open(scope, "peer");
+    new CatalogVersions(guard).beginHoldingOffChanges();
     holder = peer.open(scope, "peer");
     holder.execute(Sql.BEGIN_SNAPSHOT);
     exported = holder.text("SELECT pg_export_snapshot()");
-    revision = new CatalogVersions(holder).latest();
+    serverStart = holder.text(SERVER_START);
+    catalogVersion = new CatalogVersions(holder).latest();
     quarantined = new QuarantineTable(holder).inForce();
     // A snapshot hides no DDL. With these locks, a schema change has to terminate this session
     // before it changes anything.
-    for (Table table : revision.catalog().tables()) {
+    for (Table table : catalogVersion.catalog().tables()) {
       holder.execute("LOCK " + new TableLayout(table).versions() + " IN ACCESS SHARE MODE");
     }
-    if (new CatalogVersions(peer.open(scope, "peer")).latest().number() != revision.number()) {
-      throw new SQLException("the peer copy's schema has just changed", "40001");
-    }
+    guard.execute("ROLLBACK");
   }
 
-  Installation.Stored stored() throws SQLException {
-    return new Installation(holder).stored().orElseThrow();
+  /**
+   * Whether the snapshot's session was ended, as a schema change does, while the peer stayed up.
+   */
+  boolean wasTerminated() {
+    try (Scope probe = new Scope()) {
+      return !holder.connection().isValid(PROBE_TIMEOUT_SECONDS)
+          && peer.open(probe, "peer").text(SERVER_START).equals(serverStart);
+    } catch (SQLException | CopyNotBuiltException e) {
+      return false;
+    }
   }
 
   /** The catalog that the peer's storage has. */
-  CatalogVersions.Entry revision() {
-    return revision;
+  CatalogVersions.Entry catalogVersion() {
+    return catalogVersion;
   }
 
   ReducedCatalog catalog() {
-    return ReducedCatalog.of(revision.source(), revision.catalog(), quarantined);
+    return ReducedCatalog.of(catalogVersion.source(), catalogVersion.catalog(), quarantined);
   }
 
   /** Several threads may copy these at once. */
   List<Piece> pieces(Predicate<Table> wanted) throws SQLException {
     List<String> tables = new ArrayList<>(BOOKKEEPING);
-    for (Table table : revision.catalog().tables()) {
+    for (Table table : catalogVersion.catalog().tables()) {
       if (wanted.test(table)) {
         tables.addAll(List.of(new TableLayout(table).current(), new TableLayout(table).undo()));
       }
@@ -133,22 +152,23 @@ final class PeerSnapshot {
   }
 
   /**
-   * Marks the target as complete. This fails if the peer has been emptied meanwhile, since that
-   * ends the connection which holds the snapshot. What the peer's last schema change set aside is
-   * not copied, so the target has no state from before that change.
+   * Releases the peer, once all pieces are copied. This fails if the peer has been emptied or
+   * altered meanwhile, since that ends the session which holds the snapshot. What the peer's last
+   * schema change set aside is not copied, so the target has no state from before that change.
    */
-  void attach(Installation target, Installation.Stored attempt) throws SQLException {
-    target.attach(
-        attempt,
-        stored().setup().orElseThrow(),
-        peer.queues(),
-        holder.text(
-            "SELECT format('INSERT INTO tidemark.consistent (lsn, micros, durable_lsn, durable_micros)"
-                + " VALUES (%s, %s, %s, %s); UPDATE tidemark_data.shard"
-                + " SET collected = %s; UPDATE tidemark_data.catalog SET shown = true;"
-                + " UPDATE tidemark_data.channel SET epoch = 0', lsn, micros,"
-                + " durable_lsn, durable_micros, greatest(collected, ?))"
-                + " FROM tidemark.consistent, tidemark_data.shard",
-            revision.since().bits()));
+  Attachment release() throws SQLException {
+    Attachment attachment =
+        new Attachment(
+            new Installation(holder).stored().orElseThrow().setup().orElseThrow(),
+            holder.text(
+                "SELECT format('INSERT INTO tidemark.consistent (lsn, micros, durable_lsn, durable_micros)"
+                    + " VALUES (%s, %s, %s, %s); UPDATE tidemark_data.shard"
+                    + " SET collected = %s; UPDATE tidemark_data.catalog SET shown = true;"
+                    + " UPDATE tidemark_data.channel SET epoch = 0', lsn, micros,"
+                    + " durable_lsn, durable_micros, greatest(collected, ?))"
+                    + " FROM tidemark.consistent, tidemark_data.shard",
+                catalogVersion.since().bits()));
+    scope.close();
+    return attachment;
   }
 }

@@ -63,11 +63,11 @@ public final class RebuildRunner {
       rebuild.createPlaceholders(scope, copy);
       return new RebuildEvent.PlaceholdersCreated(copy.name());
     } else if (action instanceof RebuildAction.FromPeer fromPeer) {
-      rebuild.fromPeer(
-          scope,
-          copy,
-          term.config().copy(fromPeer.peer()),
-          progress.track(scope, List.of(copy.name()), "a peer"));
+      Copy peer = term.config().copy(fromPeer.peer());
+      if (!rebuild.fromPeer(
+          scope, copy, peer, progress.track(scope, List.of(copy.name()), "a peer"))) {
+        return new RebuildEvent.GaveWay(copy.name());
+      }
     } else {
       List<String> names = ((RebuildAction.FromSource) action).copies();
       List<Copy> copies = names.stream().map(term.config()::copy).toList();
