@@ -60,6 +60,7 @@ Start here.
 ## Failures
 | Entry | Subject |
 |---|---|
+| [controller](controller.md) | The gate's decisions as one state machine, and when a restarted server may answer |
 | [failover](failover.md) | Replacing a lost gate or capture node without waiting for a ZooKeeper session to expire |
 | [lost-queue-node](lost-queue-node.md) | Losing a bookie without a pause in replication |
 | [old-disks](old-disks.md) | A bookie or ZooKeeper server that restarts with an outdated or empty disk |

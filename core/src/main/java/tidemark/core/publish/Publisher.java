@@ -3,19 +3,14 @@ package tidemark.core.publish;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import tidemark.core.Invariant;
 import tidemark.core.log.TimedLsn;
 
-/**
- * What is known about one replica server, from the time of connecting to it. For a head, read
- * "shard" for "channel".
- */
+/** How far the workers of one copy have come, from the time of connecting to it. */
 public final class Publisher {
   private final ResolvedLsn[] hints;
   private TimedLsn consistent = TimedLsn.ZERO;
-  private Optional<TimedLsn> proof = Optional.empty();
 
   public Publisher(int channels) {
     hints = new ResolvedLsn[channels];
@@ -30,21 +25,13 @@ public final class Publisher {
     hints[channel] = resolved;
   }
 
-  /** Records that a shard has published this LSN. */
-  public void hint(int shard, TimedLsn consistent) {
-    hints[shard] = new ResolvedLsn(consistent, consistent.lsn());
-  }
-
   public TimedLsn hint(int channel) {
     return hints[channel].timedLsn();
   }
 
   /** Whether publishing now should move the consistent LSN, or its time. */
   public boolean isDue() {
-    return wouldAdvance(lowestHint());
-  }
-
-  public boolean wouldAdvance(TimedLsn next) {
+    TimedLsn next = lowestHint();
     return !consistent.covers(next) || next.micros() > consistent.micros();
   }
 
@@ -90,18 +77,5 @@ public final class Publisher {
 
   public TimedLsn consistent() {
     return consistent;
-  }
-
-  /**
-   * Takes a gate that was read after connecting to the server. Everything ever published lies at or
-   * below it, so a server that reaches it has provably lost nothing (rule 7 in ARCHITECTURE.md). If
-   * this is called several times, reaching the lowest is enough.
-   */
-  public void mustReach(TimedLsn gate) {
-    proof = Optional.of(proof.orElse(gate).min(gate));
-  }
-
-  public boolean mayServe() {
-    return proof.map(consistent::covers).orElse(false);
   }
 }

@@ -1,5 +1,5 @@
 /**
- * Decides when transactions become visible to readers, and when a server may answer queries at all.
+ * Decides when transactions become visible to readers.
  *
  * <p>The consistent LSN is the lowest {@link tidemark.core.publish.ResolvedLsn} of all channels.
  * What workers report is only a hint, since a crash of the replica may have lost their commits. So

@@ -10,27 +10,18 @@ class PublisherTest {
 
   @Test
   void publishingIsDueOnlyWhenTheSlowestChannelHasMoved() {
-    publisher.hint(0, at(300));
+    publisher.hint(0, resolved(300));
     assertThat(publisher.isDue()).isFalse();
     assertThat(publisher.laggard()).isEqualTo(1);
 
-    publisher.hint(1, at(200));
+    publisher.hint(1, resolved(200));
     assertThat(publisher.isDue()).isTrue();
 
     publisher.published(at(200));
     assertThat(publisher.isDue()).isFalse();
   }
 
-  @Test
-  void aServerAnswersOnlyOnceItHasReachedTheFirstGateSeenSinceConnecting() {
-    publisher.published(at(100));
-    assertThat(publisher.mayServe()).isFalse();
-
-    publisher.mustReach(at(200));
-    publisher.mustReach(at(900));
-    assertThat(publisher.mayServe()).isFalse();
-
-    publisher.published(at(200));
-    assertThat(publisher.mayServe()).isTrue();
+  private static ResolvedLsn resolved(long lsn) {
+    return new ResolvedLsn(at(lsn), at(lsn).lsn());
   }
 }

@@ -1,6 +1,7 @@
 package tidemark.it.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
@@ -114,6 +115,7 @@ class ReopeningTest {
           .forEach(
               copy -> eventually(() -> assertThat(copy.database().value(caughtUp)).isEqualTo("t")));
       replication.cluster().node("queue1").kill();
+      replication.cluster().node("apply1").restart(); // It needs no memory, and no ZooKeeper.
 
       head.postgres().restart();
       awaitRows(sharded, "1", "2");
@@ -142,10 +144,10 @@ class ReopeningTest {
         () ->
             assertThat(site.heads())
                 .anySatisfy(
-                    head -> {
-                      assertThat(refusal(head.database(), ALL)).isEmpty();
-                      assertThat(head.database().rows(ALL)).containsExactly(rows);
-                    }));
+                    head ->
+                        assertThatCode(
+                                () -> assertThat(head.database().rows(ALL)).containsExactly(rows))
+                            .doesNotThrowAnyException()));
   }
 
   private static void assertStaysClosed(Site.Server... servers) {

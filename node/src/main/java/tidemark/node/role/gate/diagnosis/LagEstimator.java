@@ -131,7 +131,9 @@ final class LagEstimator {
     return caughtUpNanos.isPresent() ? Math.min(age, sinceWhole) : age;
   }
 
-  /** The lag of a channel or a copy whose resolved LSN is {@code reach}, given the site's lag. */
+  /**
+   * The lag of a channel or a copy whose resolved LSN is {@code resolved}, given the site's lag.
+   */
   long millisAt(TimedLsn resolved, long siteMillis) {
     if (resolved.micros() == 0 || consistent.micros() == 0) {
       return resolved.micros() == 0 ? siteMillis : 0;
