@@ -41,7 +41,7 @@ BEGIN
       SELECT regexp_matches(
         _text,
         '\malter\s+table\s+(?:if\s+exists\s+)?(only\M\s*\(?\s*)?((?:"[^"]*"|\s*\.\s*|[^\s"*;.()])+)[^;]*'
-        '\m(unlogged|expression(?=\s+as)|detach(?=[^;]*\mconcurrently))\M',
+        '\m(set\s+unlogged|expression(?=\s+as)|detach(?=[^;]*\mconcurrently))\M',
         'gi')
       UNION ALL SELECT regexp_matches(
         _text, '\mdrop\s+index\s+concurrently\s+(if\s+exists\s+)?((?:"[^"]*"|\s*\.\s*|[^\s";.])+)',
@@ -76,12 +76,9 @@ BEGIN
     AND CASE action
       WHEN 'detach' THEN relkind = 'p'
       WHEN 'drop index' THEN relkind = 'r' AND {published_as} <> 0
-      WHEN 'expression' THEN current_setting('server_version_num')::int >= 180000
-        AND (
-          NOT _fresh OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v')
-            -- The same command may add the column.
-            OR _text ~* '\mgenerated\M[^;]*\mexpression\s+as')
-      ELSE relkind IS DISTINCT FROM 'p' AND pg_relation_is_publishable(target) END
+      -- Whether it has to be unpublished is decided under the lock: another table may have the name by then.
+      ELSE (relkind IN ('r', 'p') OR pg_relation_is_publishable(target))
+        AND (action <> 'expression' OR current_setting('server_version_num')::int >= 180000) END
   GROUP BY 1, 2
   LOOP
     IF _action = 'drop index' THEN
@@ -123,7 +120,13 @@ BEGIN
           SELECT _table UNION SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = id AND _recurses
         )
         SELECT id FROM ({exclusive_locks}) locked(id)
-        WHERE id IN (TABLE below) OR _recurses AND id <> ALL (_locked_before)) affected;
+        WHERE id IN (TABLE below) OR _recurses AND id <> ALL (_locked_before)) affected
+      WHERE pg_relation_is_publishable(id)
+        AND (
+          _action <> 'expression' OR NOT _fresh
+            OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = id AND attgenerated = 'v')
+            -- The same command may add the column.
+            OR _text ~* '\mgenerated\M[^;]*\mexpression\s+as');
     END IF;
   END LOOP;
 EXCEPTION WHEN OTHERS THEN
