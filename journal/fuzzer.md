@@ -132,10 +132,19 @@ to tens of seconds. There it now stays at 0.1 s; the summary counts the takeover
 
 ## Long runs
 
-An hour without a finding has not been shown. On `df8a7c9`, five runs of 16 minutes made 84 rounds, with 119,555 statements, 898 kills and
-1,550,881 compared reads. They had one finding, `--seed 72015`, which is explained above. The workload has grown since, so that seed now draws other steps.
-One run of an hour on `cc7910b`, on two shards, had one finding in 47 rounds (`--seed 47041`). It looks like a false alarm that has been removed since,
-in which the fuzzer missed the commit of a `DETACH PARTITION FINALIZE` that had waited.
+Each ran on a machine of four cores, with `--seconds 3600 --postgres V15,V16,V17,V18,V19`.
+
+| Commit | Options | Rounds | Abandoned | Statements | Kills | Reads compared | Findings |
+|---|---|---|---|---|---|---|---|
+| `13da2911` | `--seed 2410000 --shards 2` | 59 | 2 | 84,098 | 626 | 746,854 | **None** |
+| `13da2911` | `--seed 2400000` | 72 | 2 | 103,474 | 716 | 1,793,301 | One, 2400058 |
+
+Other runs were stopped early to take up a fix; their findings are all listed above. None was a wrong answer. About one round in seventy had a finding, each time a
+statement that failed or waited on the source or a table that stayed closed, so more of those kinds are to be expected.
+
+Earlier, on `df8a7c9`, five runs of 16 minutes made 84 rounds and had one finding, `--seed 72015`. One hour on `cc7910b`, on two shards, had one in 47 rounds
+(`--seed 47041`). It looks like a false alarm that has been removed since, in which the fuzzer missed the commit of a `DETACH PARTITION FINALIZE` that had waited.
+The workload has changed, so those seeds now draw other steps.
 
 ## Not covered
 
