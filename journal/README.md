@@ -62,6 +62,7 @@ Start here.
 |---|---|
 | [controller](controller.md) | The gate's decisions as one state machine, and when a restarted server may answer |
 | [failover](failover.md) | Replacing a lost gate or capture node without waiting for a ZooKeeper session to expire |
+| [failover-times](failover-times.md) | Why a bookie's return, a ZooKeeper server, a frozen copy and capture from PostgreSQL missed their goals |
 | [lost-queue-node](lost-queue-node.md) | Losing a bookie without a pause in replication |
 | [old-disks](old-disks.md) | A bookie or ZooKeeper server that restarts with an outdated or empty disk |
 | [full-disks](full-disks.md) | A bookie whose disk fills up |

@@ -18,6 +18,7 @@ all channels apply as one batch.
 [`scale`](scale/README.md) starts a cluster on many machines, for [the figures on scale](../../docs/scale.md).
 [`audit`](audit/README.md) is the recorder of [the faults on separate machines](../../docs/faults.md).
 [`fault-test`](fault-test/README.md) is its successor, which checks [the promises](../../docs/promises.md) on a changing schema.
+[`failover`](failover/README.md) times [the failover goals](../../docs/faults.md#the-failover-goals).
 [`hot-path`](hot-path/trace.patch) times [each stage of the way](../hot-path.md).
 [`baseline-load.patch`](baseline-load.patch) gives the baseline's bench [the present load on PostgreSQL](../loading-the-source.md).
 [`keycloak`](keycloak/README.md) installs a real application, with its own migrations, on a replicated source.
