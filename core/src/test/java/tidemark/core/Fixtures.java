@@ -91,7 +91,8 @@ public final class Fixtures {
   /** The reverse of {@link #row}. */
   public static List<String> columns(Tuple row) {
     String[] columns = new String[row.columns()];
-    Arrays.setAll(columns, i -> row.hasValue(i) ? row.text(i) : row.isKept(i) ? KEPT : NULL);
+    Arrays.setAll(
+        columns, i -> row.hasValue(i) ? row.text(i) : row.isUnchangedToast(i) ? KEPT : NULL);
     return List.of(columns);
   }
 

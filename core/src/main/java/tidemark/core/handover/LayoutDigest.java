@@ -16,7 +16,7 @@ public record LayoutDigest(long lsn, String sha256) {
    * @param readFrom where it starts reading: it must see every commit after this digest's LSN
    * @param delivered where it is to take over
    */
-  public boolean vouchesFor(String presentSha256, Lsn readFrom, Lsn delivered) {
+  public boolean matches(String presentSha256, Lsn readFrom, Lsn delivered) {
     return sha256.equals(presentSha256) && at().covers(readFrom) && delivered.covers(at());
   }
 

@@ -147,13 +147,13 @@ public final class Tuple {
     return read(new ByteReader("a row", out.array()));
   }
 
-  public boolean isKept(int column) {
+  public boolean isUnchangedToast(int column) {
     return bytes[starts[column]] == UNCHANGED_TOAST;
   }
 
   public boolean hasUnchangedToast() {
     for (int column = 0; column < columns(); column++) {
-      if (isKept(column)) {
+      if (isUnchangedToast(column)) {
         return true;
       }
     }
@@ -184,7 +184,7 @@ public final class Tuple {
     }
     ByteWriter out = new ByteWriter(sizeBytes()).int16(columns());
     for (int column = 0; column < columns(); column++) {
-      (isKept(column) && older.hasValue(column) ? older : this).writeColumn(column, out);
+      (isUnchangedToast(column) && older.hasValue(column) ? older : this).writeColumn(column, out);
     }
     return parse(out);
   }

@@ -206,8 +206,8 @@ final class Cluster {
   long completeThrough() {
     long complete = Long.MAX_VALUE;
     for (int channel = 0; channel < scenario.channels(); channel++) {
-      TimedLsn mark = queues.of(channel).durableEnd().watermark();
-      complete = Math.min(complete, history().completeThrough(channel, mark.lsn()));
+      TimedLsn watermark = queues.of(channel).durableEnd().watermark();
+      complete = Math.min(complete, history().completeThrough(channel, watermark.lsn()));
     }
     return Math.max(complete, completeBeforeLoss);
   }

@@ -67,7 +67,7 @@ final class ElectedNode extends Node {
     }
 
     /** Each direct heartbeat waits for the answer to the one before, or for a timeout. */
-    private void pulse(Host rival) {
+    private void sendHeartbeats(Host rival) {
       Node exchange = new Node(this);
       long sent = nanos();
       Network network = cluster.network();
@@ -82,7 +82,7 @@ final class ElectedNode extends Node {
               world.reach(Rare.LEADER_LEARNED_OF_SUCCESSOR);
               resign();
             }
-            after(millis(timeouts.directHeartbeat()), () -> pulse(rival));
+            after(millis(timeouts.directHeartbeat()), () -> sendHeartbeats(rival));
           };
       ElectedNode other = role.processOn(rival);
       Network.Stream back = network.new Stream(rival, host);
@@ -96,7 +96,7 @@ final class ElectedNode extends Node {
           other.isAlive() ? LINK_TIMEOUT_MILLIS : RETRY_MILLIS,
           () -> {
             exchange.kill();
-            pulse(rival);
+            sendHeartbeats(rival);
           });
     }
   }
@@ -153,7 +153,7 @@ final class ElectedNode extends Node {
     Leadership leadership = new Leadership(candidate.beginTerm(term));
     latest = Optional.of(leadership);
     leadership.keepBeating();
-    rivals.forEach(leadership::pulse);
+    rivals.forEach(leadership::sendHeartbeats);
     role.work().accept(leadership);
   }
 

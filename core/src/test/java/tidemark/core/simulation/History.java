@@ -92,9 +92,11 @@ final class History {
     return states.floorEntry(lsn.bits()).getValue();
   }
 
-  /** The highest LSN up to which a channel that has its parts through {@code mark} lacks none. */
-  long completeThrough(int channel, Lsn mark) {
-    Long missing = parts.get(channel).higher(mark.bits());
+  /**
+   * The highest LSN up to which a channel that has its parts through {@code watermark} lacks none.
+   */
+  long completeThrough(int channel, Lsn watermark) {
+    Long missing = parts.get(channel).higher(watermark.bits());
     return missing == null ? end() : missing - 1;
   }
 

@@ -98,8 +98,8 @@ final class Rows {
   private Version filled(int table, TableWrites.Version version, Lsn to) {
     Tuple tuple = version.row();
     RowId row = RowId.of(table, tuple);
-    world.reachIf(tuple.isKept(2), Rare.KEPT_COLUMN_FILLED);
-    String large = tuple.isKept(2) ? stored(row).values().large() : tuple.text(2);
+    world.reachIf(tuple.isUnchangedToast(2), Rare.KEPT_COLUMN_FILLED);
+    String large = tuple.isUnchangedToast(2) ? stored(row).values().large() : tuple.text(2);
     return new Version(row, new Values(tuple.text(1), large), version.from(), to);
   }
 }

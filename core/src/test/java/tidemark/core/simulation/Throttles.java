@@ -98,7 +98,7 @@ final class Throttles implements Promise {
         again |= !read.covers(end.watermark());
       }
       if (again) {
-        // Parts above the gate can drain only once the log has been read up to them again.
+        // Parts above the gate can drain only once the WAL has been read up to them again.
         cluster.world().reachIf(unapplied > settings.queueCapBytes(), Rare.READ_AGAIN_OVER_CAP);
       } else {
         require(unapplied, settings.queueCapBytes(), "bytes are unapplied");

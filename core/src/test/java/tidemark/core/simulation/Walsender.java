@@ -14,7 +14,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.source.WalsenderMessages;
 
 /**
- * One connection to the source. Like PostgreSQL, it reads the log from further back than it was
+ * One connection to the source. Like PostgreSQL, it reads the WAL from further back than it was
  * asked to, and skips a transaction whose commit record <em>starts</em> below that LSN. Each
  * connection has its own threshold for streaming, so a transaction rarely comes the same way twice.
  */

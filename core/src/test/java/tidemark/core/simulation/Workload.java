@@ -220,7 +220,7 @@ final class Workload {
   private void commit(Session session) {
     sessions.remove(session);
     micros += world.percent(5) ? 3_600_000_000L : world.between(0, 3000);
-    // Sessions read the clock before they get their place in the log, so times can step back.
+    // Sessions read the clock before they get their place in the WAL, so times can step back.
     append(new LogRecord.Commit(session.xid(), micros - world.oneOf(0, 0, 0, 9000)), 40);
     session
         .written()

@@ -31,7 +31,7 @@ class RowTranscoderTest {
     assertThat(update.before().orElseThrow().text(1)).isEqualTo("é");
     assertThat(update.row().text(1)).isEqualTo("a水乂b");
     assertThat(update.row().hasValue(0)).isFalse();
-    assertThat(update.row().isKept(2)).isTrue();
+    assertThat(update.row().isUnchangedToast(2)).isTrue();
   }
 
   @Test

@@ -13,11 +13,11 @@ import tidemark.core.schema.ClosureReason;
  * The part of a {@link Status} that says which tables of a site are closed.
  *
  * @param wholeLsn the last LSN at which every table was whole; null if there has been none
- * @param tables the first {@value #MOST_LISTED} of {@code count}, by name
+ * @param tables the first {@value #MAX_LISTED} of {@code count}, by name
  */
 public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
-  static final int MOST_LISTED = 100;
-  private static final int MOST_REASON_CHARACTERS = 1000;
+  static final int MAX_LISTED = 100;
+  private static final int MAX_REASON_CHARACTERS = 1000;
 
   /**
    * One closed table.
@@ -32,7 +32,7 @@ public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
       return new Table(
           name,
           closure.cause().name().toLowerCase(Locale.ROOT),
-          reason.substring(0, Math.min(reason.length(), MOST_REASON_CHARACTERS)),
+          reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARACTERS)),
           closure.cause().fix(),
           closure.since().lsn().toString(),
           seconds == 0 ? null : Instant.ofEpochSecond(seconds).toString());
@@ -44,7 +44,7 @@ public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
       Map<String, ClosureReason> closures, Optional<Lsn> whole) {
     List<Table> listed =
         closures.entrySet().stream()
-            .limit(MOST_LISTED)
+            .limit(MAX_LISTED)
             .map(each -> Table.of(each.getKey(), each.getValue()))
             .toList();
     String wholeLsn = whole.map(Lsn::toString).orElse(null);

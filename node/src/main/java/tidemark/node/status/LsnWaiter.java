@@ -32,7 +32,7 @@ public final class LsnWaiter {
   private static final long STATUS_MILLIS = 1000;
   private static final long DRAW_NANOS = Duration.ofMillis(100).toNanos();
   private static final int CLOSED_EXPLAINED = 3;
-  private static final Duration SILENCE = Duration.ofSeconds(5);
+  private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(5);
 
   /**
    * SQLSTATEs of temporary failures, such as a refusal by rule 7, or Tidemark not being installed
@@ -121,7 +121,7 @@ public final class LsnWaiter {
           .filter(lsn -> lsn.covers(reached))
           .isPresent()) {
         return known.map(Status.Site::closed);
-      } else if (known.isEmpty() || System.nanoTime() - began > SILENCE.toNanos()) {
+      } else if (known.isEmpty() || System.nanoTime() - began > NETWORK_TIMEOUT.toNanos()) {
         break;
       }
     }
@@ -163,7 +163,7 @@ public final class LsnWaiter {
     for (; ; Thread.sleep(RETRY_MILLIS)) {
       current.getAndSet(new Scope()).close();
       try {
-        keepAsking(database.open(current.get(), "wait").withNetworkTimeout(SILENCE), uri);
+        keepAsking(database.open(current.get(), "wait").withNetworkTimeout(NETWORK_TIMEOUT), uri);
       } catch (SQLException e) {
         if (!Database.isUnavailable(e)
             && !TEMPORARY_ERRORS.contains(Objects.toString(e.getSQLState()))) {

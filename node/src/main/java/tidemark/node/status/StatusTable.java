@@ -19,7 +19,7 @@ import tidemark.node.io.replica.view.ReaderSchema;
  * to. Nothing but those views depends on it.
  */
 public final class StatusTable {
-  private static final Duration SILENCE = Duration.ofSeconds(10);
+  private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(10);
 
   /**
    * Writes only where this replicator still may. During the initial sync a copy has no queues id
@@ -62,7 +62,7 @@ public final class StatusTable {
 
   public StatusTable(Scope scope, Site site, DatabaseUri server) throws SQLException {
     head = !site.heads().isEmpty();
-    session = Database.replica(server).open(scope, "report").withNetworkTimeout(SILENCE);
+    session = Database.replica(server).open(scope, "report").withNetworkTimeout(NETWORK_TIMEOUT);
     session.execute("SET synchronous_commit = off; SET lock_timeout = '200ms'");
   }
 
@@ -93,7 +93,8 @@ public final class StatusTable {
   }
 
   public static LastKnown lastKnown(Scope scope, DatabaseUri server) throws SQLException {
-    Session session = Database.replica(server).open(scope, "status").withNetworkTimeout(SILENCE);
+    Session session =
+        Database.replica(server).open(scope, "status").withNetworkTimeout(NETWORK_TIMEOUT);
     boolean promoted = PromotedCheck.isPromoted(session);
     if (promoted || !session.hasRelation("tidemark.status")) {
       Optional<Lsn> lsn = promoted ? Optional.empty() : new Installation(session).consistent();

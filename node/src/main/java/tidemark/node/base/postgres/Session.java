@@ -31,7 +31,7 @@ public record Session(Connection connection) {
 
   /** Takes one row of a {@code COPY}, with the newline that ends it. */
   @FunctionalInterface
-  public interface RowTaker {
+  public interface RowConsumer {
     void take(byte[] row) throws IOException;
   }
 
@@ -130,7 +130,7 @@ public record Session(Connection connection) {
   }
 
   /** Runs a {@code COPY ... TO STDOUT}. A row that is too large for the heap ends the session. */
-  public void copyOut(String statement, RowTaker taker) throws IOException, SQLException {
+  public void copyOut(String statement, RowConsumer taker) throws IOException, SQLException {
     CopyDataReader rows = new CopyDataReader(this);
     CopyOut copy = copy().copyOut(statement);
     for (OptionalInt length = rows.nextLength(); length.isPresent(); length = rows.nextLength()) {

@@ -36,7 +36,7 @@ final class SiteServer {
    * The network timeout. Until it is chosen, a server must not be able to block the promotion
    * forever.
    */
-  private static final Duration SILENCE = Duration.ofSeconds(30);
+  private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
 
   private static final long READERS_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long READERS_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
@@ -84,7 +84,9 @@ final class SiteServer {
   static Optional<SiteServer> open(Scope scope, DatabaseUri uri, ProgressListener listener)
       throws SQLException, InterruptedException {
     Session session =
-        Database.replica(uri).open(scope, "promote", UNPREPARED).withNetworkTimeout(SILENCE);
+        Database.replica(uri)
+            .open(scope, "promote", UNPREPARED)
+            .withNetworkTimeout(NETWORK_TIMEOUT);
     // So that a long statement does not outlive us, and keep the next promotion waiting.
     session.execute(
         "SET client_min_messages = error; DO $$ BEGIN SET client_connection_check_interval = '1s';"

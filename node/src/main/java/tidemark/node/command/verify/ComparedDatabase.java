@@ -26,7 +26,7 @@ import tidemark.node.io.source.SnapshotWatchdog;
  */
 final class ComparedDatabase {
   /** The network timeout. Reading a piece takes far less, unless it waits behind a long lock. */
-  static final Duration SILENCE = Duration.ofMinutes(10);
+  static final Duration NETWORK_TIMEOUT = Duration.ofMinutes(10);
 
   private static final String PLANS =
       """
@@ -167,7 +167,7 @@ final class ComparedDatabase {
     try {
       Session session = idle.poll();
       if (session == null) {
-        session = database.open(scope, "verify").withNetworkTimeout(SILENCE);
+        session = database.open(scope, "verify").withNetworkTimeout(NETWORK_TIMEOUT);
         session.execute(PLANS);
         if (watchdog.isPresent()) {
           watchdog.get().watch(session);

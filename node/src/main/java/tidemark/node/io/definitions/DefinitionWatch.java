@@ -18,7 +18,7 @@ import tidemark.node.base.task.Scope;
 public final class DefinitionWatch {
   private static final long READ_MILLIS = 500;
   private static final long POLL_MILLIS = 10;
-  private static final Duration SILENCE = Duration.ofMinutes(2);
+  private static final Duration NETWORK_TIMEOUT = Duration.ofMinutes(2);
 
   /**
    * The pause between checks is this multiple of the time that one took, within limits, so a large
@@ -59,7 +59,9 @@ public final class DefinitionWatch {
   }
 
   private static Session open(Scope scope, DatabaseUri uri) throws SQLException {
-    return new Database("database", uri).open(scope, "definitions").withNetworkTimeout(SILENCE);
+    return new Database("database", uri)
+        .open(scope, "definitions")
+        .withNetworkTimeout(NETWORK_TIMEOUT);
   }
 
   private void read(Session source) throws SQLException, InterruptedException {

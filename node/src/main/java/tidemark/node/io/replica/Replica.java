@@ -11,7 +11,7 @@ import tidemark.node.base.task.Scope;
 
 /** One copy's database, as it belongs to one set of queues. */
 public final class Replica {
-  private static final Duration SILENCE = Duration.ofMinutes(2);
+  private static final Duration NETWORK_TIMEOUT = Duration.ofMinutes(2);
 
   /** Our statements find rows by key. Other plans only look good on tables that seem empty. */
   private static final String PLANS =
@@ -47,7 +47,7 @@ public final class Replica {
 
   public Session openForKeys(Scope scope, String purpose)
       throws SQLException, CopyNotBuiltException {
-    Session session = open(scope, purpose).withNetworkTimeout(SILENCE);
+    Session session = open(scope, purpose).withNetworkTimeout(NETWORK_TIMEOUT);
     session.execute(PLANS);
     session.execute(SPARSE_WAL);
     return session;

@@ -20,7 +20,7 @@ public final class SequenceWatch {
   private static final Logger LOG = LoggerFactory.getLogger(SequenceWatch.class);
   private static final long READ_MILLIS = 1000;
   private static final long WRITE_MILLIS = 100;
-  private static final Duration SILENCE = Duration.ofSeconds(30);
+  private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
 
   private interface Work {
     void run(Session session) throws SQLException, InterruptedException;
@@ -59,7 +59,9 @@ public final class SequenceWatch {
     while (true) {
       try (Scope scope = new Scope()) {
         Session session =
-            new Database("database", uri).open(scope, "sequences").withNetworkTimeout(SILENCE);
+            new Database("database", uri)
+                .open(scope, "sequences")
+                .withNetworkTimeout(NETWORK_TIMEOUT);
         // Too short to be part of a deadlock, which could make a statement on the source fail.
         session.execute("SET lock_timeout = '100ms'; SET synchronous_commit = off");
         work.run(session);

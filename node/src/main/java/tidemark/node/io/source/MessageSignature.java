@@ -62,7 +62,8 @@ final class MessageSignature {
    */
   private void requireSecretStill() throws SQLException {
     try (Scope scope = new Scope()) {
-      Session session = database.open(scope, "check").withNetworkTimeout(PostgresSource.SILENCE);
+      Session session =
+          database.open(scope, "check").withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT);
       Lsn written = session.lsn("SELECT pg_current_wal_insert_lsn()");
       requireSecret(session, objectsSchema);
       secretKeptUntil = written;

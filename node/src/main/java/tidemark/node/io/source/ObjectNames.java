@@ -104,7 +104,8 @@ final class ObjectNames {
   private static boolean mayMatch(Database database, Table table, String columns, String pattern)
       throws SQLException {
     try (Scope scope = new Scope()) {
-      Session session = database.open(scope, "schema").withNetworkTimeout(PostgresSource.SILENCE);
+      Session session =
+          database.open(scope, "schema").withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT);
       try {
         session.execute(
             "SET statement_timeout = '2s'; SET idle_in_transaction_session_timeout = '2s'; BEGIN; LOCK ONLY %s IN ACCESS SHARE MODE"

@@ -25,7 +25,7 @@ import tidemark.node.io.source.objects.SourceRights;
 
 /** A PostgreSQL database, read through one logical slot. */
 final class PostgresSource implements Source {
-  static final Duration SILENCE = Duration.ofSeconds(30);
+  static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
 
   /** What the driver needs to speak the replication protocol. */
   static final Map<String, String> REPLICATION =
@@ -106,7 +106,7 @@ final class PostgresSource implements Source {
 
   @Override
   public void removeEarlierAttempts(Scope scope, String replicator, Slot slot) throws SQLException {
-    Session session = database.open(scope, "setup").withNetworkTimeout(SILENCE);
+    Session session = database.open(scope, "setup").withNetworkTimeout(NETWORK_TIMEOUT);
     if (slot.system().equals(system(session))) {
       SourceObjects.removeEarlier(session, replicator, slot.attempt());
     }
@@ -121,7 +121,7 @@ final class PostgresSource implements Source {
   @Override
   public Lsn released(Scope scope, Slot slot) throws SQLException {
     try (Scope checking = scope.own(new Scope())) {
-      return released(database.open(checking, "check").withNetworkTimeout(SILENCE), slot);
+      return released(database.open(checking, "check").withNetworkTimeout(NETWORK_TIMEOUT), slot);
     }
   }
 
@@ -155,7 +155,7 @@ final class PostgresSource implements Source {
   @Override
   public WalPositionProbe positionProbe(Scope scope, String replicator) throws SQLException {
     return new PostgresWalPositionProbe(
-        database.open(scope, "gauge").withNetworkTimeout(SILENCE), replicator);
+        database.open(scope, "gauge").withNetworkTimeout(NETWORK_TIMEOUT), replicator);
   }
 
   @Override

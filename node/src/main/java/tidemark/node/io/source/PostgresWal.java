@@ -57,7 +57,7 @@ final class PostgresWal implements Source.Wal {
     session =
         database
             .open(examining, "check", PostgresSource.REPLICATION)
-            .withNetworkTimeout(PostgresSource.SILENCE);
+            .withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT);
     SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
     if (session.queryBoolean("SELECT pg_is_in_recovery()")) {
       throw SlotProblems.standby();
@@ -197,7 +197,7 @@ final class PostgresWal implements Source.Wal {
               database
                   .open(
                       owner, SourceObjects.physicalReader(slot.name()), PostgresSource.REPLICATION)
-                  .withNetworkTimeout(PostgresSource.SILENCE));
+                  .withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT));
       checkSession.ping();
       return opened;
     }
@@ -246,7 +246,7 @@ final class PostgresWal implements Source.Wal {
             same(
                 database
                     .open(own, "decoder", UnconvertedText.DRIVER_SETTINGS)
-                    .withNetworkTimeout(PostgresSource.SILENCE));
+                    .withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT));
         decoders.add(new SqlDecoder(each, slot.name()));
       } catch (SQLException e) {
         LOG.info("going on with {} decoders: {}", decoders.size(), e.getMessage());
@@ -258,7 +258,7 @@ final class PostgresWal implements Source.Wal {
   }
 
   private Session openSame(Scope owner, String purpose) throws SQLException {
-    return same(database.open(owner, purpose).withNetworkTimeout(PostgresSource.SILENCE));
+    return same(database.open(owner, purpose).withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT));
   }
 
   private Session same(Session another) throws SQLException {

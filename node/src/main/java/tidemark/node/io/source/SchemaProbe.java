@@ -41,7 +41,7 @@ public final class SchemaProbe {
   private final SourceCatalog catalog;
 
   SchemaProbe(Scope scope, Database database, Source.Slot slot) throws SQLException {
-    session = database.open(scope, "schema").withNetworkTimeout(PostgresSource.SILENCE);
+    session = database.open(scope, "schema").withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT);
     SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
     // Printing an index's expression locks its table, behind which others would queue.
     session.execute(

@@ -64,7 +64,9 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
     try {
       cachedSession =
           Optional.of(
-              database.open(connection, "watch").withNetworkTimeout(PostgresSource.SILENCE));
+              database
+                  .open(connection, "watch")
+                  .withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT));
       openedNanos = System.nanoTime();
       walEnd = Optional.of(Lsn.ZERO);
       return poll(cachedSession.get());

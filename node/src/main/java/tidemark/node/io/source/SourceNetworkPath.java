@@ -79,7 +79,8 @@ final class SourceNetworkPath {
           "source-clock",
           own -> {
             Thread.sleep(REFRESH_INTERVAL.toMillis());
-            Session clock = database.open(own, "clock").withNetworkTimeout(PostgresSource.SILENCE);
+            Session clock =
+                database.open(own, "clock").withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT);
             for (; ; Thread.sleep(REFRESH_INTERVAL.toMillis())) {
               path.update(measure(clock));
             }

@@ -40,7 +40,7 @@ public final class TableResyncSource {
   private final SourceCatalog catalog;
 
   TableResyncSource(Scope scope, Database database, Source.Slot slot) throws SQLException {
-    session = database.open(scope, "resync").withNetworkTimeout(PostgresSource.SILENCE);
+    session = database.open(scope, "resync").withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT);
     this.database = database;
     this.slot = slot;
     SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));

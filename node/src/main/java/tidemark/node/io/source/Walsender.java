@@ -53,7 +53,9 @@ final class Walsender implements Source.Stream {
     settings.putAll(UnconvertedText.DRIVER_SETTINGS);
     settings.putAll(path.driverSettings());
     Session session =
-        database.open(scope, "capture", settings).withNetworkTimeout(PostgresSource.SILENCE);
+        database
+            .open(scope, "capture", settings)
+            .withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT);
     session.execute(SETTINGS);
     UnconvertedText.request(session);
     return session;

@@ -25,7 +25,7 @@ import tidemark.node.io.replica.view.PlaceholderViews;
  */
 final class HeadMigrator {
   /** How far a head has got with a catalog, in ascending order. */
-  enum Reached {
+  enum Progress {
     /** The change is too large for one transaction, and goes on in the next. */
     SOME_TABLES,
     /** What is left fits into one transaction, unless it drops very many tables. */
@@ -55,35 +55,35 @@ final class HeadMigrator {
   /**
    * A head that has a later catalog keeps that.
    *
-   * @param goal at least {@link Reached#ALL_BUT_LAST_STEP}
+   * @param goal at least {@link Progress#ALL_BUT_LAST_STEP}
    * @param retry whether to try the quarantined relations again
    */
-  Reached follow(CatalogVersions.Entry catalogNumber, Reached goal, boolean retry)
+  Progress follow(CatalogVersions.Entry catalogNumber, Progress goal, boolean retry)
       throws SQLException {
     Optional<Stored> older = storedUpTo(catalogNumber.since());
     if (older.isEmpty()) {
       if (retry) {
         // A site that waits for the quarantined relations stays below the catalog that has them.
         Stored later = storedUpTo(Lsn.MAX).orElseThrow();
-        follow(new CatalogVersions.Entry(0, later.since(), later.source()), Reached.ALL, true);
+        follow(new CatalogVersions.Entry(0, later.since(), later.source()), Progress.ALL, true);
       }
-      return Reached.ALL;
+      return Progress.ALL;
     }
     Stored stored = older.get();
     if (!retry
         && stored.since().equals(catalogNumber.since())
         && stored.source().equals(catalogNumber.source())) {
-      return Reached.ALL;
+      return Progress.ALL;
     }
     Catalog target =
-        goal == Reached.ALL
+        goal == Progress.ALL
             ? catalogNumber.source()
             : new CatalogSteps(stored.source(), catalogNumber.source()).keepingDropped();
     CatalogSteps steps = new CatalogSteps(stored.source(), target);
     List<Integer> independent = steps.independentTables(Set.of());
     int most = LockBudget.tablesOnHead(session, layout.site().shards());
     boolean last = independent.size() <= most;
-    if (last && goal == Reached.ALL_BUT_LAST_STEP && !retry) {
+    if (last && goal == Progress.ALL_BUT_LAST_STEP && !retry) {
       return goal;
     }
     Catalog next = last ? target : steps.advancing(independent.subList(0, most));
@@ -99,9 +99,9 @@ final class HeadMigrator {
         Json.write(made.held()),
         made.source().equals(made.held()) ? "" : Json.write(made.source()));
     if (!last) {
-      return Reached.SOME_TABLES;
+      return Progress.SOME_TABLES;
     }
-    return target.equals(catalogNumber.source()) ? Reached.ALL : Reached.ALL_BUT_DROPS;
+    return target.equals(catalogNumber.source()) ? Progress.ALL : Progress.ALL_BUT_DROPS;
   }
 
   /**

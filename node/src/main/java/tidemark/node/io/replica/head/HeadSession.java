@@ -26,21 +26,21 @@ import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
-import tidemark.node.io.replica.head.HeadMigrator.Reached;
+import tidemark.node.io.replica.head.HeadMigrator.Progress;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /** The gate's connection to one head. */
 public final class HeadSession {
-  private static final Duration SILENCE_WITH_A_SPARE = Duration.ofMillis(1500);
-  private static final Duration SILENCE = Duration.ofMinutes(1);
+  private static final Duration NETWORK_TIMEOUT_WITH_A_SPARE = Duration.ofMillis(1500);
+  private static final Duration NETWORK_TIMEOUT = Duration.ofMinutes(1);
 
   private final Session session;
   private final HeadLayout layout;
-  private final Duration silence;
+  private final Duration networkTimeout;
   private final ReaderEviction eviction;
 
   /** For each extent, the catalog that the head was last asked for and got that far with. */
-  private final Map<Reached, Lsn> reached = new EnumMap<>(Reached.class);
+  private final Map<Progress, Lsn> reached = new EnumMap<>(Progress.class);
 
   /** The relations whose views do not fit the catalog that was last followed in full. */
   private Set<Integer> mismatched = Set.of();
@@ -63,11 +63,12 @@ public final class HeadSession {
   public HeadSession(Scope scope, DatabaseUri uri, HeadLayout layout) throws SQLException {
     this.layout = layout;
     eviction = new ReaderEviction(new Database("head", uri), layout.evictAfter());
-    silence = layout.site().heads().size() > 1 ? SILENCE_WITH_A_SPARE : SILENCE;
+    networkTimeout =
+        layout.site().heads().size() > 1 ? NETWORK_TIMEOUT_WITH_A_SPARE : NETWORK_TIMEOUT;
     Map<String, String> timeouts =
         Map.of(
-            "socketTimeout", Long.toString(silence.plusMillis(999).toSeconds()),
-            "loginTimeout", Double.toString(silence.toMillis() / 1e3));
+            "socketTimeout", Long.toString(networkTimeout.plusMillis(999).toSeconds()),
+            "loginTimeout", Double.toString(networkTimeout.toMillis() / 1e3));
     session = new Database("head", uri).open(scope, "head", timeouts);
     session.execute(
         "SET client_min_messages = error; BEGIN;"
@@ -76,12 +77,12 @@ public final class HeadSession {
     if (!session.hasRelation("tidemark_data.head")
         && new ReplicaSuitability(session).contents().isEmpty()) {
       new SiteLocaleCheck(layout.site()).admit(uri, session);
-      session.withNetworkTimeout(SILENCE).execute(layout.install());
+      session.withNetworkTimeout(NETWORK_TIMEOUT).execute(layout.install());
     }
-    session.withNetworkTimeout(silence).execute("COMMIT");
+    session.withNetworkTimeout(networkTimeout).execute("COMMIT");
     PromotedCheck.refuse(session, uri, false);
     // A gate that is lost in the middle of a transaction must not keep its successor waiting.
-    session.execute("SET idle_in_transaction_session_timeout = " + silence.toMillis());
+    session.execute("SET idle_in_transaction_session_timeout = " + networkTimeout.toMillis());
     if (!session.hasRelation("tidemark_data.head")
         || !session.queryBoolean(
             "SELECT replicator = ? FROM tidemark_data.head", layout.replicator())) {
@@ -162,12 +163,12 @@ public final class HeadSession {
    */
   public boolean followAndPublish(CatalogVersions.Entry catalogNumber, Optional<TimedLsn> next)
       throws SQLException {
-    return advance(catalogNumber, Reached.ALL, next);
+    return advance(catalogNumber, Progress.ALL, next);
   }
 
   /** Makes as much of a large change as will not fit into the transaction that publishes it. */
   public boolean prepareAllButLastStep(CatalogVersions.Entry catalogNumber) throws SQLException {
-    return advance(catalogNumber, Reached.ALL_BUT_LAST_STEP, Optional.empty());
+    return advance(catalogNumber, Progress.ALL_BUT_LAST_STEP, Optional.empty());
   }
 
   /**
@@ -175,11 +176,11 @@ public final class HeadSession {
    * not be published they still exist, and a head must not deny them.
    */
   public boolean prepare(CatalogVersions.Entry catalogNumber) throws SQLException {
-    return advance(catalogNumber, Reached.ALL_BUT_DROPS, Optional.empty());
+    return advance(catalogNumber, Progress.ALL_BUT_DROPS, Optional.empty());
   }
 
   private boolean advance(
-      CatalogVersions.Entry catalogNumber, Reached goal, Optional<TimedLsn> next)
+      CatalogVersions.Entry catalogNumber, Progress goal, Optional<TimedLsn> next)
       throws SQLException {
     boolean retry = !quarantined.isEmpty() && retries.isDue(System.nanoTime());
     if (has(catalogNumber, goal) && !retry && !placeholdersOutdated) {
@@ -199,18 +200,20 @@ public final class HeadSession {
   }
 
   private void migrate(
-      CatalogVersions.Entry catalogNumber, Reached goal, boolean retry, Optional<TimedLsn> next)
+      CatalogVersions.Entry catalogNumber, Progress goal, boolean retry, Optional<TimedLsn> next)
       throws SQLException {
-    session.withNetworkTimeout(SILENCE).execute("BEGIN; " + ReaderEviction.SHORT_LOCK_TIMEOUT);
+    session
+        .withNetworkTimeout(NETWORK_TIMEOUT)
+        .execute("BEGIN; " + ReaderEviction.SHORT_LOCK_TIMEOUT);
     HeadMigrator migrator = new HeadMigrator(session, layout);
     Scope evicting = eviction.clearWayFor(session);
-    Reached now;
+    Progress now;
     Optional<TimedLsn> publishing;
     CatalogVersions.Entry current = published.orElse(catalogNumber);
     try (evicting) {
       now = migrator.follow(catalogNumber, goal, retry);
       quarantined = new QuarantineTable(session).inForce();
-      publishing = now == Reached.ALL && quarantined.isEmpty() ? next : Optional.empty();
+      publishing = now == Progress.ALL && quarantined.isEmpty() ? next : Optional.empty();
       if (publishing.isPresent() && catalogNumber.since().covers(current.since())) {
         current = catalogNumber;
       }
@@ -218,32 +221,32 @@ public final class HeadSession {
           current.since().equals(catalogNumber.since())
               ? List.of(catalogNumber)
               : List.of(current, catalogNumber));
-      if (now == Reached.ALL) {
+      if (now == Progress.ALL) {
         mismatched = migrator.mismatchedWith(catalogNumber);
       }
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
         throw Database.isUnavailable(e) ? e : SchemaChangeBarriers.cannotFollow("on the head", e);
       }
-      session.withNetworkTimeout(silence).execute("ROLLBACK");
+      session.withNetworkTimeout(networkTimeout).execute("ROLLBACK");
       eviction.blocked(session, migrator.attempted());
       return;
     }
-    session.withNetworkTimeout(silence);
+    session.withNetworkTimeout(networkTimeout);
     if (publishing.isPresent()) {
       publish(publishing.get());
     }
     session.execute("COMMIT");
     published = Optional.of(current);
     placeholdersOutdated = false;
-    if (now == Reached.ALL) {
+    if (now == Progress.ALL) {
       eviction.succeeded();
     }
     reached.put(now, catalogNumber.since());
   }
 
-  private boolean has(CatalogVersions.Entry catalogNumber, Reached goal) {
-    return Stream.of(Reached.values())
+  private boolean has(CatalogVersions.Entry catalogNumber, Progress goal) {
+    return Stream.of(Progress.values())
         .filter(extent -> extent.compareTo(goal) >= 0)
         .anyMatch(extent -> catalogNumber.since().equals(reached.get(extent)));
   }

@@ -70,7 +70,7 @@ public final class RowArray extends PGobject implements PGBinaryObject {
     if (row.hasUnchangedToast()) {
       byte[] kept =
           IntStream.range(0, row.columns())
-              .filter(row::isKept)
+              .filter(row::isUnchangedToast)
               .mapToObj(Integer::toString)
               .collect(Collectors.joining(",", "{", "}"))
               .getBytes(UTF_8);

@@ -176,7 +176,7 @@ final class PhysicalReader {
 
   private Optional<LayoutDigest> earlierLayoutsIfSame(SlotPosition slot) {
     return earlierLayouts.filter(
-        digest -> digest.vouchesFor(layoutsSha256, slot.restart(), walsenderPosition));
+        digest -> digest.matches(layoutsSha256, slot.restart(), walsenderPosition));
   }
 
   /**

@@ -32,14 +32,17 @@ CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, until float8
 -- The lease's clock, in seconds. Setting the time of day back must not revive a lease, so it is the
 -- system's uptime wherever that can be read.
 DO $$ BEGIN
-  EXECUTE 'CREATE FUNCTION tidemark.uptime() RETURNS float8 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog RETURN '
-    || CASE WHEN pg_read_file('/proc/uptime', 0, 64, true) IS NULL THEN 'extract(epoch FROM clock_timestamp())'
-            ELSE 'split_part(pg_read_file(''/proc/uptime'', 0, 64), '' '', 1)::float8' END;
+  EXECUTE 'CREATE FUNCTION tidemark.uptime() RETURNS float8 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog '
+      'RETURN '
+    || CASE
+      WHEN pg_read_file('/proc/uptime', 0, 64, true) IS NULL THEN 'extract(epoch FROM clock_timestamp())'
+      ELSE 'split_part(pg_read_file(''/proc/uptime'', 0, 64), '' '', 1)::float8' END;
 END $$;
 
 {servers}
 
-CREATE FUNCTION tidemark.lsn() RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE RETURN (SELECT lsn FROM tidemark.consistent);
+CREATE FUNCTION tidemark.lsn() RETURNS int8
+  LANGUAGE sql STABLE PARALLEL SAFE RETURN (SELECT lsn FROM tidemark.consistent);
 
 {readable}
 
@@ -48,7 +51,8 @@ CREATE FOREIGN TABLE tidemark.fence (fence int8) SERVER tidemark_0
 CREATE VIEW tidemark.fenced AS
 SELECT (SELECT fence FROM tidemark.fence) IS DISTINCT FROM (SELECT epoch FROM tidemark.consistent) AS fenced;
 
-CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
+CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean
+  LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
 DECLARE
   -- The snapshot sees the lease as it was then, so it is judged by the time then.
   age float8 := extract(epoch FROM clock_timestamp() -
@@ -83,13 +87,16 @@ END $$;
 -- A head skips intermediate catalogs, and its schema can be ahead of its LSN. A view that is the same before and after
 -- such a step is not made again, and yet is wrong for an LSN within it: two tables may have swapped their names and
 -- swapped them back. So every LSN is published together with the relations whose views do not fit it.
-CREATE FUNCTION tidemark.matches_lsn(name text, relation int4) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
+CREATE FUNCTION tidemark.matches_lsn(name text, relation int4) RETURNS boolean
+  LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
 BEGIN
   IF (SELECT relation <> ALL (mismatched) FROM tidemark.consistent) THEN
     RETURN true;
   END IF;
-  RAISE 'table % has been changed since this snapshot', name USING ERRCODE = '40001',
-    DETAIL = 'The head already has a later schema than that of its consistent LSN.', HINT = 'Try again, in a new transaction.';
+  RAISE 'table % has been changed since this snapshot', name
+    USING ERRCODE = '40001',
+      DETAIL = 'The head already has a later schema than that of its consistent LSN.',
+      HINT = 'Try again, in a new transaction.';
 END $$;
 
 -- Called by the planner, like guard_planning().
@@ -130,7 +137,8 @@ END $$;
 -- The views in this schema each show one shard's part of a table, for fan_out(). They are granted to everyone, and
 -- check the privilege on the whole table's view, so a grant on that view is enough.
 CREATE SCHEMA tidemark_portions;
-CREATE FUNCTION tidemark.permitted(whole text) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION tidemark.permitted(whole text) RETURNS boolean
+  LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF has_table_privilege(whole, 'SELECT') THEN
     RETURN true;
