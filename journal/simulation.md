@@ -70,7 +70,12 @@ mvn test -pl core -Dtest='*FuzzTest' -Dfuzz.rounds=1000000
 Any change to the simulation or the core gives the seeds other runs, so the numbers below name runs of the code as it was then.
 
 ## Measured
-A `PIPELINE` run has about 6,000 events and a `CLUSTER` run 18,000, which is 18 s of simulated time.
+A `PIPELINE` run has about 6,000 events, and a `CLUSTER` run 18,000 in 18 s of simulated time. On four cores of a busy machine, 40,000 of the first took 102 s, and 30,000 of the second 205 s.
+Three of those 70,000 runs failed; they are described below. This many of the 30,000 `CLUSTER` runs had:
+
+| Gate failover | Capture failover | Two leaders at once | Head switch | Two heads with leases | Copy given up | Rebuild from a peer | From the source | Reopening without a gate | Finished resync |
+|---|---|---|---|---|---|---|---|---|---|
+| 9,483 | 4,466 | 8,809 | 7,823 | 1,325 | 4,676 | 10,540 | 7,399 | 1,162 (head), 717 (server) | 11,066 |
 
 ## Planted bugs
 `SabotageTest` plants each bug of `Sabotage` in the simulated servers or at the controller's edge, and requires a named invariant to catch it within the
@@ -106,8 +111,11 @@ Each was fixed in the product. "Runs" is how many of how many failed that way.
 
 The first two needed a fault that was written for them, after we had suspected them from reading the code. The rest came by chance.
 
-**Not fixed:** if the gate and a site's servers all restart, as when one machine loses power, nothing remembers what was published. The site then opens only when it has
-reached the gate, and not at all while capture is down. `AnswersAfterRestart` does not demand more.
+**Not fixed:**
+- If the gate and a site's servers all restart, as when one machine loses power, nothing remembers what was published. The site then opens only when it has
+  reached the gate, and not at all while capture is down. `AnswersAfterRestart` does not demand more.
+- **`CLUSTER:8578` fails `AnswersAfterRestart`.** A single server has been given up, and its rebuild from the source waits for capture, so it still has its old state. It
+  restarts just then. The gate has no session with a copy that is being rebuilt, so the server refuses readers until the rebuild has ended or failed.
 
 ## What was found in the pipeline
 1. **A throttle deadlock**, in 8 of the first 1,000 runs. One queue is behind, the others fill up to the cap with parts above the gate,
@@ -122,6 +130,9 @@ reached the gate, and not at all while capture is down. `AnswersAfterRestart` do
 
 That first simulation ran seeds 0 to 249,999 without a violation (819 million events). Of nine lines of the core that were broken by hand, seven were caught within 15 seeds and one at seed
 1,558. The ninth, which makes the first manifest after a restart of capture name every channel, passed 8,000 seeds, and appears to be only a precaution.
+
+With resyncs added, 2 of 40,000 `PIPELINE` runs found that **a replay skipped changes after the queues were lost.** A channel's ordinal counted the deferred changes that it had
+replayed. New queues bring streamed chunks again, but not those, so the worker skipped as many further changes or barriers. The ordinal no longer counts them (`ReplayTest`).
 
 ## Wrong guesses
 - We expected that removing the gate would let readers see half a transaction. It does not: the consistent LSN is the lowest resolved LSN, and the row versions hide the rest. What

@@ -7,8 +7,9 @@ import tidemark.core.log.TimedLsn;
  * How far a channel has come on one copy of the replica.
  *
  * @param applied the commit of the last part that is wholly in the replica
- * @param ordinal how many changes of the next part are there too. With {@code applied} it is the
- *     channel's <em>position</em>, which holds whatever frames the changes come in.
+ * @param ordinal how many changes of the next part are there too, not counting the finished chunks
+ *     of a replay. With {@code applied} it is the channel's <em>position</em>, which holds whatever
+ *     frames the changes come in.
  * @param resolved the resolved LSN: no part is left to apply at or below it. A channel with nothing
  *     to write advances it without storing it.
  */

@@ -94,6 +94,11 @@ public final class Worker {
     return pendingFrames.isEmpty();
   }
 
+  /** Whether it has applied some of the next part's staged chunks. */
+  public boolean isAmidChunks() {
+    return !taken.isEmpty();
+  }
+
   public boolean isAtBarrier() {
     return !arrivedAt.isEmpty();
   }
@@ -284,7 +289,13 @@ public final class Worker {
         return false;
       }
       taken.put(stream, chunk.get().number());
-      passed += changes.size();
+      if (origin == Origin.STREAMED_CHUNK) {
+        passed += changes.size();
+      } else {
+        // New queues would bring a streamed chunk again, but never this one. So the ordinal, which
+        // outlives the queues, must not count it.
+        ordinal -= changes.size();
+      }
       room -= chunk.get().encoded().length;
       batch.add(new StagedChanges.Remove(channel, stream, chunk.get().number()));
     }

@@ -60,6 +60,31 @@ class ReplayTest {
     assertThat(replayed(TOKEN + 1, "90:90:")).isEmpty();
   }
 
+  /** New queues keep a channel's position, and start its cursor afresh. */
+  @Test
+  void aReplayGoesOnWhereItWasAfterTheQueuesAreLost() {
+    insertInTransactions(100, 101);
+    TimedLsn commit = at(++lastCommit);
+    ByteWriter body = new ByteWriter(0);
+    Change replay = XidSnapshot.parse("90:90:").asReplay(TABLE, TOKEN);
+    new FrameItem.Part(commit, 200, FrameItem.NO_STREAM, List.of(replay)).writeTo(body);
+    ApplyLimit all = new ApplyLimit(commit, TimedLsn.MAX, DurableWatermark.UNKNOWN);
+    worker.receive(new Frame(0, 0, worker.received(), commit, false, body.toArray()));
+    ChannelProgress half = worker.fill(new Batch(COPYING, COPYING.tablesById()), all, stage, 1);
+    stage.chunks.remove(0);
+
+    ChannelProgress.Cursor start = ChannelProgress.Cursor.start(QueueOffset.start(half.applied()));
+    Worker next =
+        new Worker(0, new ChannelProgress(half.applied(), half.ordinal(), half.resolved(), start));
+    next.receive(new Frame(0, 0, next.received(), commit, false, body.toArray()));
+    Batch rest = new Batch(COPYING, COPYING.tablesById());
+    next.fill(rest, all, stage, 1 << 20);
+
+    assertThat(rest.writes().stream().flatMap(writes -> writes.inserted().stream()))
+        .extracting(version -> version.row().text(0))
+        .containsExactly("101");
+  }
+
   /** Each inserts a row whose key is the transaction's id. They commit in this order. */
   private void insertInTransactions(int... xids) {
     for (int xid : xids) {

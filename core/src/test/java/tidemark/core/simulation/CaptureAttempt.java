@@ -290,7 +290,7 @@ final class CaptureAttempt extends Node {
     world.reachIf(
         queue == channels
             && !queues.of(0).durableEnd().watermark().covers(capture.tail(0).watermark()),
-        Rare.MANIFEST_VOUCHED);
+        Rare.MANIFEST_ADVANCED_WATERMARK);
   }
 
   void retain(Retention latest) {

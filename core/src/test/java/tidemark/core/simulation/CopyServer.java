@@ -83,7 +83,7 @@ final class CopyServer extends Server {
     sabotage = cluster.sabotage();
     needsPermission = cluster.scenario().applyNodesNameSites() && site.isOneServer();
     channels = shard.channels(cluster.scenario().channels());
-    int quorum = sabotage == Sabotage.NO_MEETING ? 1 : channels.size();
+    int quorum = sabotage == Sabotage.BARRIER_NOT_AWAITED ? 1 : channels.size();
     rows = new Rows(world, disk);
     stage = new StageTables(world, disk, rows, cluster.workload().schema(), quorum);
     progress = disk.createTable();

@@ -77,9 +77,7 @@ class Node {
 
   /** This machine's monotonic clock. Each has its own origin, and some are about to overflow. */
   final long nanos() {
-    return (host.number() % 2 == 0
-            ? Long.MAX_VALUE - 3_000_000_000L
-            : -7L << (30 + host.number() % 20))
-        + world.now() * 1_000_000;
+    long originMillis = host.number() % 2 == 0 ? -3000 : -1_000_000L * host.number();
+    return Long.MAX_VALUE + (originMillis + world.now()) * 1_000_000;
   }
 }

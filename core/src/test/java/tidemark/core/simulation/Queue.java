@@ -42,7 +42,7 @@ final class Queue {
     }
     int written = frames.size();
     int crashesBefore = crashes;
-    if (sabotage == Sabotage.MARK_BEFORE_SYNC) {
+    if (sabotage == Sabotage.WATERMARK_BEFORE_SYNC) {
       acknowledge.accept(written);
     }
     world.after(

@@ -1,6 +1,6 @@
 package tidemark.core.simulation;
 
-/** What the simulation was written to reach. The suite fails if no seed gets to one of them. */
+/** What the simulation was written to reach. The suite fails if too few runs get to one of them. */
 enum Rare {
   SOURCE_STREAMED,
   SOURCE_REPEATED_A_COMMIT,
@@ -14,7 +14,7 @@ enum Rare {
   TAKE_OVER_WAITED,
   KEPT_COLUMN_FILLED,
   BARRIER_WAITED,
-  MEETING_SPANNED_COMMITS,
+  BARRIER_RUN_SPANNED_COMMITS,
   TABLE_TRUNCATED,
   VERSION_PASSED_WITHIN_BATCH,
   BATCH_SHARED,
@@ -22,7 +22,7 @@ enum Rare {
   BATCH_WAITED_FOR_ITS_ROWS,
   FRAME_CONTINUED,
   CONTINUED_FRAME_TORN,
-  MANIFEST_VOUCHED,
+  MANIFEST_ADVANCED_WATERMARK,
   MANIFESTS_SWITCHED,
   MANIFESTS_TRIMMED_BEFORE_RECOVERY,
   QUEUE_AHEAD_OF_GATE_AT_RECOVERY,

@@ -18,12 +18,12 @@ class SabotageTest {
   static List<Arguments> sabotage() {
     return List.of(
         arguments(Sabotage.NO_GATE, Waits.class, PIPELINE),
-        arguments(Sabotage.MARK_BEFORE_SYNC, RecoveredGate.class, PIPELINE),
-        arguments(Sabotage.MARK_BEFORE_SYNC, DurableOnce.class, PIPELINE),
+        arguments(Sabotage.WATERMARK_BEFORE_SYNC, RecoveredGate.class, PIPELINE),
+        arguments(Sabotage.WATERMARK_BEFORE_SYNC, DurableOnce.class, PIPELINE),
         arguments(Sabotage.NO_QUEUE_FENCE, RecoveredGate.class, PIPELINE),
         arguments(Sabotage.NO_WORKER_FENCE, DurableOnce.class, PIPELINE),
         arguments(Sabotage.WRITE_AHEAD_BLINDLY, DurableOnce.class, PIPELINE),
-        arguments(Sabotage.NO_MEETING, DurableOnce.class, PIPELINE),
+        arguments(Sabotage.BARRIER_NOT_AWAITED, DurableOnce.class, PIPELINE),
         arguments(Sabotage.PUBLISH_HIGHEST, Whole.class, PIPELINE),
         arguments(Sabotage.PUBLISH_ON_TRUST, Whole.class, PIPELINE),
         arguments(Sabotage.PUBLISH_BEFORE_SYNC, Forward.class, PIPELINE),

@@ -33,13 +33,13 @@ final class StageTables implements StagedChanges {
 
   private final Map<Integer, Arrive> arrivals;
 
-  /** Under {@link #EVERYONE}, the barriers that the last meeting has ended. */
+  /** Under {@link #EVERYONE}, the last barriers whose schema changes were made. */
   private final Map<Integer, List<Long>> ended;
 
   private final Map<Long, CatalogVersion> catalogs;
   private final SourceSchema schema;
 
-  /** So many channels make a meeting complete. */
+  /** How many channels must have come to a barrier. */
   private final int quorum;
 
   StageTables(World world, Disk disk, Rows rows, SourceSchema schema, int quorum) {
@@ -141,7 +141,7 @@ final class StageTables implements StagedChanges {
     List<Barrier> run = step.run().subList(0, Math.max(1, joined));
     world.reachIf(
         !run.get(0).commit().equals(run.get(run.size() - 1).commit()),
-        Rare.MEETING_SPANNED_COMMITS);
+        Rare.BARRIER_RUN_SPANNED_COMMITS);
     run.forEach(this::migrate);
     disk.put(ended, EVERYONE, run.stream().map(Barrier::name).toList());
   }

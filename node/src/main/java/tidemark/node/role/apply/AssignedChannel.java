@@ -201,6 +201,8 @@ final class AssignedChannel {
   boolean isAmidPart() {
     return claim.isPresent()
         && !worker().isAtBarrier()
-        && (position().progress().ordinal() > 0 || !pipeline().isEmpty());
+        && (position().progress().ordinal() > 0
+            || worker().isAmidChunks()
+            || !pipeline().isEmpty());
   }
 }
