@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Shows that each invariant can fail. {@link SimulationTest} passes the same seeds unsabotaged. */
 class SabotageTest {
+  private static final int SEEDS_AT_ONCE = 20;
+
   static List<Arguments> sabotage() {
     return List.of(
         arguments(Sabotage.NO_GATE, Waits.class, PIPELINE),
@@ -58,8 +60,12 @@ class SabotageTest {
     long seeds = SimulationTest.defaultSeeds(kind);
 
     boolean caught =
-        LongStream.range(0, seeds)
-            .anyMatch(seed -> Simulation.run(kind, seed, sabotage).broke(promise));
+        LongStream.iterate(0, first -> first < seeds, first -> first + SEEDS_AT_ONCE)
+            .anyMatch(
+                first ->
+                    LongStream.range(first, first + SEEDS_AT_ONCE)
+                        .parallel()
+                        .anyMatch(seed -> Simulation.run(kind, seed, sabotage).broke(promise)));
 
     assertThat(caught).as("caught within %d seeds", seeds).isTrue();
   }
