@@ -23,7 +23,7 @@ transactions. PostgreSQL writes one every 15 s, and the slot trails by up to two
 |---|---|
 | The spare decodes a slot of its own all the time | It doubles the source's work. Not built |
 | Create and drop a temporary slot, which writes such a record | It works on 15 too, but needs a free slot and waits for every open transaction. Not built |
-| **Call `pg_log_standby_snapshot()` after every 8 MB, at most once a second** | Chosen (`RestartPoints`). The physical decoder already did so for its handovers, and now shares this code |
+| **Call `pg_log_standby_snapshot()` after every 8 MB, at most once a second** | Chosen (`StandbySnapshotRequester`). The physical decoder already did so for its handovers, and now shares this code |
 
 **PostgreSQL 15 lacks the function,** and a hosted service may withhold it; a takeover there is as slow as before, less the 0.3 s.
 Each record costs the walsender a few fsyncs. Lag at rest was no worse, but we did not compare the two in turn.

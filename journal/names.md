@@ -21,3 +21,7 @@ again by a program that checked that its tokens had not changed.
 **What went wrong.** The compiler does not see text. Searching the tests for each old message found most assertions on wording, but missed three
 test classes that matched a single word, or text around a formatted value; only running them showed that. Assertions that a log does *not* contain a message
 are worse, since they go on passing when the message changes. All of those were read by hand, and four had to be updated.
+
+**Do the names explain themselves?** Twenty class names and ten passages were drawn at random, and explained from the glossary alone, without the code.
+Of the classes 13 were right, 5 partly and 2 wrong; of the passages 8 were right and 2 partly. The two wrong names and two of the others were then changed
+(`RestartPoints`, which PostgreSQL uses for something else, is now `StandbySnapshotRequester`), as were both passages. By that sample, about a tenth of the remaining names still mislead.

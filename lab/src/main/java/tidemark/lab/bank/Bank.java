@@ -148,10 +148,15 @@ public final class Bank implements LoadedSource {
 
   @Override
   public void startLoad() {
+    startLoad(Integer.MAX_VALUE);
+  }
+
+  /** The load ends by itself after this many transfers, however late {@link #stopLoad} comes. */
+  public void startLoad(long maxTransfers) {
     int first = lastPeriod().firstNotDue();
     begin(
         first,
-        LoadPeriod.atRate(first, load.rate()),
+        LoadPeriod.atRate(first, maxTransfers, load.rate()),
         load.tellers(),
         load.width() == 1 ? Teller::work : Teller::workWide);
     tellerThreads.forEach(BatchRunner::start);

@@ -22,8 +22,9 @@ final class LoadPeriod {
     next = new AtomicInteger(first);
   }
 
-  static LoadPeriod atRate(int first, double perSecond) {
-    return new LoadPeriod(first, Integer.MAX_VALUE, 1e6 / perSecond);
+  static LoadPeriod atRate(int first, long maxTransfers, double perSecond) {
+    return new LoadPeriod(
+        first, (int) Math.min(Integer.MAX_VALUE, first + maxTransfers), 1e6 / perSecond);
   }
 
   static LoadPeriod allAtOnce(int first, int transfers) {

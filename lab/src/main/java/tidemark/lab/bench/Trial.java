@@ -147,7 +147,12 @@ final class Trial {
         "lag for %d s after %d s of warm-up"
             .formatted(phases.length().toSeconds(), phases.warmUp().toSeconds()));
     servers.checkpoint();
-    source.startLoad();
+    if (source instanceof Bank bank && !phases.batch() && phases.killCapture().isEmpty()) {
+      // Even if this thread is late, the load must not reach the backlog's transfers.
+      bank.startLoad(phases.beforeBacklog() - source.counts().committed());
+    } else {
+      source.startLoad();
+    }
     Wait.sleep(phases.warmUp());
   }
 

@@ -14,7 +14,7 @@ import tidemark.node.base.task.Scope;
 /**
  * Detects what the WAL does not show: a disabled event trigger, a slot at risk, and a shutdown. A
  * source that is shutting down waits until its WAL has been read, so a throttled reader must
- * disconnect. Its session also asks for {@link RestartPoints}.
+ * disconnect. Its session also asks for {@link StandbySnapshotRequester}.
  */
 final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   /** A "smart" shutdown waits for every session to end, so this one is not kept for ever. */
@@ -28,7 +28,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   private final Database database;
   private final Source.Slot slot;
   private final BacklogPlanner backlogPlanner;
-  private final RestartPoints restartPoints = new RestartPoints();
+  private final StandbySnapshotRequester standbySnapshots = new StandbySnapshotRequester();
   private volatile Scope connection = new Scope();
   private volatile boolean closed;
   private Optional<Session> cachedSession = Optional.empty();
@@ -86,7 +86,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
     }
     forceWalFlush(session);
     if (walEnd.isPresent()) {
-      restartPoints.addIfDue(session, walEnd.get());
+      standbySnapshots.addIfDue(session, walEnd.get());
     }
     return session.problems(RISKS, slot.name()).stream().findFirst();
   }

@@ -28,14 +28,14 @@ final class WalRereader implements Source.Stream {
 
   private final Source.Stream stream;
   private final Lsn from;
-  private final MessageSpool kept;
+  private final RereadBuffer kept;
 
   WalRereader(Scope scope, Source.Stream stream, Lsn from, Path dataDir) {
     this.stream = stream;
     this.from = from;
     kept =
         scope.own(
-            new MessageSpool(new MessageSpool.Limits(KEPT_IN_MEMORY_BYTES, KEPT_BYTES, dataDir)));
+            new RereadBuffer(new RereadBuffer.Limits(KEPT_IN_MEMORY_BYTES, KEPT_BYTES, dataDir)));
   }
 
   /** Fails unless the commits match the fingerprint. */

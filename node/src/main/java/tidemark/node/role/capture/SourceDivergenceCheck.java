@@ -54,7 +54,7 @@ final class SourceDivergenceCheck {
   private final TimedLsn resume;
   private final TimedLsn queued;
   private final MonotonicCommitClock commitClock;
-  private final LargeTransactionHint hint = new LargeTransactionHint();
+  private final SingleWalsenderHint hint = new SingleWalsenderHint();
   private final Path dataDir;
   private volatile Optional<VerifiedSourceRecord> lastVerified;
 

@@ -295,8 +295,9 @@ public final class HeadSession {
   }
 
   /**
-   * Ends the readers that may be waiting for a copy of this shard: they wait for some shard, use
-   * this one, and began between these two times of our clock.
+   * Terminates the readers that may be waiting for a copy of this shard: they wait for some foreign
+   * server, have locked this shard's foreign tables, and began their transaction between these two
+   * values of {@link System#nanoTime}.
    */
   public void endHungReaders(int shard, long fromNanos, long toNanos) throws SQLException {
     session.call(

@@ -31,8 +31,8 @@ final class SwitchingStream implements Source.Stream {
   private final SlotAccess access;
   private final StreamSplice splice;
   private final Queue<byte[]> rollbacks = new ArrayDeque<>();
-  private final ReplaceableScope walsenderScope;
-  private final ReplaceableScope physicalScope;
+  private final RenewableConnectionScope walsenderScope;
+  private final RenewableConnectionScope physicalScope;
 
   /** Closed while the physical decoder is at work, but still checks signatures. */
   private Source.Stream walsender;
@@ -48,8 +48,8 @@ final class SwitchingStream implements Source.Stream {
     this.decoding = decoding;
     this.access = access;
     splice = new StreamSplice(first.from());
-    walsenderScope = scope.own(new ReplaceableScope(first.scope()));
-    physicalScope = scope.own(new ReplaceableScope(new Scope()));
+    walsenderScope = scope.own(new RenewableConnectionScope(first.scope()));
+    physicalScope = scope.own(new RenewableConnectionScope(new Scope()));
     walsender = first.stream();
     prepareReader();
   }

@@ -22,7 +22,7 @@ import java.util.Queue;
  * an unlinked temporary file. It is only an optimization, so it gives up when it, or the disk, is
  * full.
  */
-final class MessageSpool implements AutoCloseable {
+final class RereadBuffer implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
 
   record Limits(long memoryBytes, long allBytes, Path folder) {}
@@ -33,7 +33,7 @@ final class MessageSpool implements AutoCloseable {
   private long bytes;
   private boolean whole = true;
 
-  MessageSpool(Limits limits) {
+  RereadBuffer(Limits limits) {
     this.limits = limits;
   }
 

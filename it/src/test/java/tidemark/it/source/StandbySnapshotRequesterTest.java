@@ -19,7 +19,7 @@ import tidemark.node.base.config.TableSelection;
 import tidemark.node.io.source.objects.DelegatedInstall;
 
 /** What a new walsender has to read again is bounded by Tidemark, not by PostgreSQL's timer. */
-class RestartPointsTest {
+class StandbySnapshotRequesterTest {
 
   /** The background writer, which would write such points every 15 s, is frozen. */
   @Test

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class MessageSpoolTest {
+class RereadBufferTest {
   private final Random random = new Random(1);
   private final List<byte[]> messages =
       IntStream.of(600, 300, 200, 1, 200_000, 0, 70_000, 5).mapToObj(this::message).toList();
@@ -20,14 +20,14 @@ class MessageSpoolTest {
 
   @Test
   void messagesComeBackInOrderFromMemoryAndFromAFileThatHasNoName() throws IOException {
-    try (MessageSpool spool = filled(1 << 20, folder)) {
+    try (RereadBuffer buffer = filled(1 << 20, folder)) {
       assertThat(folder).isEmptyDirectory();
-      assertThat(spool.rewind()).isTrue();
+      assertThat(buffer.rewind()).isTrue();
       for (byte[] message : messages) {
-        assertThat(spool.take().orElseThrow()).isEqualTo(message);
+        assertThat(buffer.take().orElseThrow()).isEqualTo(message);
       }
-      assertThat(spool.take()).isEmpty();
-      assertThat(spool.take()).isEmpty();
+      assertThat(buffer.take()).isEmpty();
+      assertThat(buffer.take()).isEmpty();
     }
   }
 
@@ -39,18 +39,18 @@ class MessageSpoolTest {
 
   @Test
   void closingItIsNotTakenForItsEnd() throws IOException {
-    MessageSpool spool = filled(1 << 20, folder);
-    spool.rewind();
-    spool.take();
-    spool.take();
-    spool.close();
-    assertThatThrownBy(spool::take).isInstanceOf(IOException.class);
+    RereadBuffer buffer = filled(1 << 20, folder);
+    buffer.rewind();
+    buffer.take();
+    buffer.take();
+    buffer.close();
+    assertThatThrownBy(buffer::take).isInstanceOf(IOException.class);
   }
 
-  private MessageSpool filled(long allBytes, Path where) {
-    MessageSpool spool = new MessageSpool(new MessageSpool.Limits(1000, allBytes, where));
-    messages.forEach(spool::add);
-    return spool;
+  private RereadBuffer filled(long allBytes, Path where) {
+    RereadBuffer buffer = new RereadBuffer(new RereadBuffer.Limits(1000, allBytes, where));
+    messages.forEach(buffer::add);
+    return buffer;
   }
 
   private byte[] message(int length) {

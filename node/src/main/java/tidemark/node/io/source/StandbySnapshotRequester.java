@@ -12,7 +12,7 @@ import tidemark.node.base.postgres.Session;
  * <p>Logical decoding can restart only at a record that lists the running transactions. PostgreSQL
  * writes one every 15 s, and the slot trails by up to two of them. So we ask for more.
  */
-final class RestartPoints {
+final class StandbySnapshotRequester {
   /** A walsender skips over this much in under 0.1 s. Each point costs it a few fsyncs. */
   private static final long SPACING_BYTES = 8 << 20;
 

@@ -3,11 +3,11 @@ package tidemark.node.io.source.physical;
 import tidemark.node.base.task.Scope;
 
 /** One scope after another. Their owner keeps only this object, however many there have been. */
-final class ReplaceableScope implements AutoCloseable {
+final class RenewableConnectionScope implements AutoCloseable {
   private volatile Scope current;
   private volatile boolean closed;
 
-  ReplaceableScope(Scope first) {
+  RenewableConnectionScope(Scope first) {
     current = first;
   }
 

@@ -6,7 +6,7 @@ import java.util.Optional;
  * Guesses whether capture is in the middle of a large transaction. If it is, a successor should
  * read on with one walsender, since parallel decoders would only find out after decoding all of it.
  */
-final class LargeTransactionHint {
+final class SingleWalsenderHint {
   private static final int LARGE_EVENTS = 100_000;
 
   private long eventsWhileOpen;
