@@ -51,6 +51,8 @@ like any decoder that had never been interrupted. The digest goes to ZooKeeper w
 | With the scan | 6.5 s | 335 | 0.46 | 18.8 s |
 | With the digest | 3.1 s | 443 | 0.21 | 13.4 s |
 
+Three later drains had 0.22, 0.39 and 0.24 cores. The second looks like a scan, from a digest that the slot had already passed; its log was not kept.
+
 The goal after a kill is 5 s. Of the 13.4 s, 3 are the start of the JVM and of the queues, 6 go into decoding 830 MB from `restart_lsn` on a cold JVM, and the rest
 into catching up. A profile of that stretch is flat, apart from the JIT compiler. Only keeping the staged chunks across capture attempts would remove it.
 
