@@ -106,5 +106,5 @@ public interface StagedChanges {
    * Makes the first schema changes of the run and releases their barriers, unless another channel
    * has just done so. It may make as many as the shortest run with which any channel has arrived.
    */
-  record Revise(List<Barrier> run) implements Step {}
+  record MakeSchemaChange(List<Barrier> run) implements Step {}
 }

@@ -386,7 +386,7 @@ public final class Worker {
       arrivedAt = run.barriers();
       batch.add(new StagedChanges.Arrive(channel, barrier.barrier(), arrivedAt.size()));
     } else if (barrierState == StagedChanges.BarrierState.COMPLETE && barrier.row().columns() > 0) {
-      batch.add(new StagedChanges.Revise(arrivedAt));
+      batch.add(new StagedChanges.MakeSchemaChange(arrivedAt));
     }
     return barrierState == StagedChanges.BarrierState.OVER;
   }

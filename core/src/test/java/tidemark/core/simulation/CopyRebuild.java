@@ -19,6 +19,7 @@ import tidemark.core.schema.ClosureReason;
 final class CopyRebuild {
   private static final int TIMEOUT_MILLIS = 5000;
   private static final int POLL_MILLIS = 100;
+  private static final int GIVE_WAY_PERCENT = 30;
 
   private final GateNode gate;
   private final Cluster cluster;
@@ -88,9 +89,19 @@ final class CopyRebuild {
                             holder.execute(
                                 () -> {},
                                 () ->
-                                    connection.execute(
-                                        () -> copy.fillFromPeer(attempt, image),
-                                        () -> finish(Rare.REBUILT_FROM_PEER))))));
+                                    finishOrGiveWay(
+                                        connection, () -> copy.fillFromPeer(attempt, image))))));
+  }
+
+  /** A schema change on the peer can end its snapshot. Here that is left to chance. */
+  private void finishOrGiveWay(Connection target, Runnable fill) {
+    if (gate.world.percent(GIVE_WAY_PERCENT)) {
+      gate.world.reach(Rare.REBUILD_GAVE_WAY);
+      work.kill();
+      gate.post(new RebuildEvent.GaveWay(name));
+    } else {
+      target.execute(fill, () -> finish(Rare.REBUILT_FROM_PEER));
+    }
   }
 
   /** As {@code RetentionPin.hold}: the copies will read the queues from their present ends. */

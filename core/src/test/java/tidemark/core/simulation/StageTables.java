@@ -117,8 +117,8 @@ final class StageTables implements StagedChanges {
       disk.put(chunks, id, new Staged(id.number(), Integer.MAX_VALUE, defer.encoded()));
     } else if (step instanceof Arrive arrive) {
       disk.put(arrivals, arrive.channel(), arrive);
-    } else if (step instanceof Revise revise) {
-      applySchemaChange(revise);
+    } else if (step instanceof MakeSchemaChange schemaChangeStep) {
+      applySchemaChange(schemaChangeStep);
     } else if (step instanceof HandOver over) {
       RowId row = RowId.of(over.table().id(), over.key());
       DurableOnce.require(!handovers.containsKey(over.handover()), row, "is handed over twice");
@@ -127,7 +127,7 @@ final class StageTables implements StagedChanges {
     }
   }
 
-  private void applySchemaChange(Revise step) {
+  private void applySchemaChange(MakeSchemaChange step) {
     if (barrierState(step.run().get(0).name()) != BarrierState.COMPLETE) {
       return;
     }

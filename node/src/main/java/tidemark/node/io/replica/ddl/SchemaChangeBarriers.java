@@ -173,7 +173,9 @@ public final class SchemaChangeBarriers {
   public void committed(List<StagedChanges.Step> steps) {
     if (steps.stream()
         .anyMatch(
-            step -> step instanceof StagedChanges.Arrive || step instanceof StagedChanges.Revise)) {
+            step ->
+                step instanceof StagedChanges.Arrive
+                    || step instanceof StagedChanges.MakeSchemaChange)) {
       stateCache.invalidate(System.nanoTime());
     }
   }
@@ -194,7 +196,8 @@ public final class SchemaChangeBarriers {
   }
 
   /** Runs in the transaction of a worker that has proved that it has not been replaced. */
-  public void applySchemaChange(Session session, StagedChanges.Revise step) throws SQLException {
+  public void applySchemaChange(Session session, StagedChanges.MakeSchemaChange step)
+      throws SQLException {
     session.execute(
         ReaderEviction.SHORT_LOCK_TIMEOUT
             + "; SET LOCAL client_min_messages = error; "

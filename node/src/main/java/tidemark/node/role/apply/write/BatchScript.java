@@ -103,10 +103,10 @@ final class BatchScript {
   BatchScript steps(List<StagedChanges.Step> steps) throws SQLException {
     List<StagedChanges.Arrive> arrivals = new ArrayList<>();
     // Several channels may carry the schema change. A transaction has room for one step of it.
-    Optional<StagedChanges.Revise> schemaChange = Optional.empty();
+    Optional<StagedChanges.MakeSchemaChange> schemaChange = Optional.empty();
     for (StagedChanges.Step step : steps) {
-      if (step instanceof StagedChanges.Revise revise) {
-        schemaChange = Optional.of(revise);
+      if (step instanceof StagedChanges.MakeSchemaChange schemaChangeStep) {
+        schemaChange = Optional.of(schemaChangeStep);
       } else if (step instanceof StagedChanges.Arrive arrive) {
         arrivals.add(arrive);
       } else {
