@@ -67,6 +67,9 @@ An apply node that names the site does the work, with no need of ZooKeeper.
 **A single head** gets the same bound from the copies (`HeadReopening`). Under load they are always a little ahead of the head, so the node publishes that LSN
 first. Therefore the gate does not use its own memory of such a head: the node may have raised it meanwhile.
 
+At first it would publish through any copy that had that LSN. A reading of the code found a way back from there, with three restored disks and a partition: a copy
+that is restored to a *later* backup is ahead of the gate's bound for its shard, so the gate would later reopen the head lower. It now publishes only through copies that are marked as current.
+
 **A single server** has no peer, so the apply nodes vouch for it (`ServerReopener`).
 
 | Option | What goes wrong |
@@ -80,7 +83,7 @@ one (three runs). It fails if the bound is the gate, if it is zero, if unmarked 
 
 ### What still stays closed
 - A site with two heads, 3 s after the last gate. Only a gate can know that the other head is not serving.
-- Without a gate: a head when some copy of every shard has restarted too, or is down; a single server that restarts within half a second of losing the gate,
+- Without a gate: a head when some copy of every shard has restarted too, or is down, or when it is behind the copies and all copies of one shard have restarted; a single server that restarts within half a second of losing the gate,
   or together with one of its apply nodes. Nothing that is left can tell this from a restored site.
 - When the gate and a single server have both restarted, the server must apply what was queued by then.
 

@@ -79,7 +79,7 @@ Three of those 70,000 runs failed; they are described below. This many of the 30
 
 ## Planted bugs
 `SabotageTest` plants each bug of `Sabotage` in the simulated servers or at the controller's edge, and requires a named invariant to catch it within the
-suite's seeds. Every invariant has at least one. Others were planted by hand in the production code, and run on `CLUSTER` seeds 0 to 999:
+suite's seeds. Every invariant has at least one. Others were planted by hand in the production code, and run on `CLUSTER` seeds 0 to 999 (at `8fe7539c`; any change of the simulation changes its seeds):
 
 | Planted in the product | Runs that fail | First seed | Caught by |
 |---|---|---|---|
@@ -111,10 +111,13 @@ Each was fixed in the product. "Runs" is how many of how many failed that way.
 
 The first two needed a fault that was written for them, after we had suspected them from reading the code. The rest came by chance.
 
+Two things differ from the simulation of one server. Reports between nodes are no longer duplicated or reordered, since each link is one TCP connection.
+And a capture that is not fenced must now be caught by `RecoveredGate`, where it was `Whole`.
+
 **Not fixed:**
 - If the gate and a site's servers all restart, as when one machine loses power, nothing remembers what was published. The site then opens only when it has
   reached the gate, and not at all while capture is down. `AnswersAfterRestart` does not demand more.
-- **`CLUSTER:8578` fails `AnswersAfterRestart`.** A single server has been given up, and its rebuild from the source waits for capture, so it still has its old state. It
+- **At `e5e830a6`, `CLUSTER:8578` fails `AnswersAfterRestart`.** Later changes of the simulation have moved that seed, and not removed its cause. A single server has been given up, and its rebuild from the source waits for capture, so it still has its old state. It
   restarts just then. The gate has no session with a copy that is being rebuilt, so the server refuses readers until the rebuild has ended or failed.
 
 ## What was found in the pipeline

@@ -66,10 +66,15 @@ public final class HeadReopening {
     TimedLsn applied = bound.get().consistent();
     TimedLsn target =
         site.waitsForClosedTables() ? bound.get().catalog().catalog().lastWhole(applied) : applied;
-    List<Copy> read = furthest(site, answered, headConsistent.max(target), headEpoch);
     if (headConsistent.covers(target)) {
+      List<Copy> read = furthest(site, answered, headConsistent, headEpoch);
       return read.isEmpty() ? Optional.empty() : Optional.of(new Plan(read, Optional.empty()));
     }
+    // A restarted copy may have a disk that is ahead of all that the gate knows of its shard. If
+    // the
+    // head published through it, the gate's bound on what was published would be too low.
+    List<Copy> read =
+        furthest(site, answered.stream().filter(Copy::current).toList(), target, headEpoch);
     boolean mustWait =
         site.waitsForClosedTables()
             && (!target.covers(applied) || read.stream().anyMatch(Copy::hasQuarantine));

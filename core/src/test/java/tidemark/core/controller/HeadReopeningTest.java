@@ -37,6 +37,12 @@ class HeadReopeningTest {
   }
 
   @Test
+  void nothingIsPublishedThroughACopyThatHasRestarted() {
+    assertThat(plan(current(0, 300), current(1, 300), current(2, 100), restarted(3, 300)))
+        .isEmpty();
+  }
+
+  @Test
   void aHeadIsNotReopenedIfItHasBeenReplacedOrHasASpare() {
     List<HeadReopening.Copy> all = IntStream.range(0, 4).mapToObj(i -> current(i, 100)).toList();
 

@@ -302,6 +302,7 @@ final class CaptureAttempt extends Node {
         queues.of(channel).trimBefore(latest.frames().get(channel));
       }
       cluster.trimming().check(cluster);
+      cluster.trimming().checkFinishedBytes(cluster, latest.bytes());
     }
   }
 }

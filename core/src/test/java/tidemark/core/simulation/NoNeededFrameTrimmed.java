@@ -28,6 +28,25 @@ final class NoNeededFrameTrimmed implements Promise {
     excused.addAll(copy.site.copies);
   }
 
+  /** The bytes that capture is told are finished no longer count against the queues' cap. */
+  void checkFinishedBytes(Cluster cluster, long bytes) {
+    Map<Integer, Long> finished = new HashMap<>();
+    for (CopyServer copy : cluster.copies()) {
+      for (int channel : copy.channels) {
+        if (excused.contains(copy) || copy.durableCursor(channel).isEmpty()) {
+          return;
+        }
+        finished.merge(channel, copy.durableCursor(channel).orElseThrow().bytes(), Math::min);
+      }
+    }
+    long bound = finished.values().stream().mapToLong(Long::longValue).sum();
+    Violation.unless(
+        bytes <= bound,
+        Throttles.class,
+        () ->
+            "capture is told that %d bytes are finished, and only %d are".formatted(bytes, bound));
+  }
+
   @Override
   public void check(Cluster cluster) {
     long now = cluster.world().now();

@@ -21,7 +21,7 @@ class SimulationTest {
   private static final int FEWEST_RUNS = 2;
 
   static long defaultSeeds(Scenario.Kind kind) {
-    return kind == Scenario.Kind.PIPELINE ? 4000 : 2000;
+    return kind == Scenario.Kind.PIPELINE ? 8000 : 2000;
   }
 
   @Test

@@ -100,7 +100,10 @@ class ReopeningTest {
       awaitRows(second, "1");
       awaitFollowing(replication.cluster());
       backUp(single, backups);
-      sharded.servers().forEach(server -> backUp(server, backups));
+      // The head comes last, so that the copies' backups have its fence and not a later one.
+      sharded.copies().forEach(copy -> backUp(copy, backups));
+      awaitRows(sharded, "1");
+      backUp(head, backups);
       awaitRows(sharded, "1");
 
       // The copies get ahead of the head, also in their schema.
@@ -136,6 +139,11 @@ class ReopeningTest {
         restore(server, backups);
       }
       assertStaysClosed(head, single);
+      // Restored copies refuse a head for some seconds anyway, so look at the head itself too.
+      assertThat(
+              head.database()
+                  .rows("SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time()"))
+          .isEmpty();
     }
   }
 
