@@ -15,7 +15,7 @@ It needs Linux, root, a user `postgres`, `ip`, and Python 3.11 with psycopg2 (De
 | `history.py`, `judge.py` | Work out the source's state at a read's LSN, and hold the record against each promise |
 | `tamper.py`, `tampering.timetable` | Show that the judge can fail, with false entries in a record and with a changed row |
 | `timeline.py` | Lists what readers and the status said in a stretch of time |
-| `*.timetable` | The faults, by the second. `reopening` is a short one for servers that restart without a gate |
+| `*.timetable` | The faults, by the second. `reopening` and `freezes` are short ones that aim at one finding each |
 | `machine.py`, `layout.py` | One machine's part in a run; the machines and Tidemark's configuration |
 | `kit.sh`, `local.sh` | Build this checkout and gather what a machine needs; run everything on one machine |
 

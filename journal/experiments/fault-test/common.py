@@ -46,7 +46,8 @@ class Connection:
         """Runs one or more statements, and returns the rows of the last."""
         try:
             if self.connection is None:
-                self.connection = psycopg2.connect(self.uri, application_name=self.name, async_=True)
+                # Keepalives end the wait for a statement whose server has lost power.
+                self.connection = psycopg2.connect(self.uri, application_name=self.name, keepalives_idle=10, async_=True)
                 self._wait(min(self.timeout, 5))
             cursor = self.connection.cursor()
             cursor.execute(sql)
