@@ -52,7 +52,8 @@ public final class EmbeddedBookie {
     folders =
         BookieResources.createLedgerDirsManager(
             settings, BookieResources.createDiskChecker(settings), NO_STATISTICS);
-    storage.open(settings, records, folders, allocator);
+    storage.open(
+        settings, records, LedgerDeletionCheck.byQuorum(driver, records), folders, allocator);
     scope.own(storage::close);
     bookie = new OwnedBookie(register);
     scope.own(this::close);

@@ -32,6 +32,7 @@ final class PatchedLedgerStorage extends DbLedgerStorage {
   private static final int PAYLOAD_OFFSET = HEADER_BYTES + Integer.BYTES;
 
   private final WriteFailureLatch failureLatch = new WriteFailureLatch();
+  private volatile LedgerDeletionCheck deletionCheck;
   private volatile boolean replaying = true;
   private volatile boolean closing;
 
@@ -44,9 +45,11 @@ final class PatchedLedgerStorage extends DbLedgerStorage {
   void open(
       ServerConfiguration settings,
       LedgerManager records,
+      LedgerDeletionCheck deletionCheck,
       LedgerDirsManager folders,
       ByteBufAllocator buffers)
       throws IOException {
+    this.deletionCheck = deletionCheck;
     IndexOpener.allOrNone(
         () -> initialize(settings, records, folders, folders, NullStatsLogger.INSTANCE, buffers));
   }
@@ -159,6 +162,16 @@ final class PatchedLedgerStorage extends DbLedgerStorage {
           throw new IOException("the storage is closed, and the journal may be its successor's");
         }
         failureLatch.guard(() -> super.checkpoint(checkpoint));
+      }
+
+      /** Called by the garbage collector, which tries again in its next pass if this throws. */
+      @Override
+      public void deleteLedger(long ledger) throws IOException {
+        if (!deletionCheck.isDeleted(ledger)) {
+          throw new IOException(
+              "ledger " + ledger + " still exists, so ZooKeeper's listing was stale");
+        }
+        super.deleteLedger(ledger);
       }
 
       /** A flush that failed while closing would leave the indexes open, and locked. */

@@ -80,8 +80,17 @@ final class LeaderRecord {
     }
   }
 
+  /**
+   * A transaction and not a read: a ZooKeeper leader that was paused together with this node would
+   * answer a read with the old term, even after a {@code sync}.
+   */
   void confirm(Term term) throws Exception {
-    if (!read().term().equals(term)) {
+    try {
+      client
+          .transaction()
+          .forOperations(
+              client.transactionOp().check().withVersion(term.number()).forPath(holderPath));
+    } catch (KeeperException.BadVersionException | KeeperException.NoNodeException e) {
       throw new LeadershipLostException(electionId.toString());
     }
   }

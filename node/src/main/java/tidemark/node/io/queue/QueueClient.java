@@ -6,11 +6,11 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.conf.ClientConfiguration;
-import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.ExistingTls;
@@ -91,14 +91,12 @@ public final class QueueClient implements AutoCloseable {
     return bookKeeper;
   }
 
-  /** Syncs with ZooKeeper, so that later reads see all that was written before this call. */
+  /**
+   * Makes later reads see all that was written before this call. ZooKeeper's {@code sync} does not:
+   * a replaced leader answers it without a quorum.
+   */
   void catchUp() throws Exception {
-    CompletableFuture<Integer> result = new CompletableFuture<>();
-    zooKeeper.sync(metadata.getPath(), (code, path, context) -> result.complete(code), null);
-    KeeperException.Code code = KeeperException.Code.get(result.get());
-    if (code != KeeperException.Code.OK) {
-      throw KeeperException.create(code);
-    }
+    zooKeeper.multi(List.of(Op.check("/", -1)));
   }
 
   // Given our own ZooKeeper client, BookKeeper ignores the URI's path.

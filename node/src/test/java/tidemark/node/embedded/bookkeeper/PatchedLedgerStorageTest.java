@@ -45,6 +45,20 @@ class PatchedLedgerStorageTest {
   }
 
   @Test
+  void aLedgerIsRemovedOnlyIfItsDeletionIsConfirmed(@TempDir Path folder) throws Exception {
+    PatchedLedgerStorage storage = open(folder);
+    storage.addEntry(entry(0));
+    storage.setMasterKey(LEDGER + 1, new byte[0]);
+
+    assertThatIOException().isThrownBy(() -> storage.deleteLedger(LEDGER));
+    storage.deleteLedger(LEDGER + 1);
+
+    assertThat(storage.ledgerExists(LEDGER)).isTrue();
+    assertThat(storage.ledgerExists(LEDGER + 1)).isFalse();
+    storage.close();
+  }
+
+  @Test
   void aClosedStorageCannotReleaseTheJournalOfTheNext(@TempDir Path folder) throws Exception {
     PatchedLedgerStorage storage = open(folder);
     storage.close();
@@ -206,7 +220,7 @@ class PatchedLedgerStorageTest {
         new LedgerDirsManager(
             settings, new File[] {folder.toFile()}, new DiskChecker(0.999f, 0.999f));
     PatchedLedgerStorage storage = new PatchedLedgerStorage();
-    storage.open(settings, null, folders, ByteBufAllocator.DEFAULT);
+    storage.open(settings, null, ledger -> ledger != LEDGER, folders, ByteBufAllocator.DEFAULT);
     storage.setCheckpointSource(CheckpointSource.DEFAULT);
     storage.setMasterKey(LEDGER, new byte[0]);
     return storage;
