@@ -65,6 +65,7 @@ Start here.
 | [failover-times](failover-times.md) | Why a bookie's return, a ZooKeeper server, a frozen copy and capture from PostgreSQL missed their goals |
 | [lost-queue-node](lost-queue-node.md) | Losing a bookie without a pause in replication |
 | [old-disks](old-disks.md) | A bookie or ZooKeeper server that restarts with an outdated or empty disk |
+| [stale-zookeeper-reads](stale-zookeeper-reads.md) | Why a ledger is removed, and a term confirmed, only by a quorum |
 | [full-disks](full-disks.md) | A bookie whose disk fills up |
 | [source-history](source-history.md) | Detecting a source whose WAL has diverged after a restore or failover |
 | [silent-rollbacks](silent-rollbacks.md) | Savepoint rollbacks that logical decoding does not report |
