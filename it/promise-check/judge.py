@@ -11,7 +11,7 @@ import sys
 import time
 from bisect import bisect_left, bisect_right
 
-from common import BATCHES, CLOSER, FIXED, WRITERS, parse_lsn
+from common import BATCHES, CLOSER, FIXED, KINDS, WRITERS, parse_lsn
 from history import Site, Source, load
 from layout import Layout
 
@@ -20,6 +20,8 @@ PROMISES = {
     7: "memory is bounded", 8: "a quiet source holds nothing back", 9: "the batch is atomic", 10: "an old or empty server never answers with less",
     11: "an old or empty node loses no frame", 12: "a table that exists is never denied", 13: "errors can be retried", 14: "one head answers",
     15: "fan_out sees one LSN", 16: "what was rolled back never shows", 17: "the physical decoder gives the same rows",
+    18: "any table and value arrives as it is", 29: "a restored or other source is not followed", 34: "a cluster grows and rolls while it serves",
+    40: "a change of selection touches only its tables", 41: "a user's objects on the replica stay", 66: "plain roles will do",
     20: "everything catches up by itself", 21: "a cluster outlives any one machine", 22: "a restarted server answers within 5 s",
     23: "killed at any time, it resumes", 24: "no process ends by itself", 25: "what was lost is rebuilt", 26: "readers are answered while it is stopped",
     27: "SIGTERM ends it with 0", 28: "it goes on after a crash of the source", 30: "resync --all recovers", 31: "no user of the source holds it up",
@@ -31,10 +33,10 @@ PROMISES = {
     54: "verify is right", 56: "a planned promotion loses nothing", 57: "--source-lost ends at a consistent LSN", 58: "a promotion resumes",
     59: "the promoted database is the source's like", 60: "other sites go on after a promotion",
 }
-HARNESS, TIMED = 0, (4, 8, 21, 22, 26, 27, 31, 32, 33, 43, 48, 49, 51)
-RESTARTS, LOST_DISKS, CUTS = ("kill", "stop", "power", "old", "empty"), ("old", "empty"), ("cut", "mute", "deaf", "lossy", "reset")
+HARNESS, TIMED = 0, (4, 8, 21, 22, 26, 27, 31, 32, 33, 34, 43, 48, 49, 51)
+RESTARTS, LOST_DISKS, CUTS = ("kill", "stop", "power", "old", "empty", "restore", "stranger"), ("old", "empty"), ("cut", "mute", "deaf", "lossy", "reset")
 FAULTS = RESTARTS + CUTS + ("freeze", "image", "full", "lock", "lose_slot", "tamper")
-NEVER_ALTERED = ("bank.tellers", "bank.holds", "bank.journal", "bank.quiet", "bank.branches", "bank.documents", "bank.bulk", "bank.indexed")
+NEVER_ALTERED = ("bank.tellers", "bank.holds", "bank.journal", "bank.quiet", "bank.branches", "bank.documents", "bank.bulk", "bank.indexed", *KINDS)
 
 
 def clock(seconds):
@@ -66,7 +68,7 @@ class Judge:
         self.synced = next((note["end"] for note in record["synced"]), math.inf)
         self.promotions_begin = min(site.promoted_at for site in self.sites.values())
         self.pressures = [sample["end"] for sample in record["pressure"]]
-        # The whole sandbox was suspended, or its clock was set. Times around that say nothing.
+        # The whole machine was suspended, or its clock was set. Times around that say nothing.
         self.gaps = [(a, b) for a, b in zip(self.pressures, self.pressures[1:]) if b - a > 8]
 
     def limit(self, seconds):
@@ -97,7 +99,8 @@ class Judge:
                      self.source_is_unharmed, self.channels_stay_in_step, self.buffers_are_bounded, self.status_is_truthful,
                      self.refusing_tables_are_named, self.only_troubled_tables_close, self.stalls_are_named, self.restarts_answer_soon,
                      self.one_fault_costs_little, self.pause_holds, self.everything_catches_up, self.processes_behave,
-                     self.single_requests, self.verify_is_right, self.promotions_lose_nothing):
+                     self.single_requests, self.verify_is_right, self.promotions_lose_nothing, self.other_sources_are_not_followed,
+                     self.cluster_serves_while_it_changes, self.selection_changes, self.users_objects_stay, self.plain_roles_will_do):
             rule()
         for failure in self.record["harness_failure"]:
             self.check(HARNESS, False, "an exception", failure, failure["trace"][-400:])
@@ -132,7 +135,7 @@ class Judge:
             for table, digest in read["digests"]:
                 expected = source.digest(table, counts)
                 of_table = [9] * (table == "bank.batch" and bool(expected and expected[0] or digest[0])) + [16] * (table in ("bank.bulk", "bank.holds")) + \
-                           [35] * (table not in NEVER_ALTERED and table not in FIXED)
+                           [35] * (table not in NEVER_ALTERED and table not in FIXED) + [18] * (table in KINDS)
                 if expected and digest == expected[:len(digest)]:
                     self.checks.update(of_table)
                 elif read["kind"] == "outer join":
@@ -432,7 +435,8 @@ class Judge:
 
     def single_requests(self):
         for mark in self.record["mark"]:
-            promise, limit = {"idle": (8, 4), "hog": (32, 10), "the other site after a promotion": (60, 30)}.get(mark["what"], (31, 10))
+            promise, limit = {"idle": (8, 4), "hog": (32, 10), "the other site after a promotion": (60, 30),
+                              "the right source is back": (29, 60)}.get(mark["what"], (31, 10))
             if mark["what"] != "hog" or not [line for line in self.unsettled(mark["end"]) if line["fault"] != "hog"]:
                 self.check(promise, mark["reached"] and mark["end"] - mark["start"] <= self.limit(limit), mark["what"], mark,
                            f"{'reached after' if mark['reached'] else 'not reached in'} {mark['end'] - mark['start']:.1f} s; {mark['summary']}")
@@ -478,7 +482,8 @@ class Judge:
             report, counts = report_of(note), reads[0]["counts"]
             above = sum(commit.get("acknowledged", False) and n > counts[writer] and commit["end"] < note["end"]
                         for (writer, n), commit in self.source.commits.items())
-            left_out = [f"{item['what']}: {item['why'][:60]}" for item in report["left_out"] if item["what"].startswith("table")]
+            left_out = [f"{item['what']}: {item['why'][:60]}" for item in report["left_out"]
+                        if item["what"].startswith("table") and item["what"] not in ("table odd.archive", f"table {note.get('excluded')}")]
             self.figures[f"promotion of {site.name} ({note['how']})"] = f"{note['end'] - note['start']:.0f} s, {above} commits above its LSN, left out {left_out[:3]}"
             self.check(promise, reads[0]["lsn"] == parse_lsn(report["final_lsn"]), "reported another LSN than it has", note)
             self.check(promise, not left_out, "left tables out", note, left_out[:3])
@@ -486,12 +491,81 @@ class Judge:
                 self.check(56, not above and counts == self.record["source_at_promotion"][0]["counts"], "lost a commit", note)
             if note["how"] == "planned" and self.layout.clustered:
                 self.check(60, all(read["counts"] == counts for read in reads), "the promoted site was still fed", note)
+        for note in self.record["insisted"]:
+            self.check(56, not note["lost"], "lost commits of a client that says BEGIN READ WRITE", note, f"{note['lost']} of {note['committed']}")
+        for note in self.record["promotion_refused"]:
+            self.check(56, note["writable"], "failed, and the source takes no writes", note, note["errors"][-300:])
+        for note in self.record["archive"]:
+            self.check(57, note["rows"] == 1000, "lacks the rows of a table that was being resynced", note, f"{note['rows']}, and not 1000 rows")
         for note in self.record["writes_after_promotion"]:
             expected = {"insert": "done", "key": "23505", "check": "23514", "foreign key": "done" if note["sharded"] else "23503"}
             self.check(59, note["outcomes"] == expected, "does not behave as the source did", note, note["outcomes"])
         for note in self.record["revoked"]:
             self.check(59, not (note["covered"] and note["kept"]), "kept a right that was revoked below the final LSN, " +
                        ("and called that proven" if note["proven"] else "with a warning"), note)
+
+    # What operators and users do.
+
+    def other_sources_are_not_followed(self):
+        """The stand-in keeps changing a table that every probe reads, so to follow it is to give wrong rows."""
+        for note in self.record["stand_in"]:
+            what, start, end = note["what"], note["start"], note["end"]
+            for site in self.sites.values():
+                wrong = [read for read in site.reads if start < read["end"] < end and id(read) in self.wrong and read["kind"] != "outer join"]
+                self.check(29, not wrong, f"wrong rows ({what})", note, site.name)
+                silence, _ = self.costs(site, start, end)
+                self.check(29, silence <= self.limit(7), f"readers got no answer ({what})", note, f"{site.name}, for {silence:.1f} s")
+            for status in self.record["status"]:
+                if start + self.limit(12) < status["start"] < end:
+                    said = status["state"] not in ("following", "degraded") and re.search(r"lost WAL|forked|not the one|does not descend", status["summary"])
+                    self.check(29, said, f"the status did not say why ({what})", status, status["summary"])
+            self.check([29, 52], note["waited"] != 0, f"wait succeeded for a source that is not followed ({what})", note)
+
+    def cluster_serves_while_it_changes(self):
+        for line in self.lines:
+            if line["fault"] in ("grow", "roll") and line["end"] < math.inf:
+                calm = next((calm for calm in self.record["calm"] if calm["end"] > line["end"]), {"end": line["end"], "late": ["no calm"]})
+                silence, _ = self.costs(self.sites[self.layout.first_site], line["start"], calm["end"])
+                self.check(34, silence <= self.limit(7), f"readers got no answer ({line['fault']})", line, f"for {silence:.1f} s")
+                self.check(34, not calm["late"], f"did not catch up ({line['fault']})", line, calm["late"])
+        for note in self.record["rolled"]:
+            self.check(34, note["back"], "was not following again after a node's restart", note, f"{note['machine']}: {note['summary']}")
+
+    def selection_changes(self):
+        for note in self.record["reselected"]:
+            self.check(40, note["done"], "the tables were not exchanged", note, note["answers"][-1:])
+            self.check(40, note["identity_restored"], "the table that left kept Tidemark's replica identity", note)
+            counted = [(rows, joining) for rows, joining, _ in note["answers"] if isinstance(joining, int)]
+            self.check(40, all(rows == joining for rows, joining in counted), "the table that joined had wrong rows", note, counted[:5])
+            if all(line["fault"] == "reselect" for line in self.unsettled(note["end"])):
+                refused = [error for error in self.record["error"] if note["start"] < error["end"] < note["end"] and error["server"] == note["server"]
+                           and error["kind"] in ("probe", "kinds", "fan_out")]
+                self.check(40, not refused, "other tables refused", note, [error["message"] for error in refused[:2]])
+
+    def users_objects_stay(self):
+        for made in self.record["furnished"]:
+            for note in self.record["stock"]:
+                if not self.struck([made["server"]], LOST_DISKS, made["end"], note["end"]):
+                    gone = note["objects"] if isinstance(note["objects"], str) else sorted(set(made["objects"]) - set(note["objects"]))
+                    resynced = [30] * bool(self.struck(None, ["resync_all"], made["end"], note["end"]))
+                    self.check([41] + resynced, not gone, "a user's objects are gone", note, f"{note['when']}: {gone}")
+
+    def plain_roles_will_do(self):
+        """All other rules hold for such a pass too. These are about rights alone."""
+        if self.layout.roles_of_tidemark != "plain":
+            return
+        for note in self.record["roles"]:
+            self.check(66, note["superuser"] is False, "had a superuser's session, or none", note)
+        for note in self.record["preflight"]:
+            self.check(66, note["results"] == [0, 0], "check or plan failed", note)
+        for kind in ("status", "exited", "verified", "resync", "promoted", "destroyed"):
+            for note in self.record[kind]:
+                denial = re.search(r".{0,80}(permission denied|must be (a )?(superuser|owner|member)).{0,120}", json.dumps(
+                    [note.get(field) for field in ("summary", "closed", "log")] + [note.get("errors")] * bool(note.get("code"))))
+                self.check(66, not denial, f"lacked a right ({kind})", note, denial and denial[0])
+        for note in self.record["verified"]:
+            if note["last"]:
+                self.check(66, report_of(note).get("verdict") == "same", "verify did not find all the same", note, note["errors"][-300:])
 
     # The verdict.
 
@@ -501,10 +575,10 @@ class Judge:
 
     def print(self):
         if self.gaps:
-            self.figures["the sandbox stood still"] = ", ".join(f"{end - start:.0f} s at {clock(start)}" for start, end in self.gaps)
+            self.figures["the machine stood still"] = ", ".join(f"{end - start:.0f} s at {clock(start)}" for start, end in self.gaps)
         for name, value in self.figures.items():
             print(f"{name}: {value}")
-        for promise, title in {**PROMISES, **({HARNESS: "the check itself works"} if HARNESS in self.broken else {})}.items():
+        for promise, title in sorted(PROMISES.items()) + [(HARNESS, "the check itself works")] * (HARNESS in self.broken):
             findings = self.broken.get(promise, {})
             verdict = f"BROKEN {sum(map(len, findings.values()))} times" if findings else f"held ({self.checks[promise]})" if self.checks[promise] else "not exercised"
             print(f"{promise:2} {title:55} {verdict}")
@@ -517,7 +591,7 @@ class Judge:
 
     def summary(self):
         return {"reads": len(self.record["read"]), "faults": sum(line["fault"] in FAULTS for line in self.lines), "wrong": len(self.wrong),
-                "broken": set(self.broken), "exercised": {promise for promise, count in self.checks.items() if count}}
+                "checks": self.checks, "broken": set(self.broken), "exercised": {promise for promise, count in self.checks.items() if count}}
 
 
 def main(folder, promise=None):

@@ -1,21 +1,32 @@
 #!/usr/bin/python3 -B
-"""results.py FOLDER...: judges several passes again, and prints their rows for docs/promises.md, the totals, and each kind of finding."""
+"""results.py FOLDER...: judges several passes again, and prints the tables for docs/promises.md, by pass and by promise, and each kind of finding."""
 import collections
 import multiprocessing
+import re
 import sys
 from pathlib import Path
 
 from history import load
-from judge import HARNESS, Judge
+from judge import HARNESS, PROMISES, Judge
 from layout import Layout
 
-ALL = set(range(1, 68))
+# Each promise of the list, and what checks it.
+LISTED = {int(number): checked_by for number, checked_by in re.findall(r"(?m)^\| (\d+) \|.*\| ([^|]+) \|$", Path(__file__).with_name("promises.md").read_text())}
+TESTED = {
+    19: "conditions meet only visible rows, and views refuse writes", 45: "no trigger of a user's is fired", 55: "a command reaches only its own Tidemark",
+    61: "no user gains Tidemark's rights", 62: "a reader reads only what it was granted", 63: "no user forges rows or a schema change",
+    64: "with TLS, only certificates are served", 65: "no password shows", 67: "another release's data is never misread",
+    68: "nothing is applied above the gate", 69: "a gap in a queue is never skipped", 70: "old row versions are removed", 71: "resyncs are independent",
+    72: "resync --all checks before it discards", 73: "commands ask first, and remove only their own", 74: "a promoted sequence gives no value twice",
+    75: "a promotion widens no right", 76: "the source can shut down",
+}
 
 
 def judged(folder):
     layout = Layout(folder)
     judge = Judge(layout, load(layout.record)).run()
     name = f"`{Path(layout.timetable).name}`" if layout.timetable else f"seed {layout.seed}"
+    name += ", plain roles" * (layout.roles_of_tidemark == "plain")
     return {"name": f"{layout.kind} | {name}", "folder": layout.out.name, "pressure": judge.figures["processor pressure"].split()[0],
             "kinds": [(promise, what) for promise, kinds in judge.broken.items() for what in kinds], **judge.summary()}
 
@@ -32,12 +43,17 @@ def main(folders):
         print(f"| {one['name']} | {one['pressure']} | {one['reads']:,} | {one['faults']} | {one['wrong']} | {numbers(one['broken'])} |")
     print(f"| **{len(passes)} passes** | | |", " | ".join(f"**{sum(one[key] for one in passes):,}**" for key in ("reads", "faults", "wrong")), "| |\n")
     broken, exercised = (set().union(*(one[key] for one in passes)) for key in ("broken", "exercised"))
-    for title, promises in ("Held", exercised - broken), ("Broken", broken), ("Not exercised", ALL - exercised):
+    for title, promises in ("Held", exercised - broken), ("Broken", broken), ("Not exercised", set(LISTED) - exercised):
         print(f"{title} ({len(promises - {HARNESS})}): {numbers(promises)}.")
     seen = collections.defaultdict(list)
     for one in passes:
         for kind in one["kinds"]:
             seen[kind].append(one["folder"])
+    print("\n| # | Promise | Checks | Result |\n|---|---|---|---|")
+    for promise, checked_by in LISTED.items():
+        checks, kinds = sum(one["checks"][promise] for one in passes), [what for number, what in seen if number == promise]
+        result = f"**Broken:** {'; '.join(kinds)}" if kinds else "Held" if checks else "Not exercised" + f". {checked_by}" * (promise not in PROMISES)
+        print(f"| {promise} | {PROMISES.get(promise) or TESTED[promise]} | {checks:,} | {result} |")
     print("", *(f"{promise:2} {what}: {' '.join(where)}" for (promise, what), where in sorted(seen.items())), sep="\n")
     sys.exit(bool(broken))
 
