@@ -115,6 +115,8 @@ class Judge:
         states, source, sensitive = {}, self.source, 0
         physical = sorted(status["end"] for status in self.record["status"] if status["decoder"] == "physical")
         lost_disks = self.struck(None, LOST_DISKS, 0, math.inf)
+        # A promoted head may lack inheritance, if the report says so.
+        disinherited = {note["site"] for note in self.record["promoted"] if "kinds.child inherits" in json.dumps(report_of(note).get("left_out"))}
         for read in self.record["read"]:
             lsn, counts, end = read["lsn"], read["counts"] or [], read["end"]
             also = [15] * (read["kind"] == "fan_out") + [17] * (bisect_left(physical, end) > bisect_left(physical, end - 2))
@@ -133,6 +135,8 @@ class Judge:
             if states.setdefault(lsn, counts) != counts or read.get("changed"):
                 self.check([2] + also, False, "two states at one LSN or in one snapshot", read, f"at {lsn:X}")
             for table, digest in read["digests"]:
+                if table == "kinds.parent" and end > self.sites[read["site"]].promoted_at and read["site"] in disinherited:
+                    continue
                 expected = source.digest(table, counts)
                 of_table = [9] * (table == "bank.batch" and bool(expected and expected[0] or digest[0])) + [16] * (table in ("bank.bulk", "bank.holds")) + \
                            [35] * (table not in NEVER_ALTERED and table not in FIXED) + [18] * (table in KINDS)
@@ -517,7 +521,9 @@ class Judge:
                 self.check(29, silence <= self.limit(7), f"readers got no answer ({what})", note, f"{site.name}, for {silence:.1f} s")
             for status in self.record["status"]:
                 if start + self.limit(12) < status["start"] < end:
-                    said = status["state"] not in ("following", "degraded") and re.search(r"lost WAL|forked|not the one|does not descend", status["summary"])
+                    # On another server a plain role has no rights, and so learns no more than that.
+                    why = "lost WAL|forked|not the one|does not descend" + "|cannot use the source" * (what == "another" and self.layout.roles_of_tidemark == "plain")
+                    said = status["state"] not in ("following", "degraded") and re.search(why, status["summary"])
                     self.check(29, said, f"the status did not say why ({what})", status, status["summary"])
             self.check([29, 52], note["waited"] != 0, f"wait succeeded for a source that is not followed ({what})", note)
 
