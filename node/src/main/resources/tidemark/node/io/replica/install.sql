@@ -217,6 +217,44 @@ BEGIN
     HINT = 'Try again. A transaction of several statements needs REPEATABLE READ.';
 END $$;
 
+-- The guard columns of shard-view.sql. Not truly IMMUTABLE: that makes the planner call them. postgres_fdw has each of
+-- its queries planned anew, under the snapshot that it runs with. Use them nowhere else: a kept plan would keep them.
+CREATE FUNCTION tidemark_data.lowest_planning(since int8) RETURNS int8 LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  -- Only two views of tidemark_portions can be joined here, and the head may have lost conditions on the way (see
+  -- no-remote-join.sql).
+  IF current_query() COLLATE "C" LIKE 'DECLARE % FROM (%tidemark_data.shard%tidemark_data.shard%' THEN
+    RAISE 'a shard does not join tables' USING ERRCODE = '0A000',
+      DETAIL = 'postgres_fdw can lose conditions of a join that it sends to a shard.',
+      HINT = 'Join the tables by their own names. In tidemark.fan_out(), do not use NOT MATERIALIZED.';
+  END IF;
+  RETURN (SELECT greatest(collected, since) FROM tidemark_data.shard);
+END $$;
+
+CREATE FUNCTION tidemark_data.highest_planning(id int4) RETURNS int8 LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+  consistent int8 := tidemark.lsn();
+BEGIN
+  RETURN (
+    SELECT least(consistent, min(lsn) - 1) FROM tidemark.quarantined WHERE relation = id
+    HAVING consistent IS NOT NULL);
+END $$;
+
+CREATE FUNCTION tidemark_data.fence_planning() RETURNS int8 LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN (SELECT fence FROM tidemark_data.trusted_fence);
+END $$;
+
+-- The planner gets here unless it has found the guard true, so also if it could not decide it. Only a head's request
+-- for an estimate is let through: it has no parameters, and returns no rows.
+CREATE FUNCTION tidemark_data.refuse_planning(name text, relation int4) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  IF starts_with(current_query(), 'EXPLAIN SELECT ') THEN
+    RETURN false;
+  END IF;
+  RETURN tidemark_data.refuse(name, relation);
+END $$;
+
 -- What a head reads of a table that this shard could not create.
 CREATE FUNCTION tidemark_data.refuse_rows(name text, relation int4) RETURNS SETOF record LANGUAGE plpgsql STABLE AS $$
 BEGIN

@@ -108,7 +108,9 @@ public record HeadLayout(
             .forEach(remote -> steps.add(new TableView(table).portion(remote, guards), ""));
       }
     }
-    views.create(since, guard()).forEach(view -> steps.add(view, ""));
+    // A portion goes without, or no aggregate would be sent either. Shards refuse a join of two.
+    String noRemoteJoin = Sql.load(HeadLayout.class, "no-remote-join.sql");
+    views.create(since, guard() + "\n" + noRemoteJoin).forEach(view -> steps.add(view, ""));
     return steps;
   }
 

@@ -1,12 +1,13 @@
 -- The statement that fan_out() runs, for EXPLAIN. A head has a view in tidemark_portions for each table and each shard
 -- that holds it. postgres_fdw sees such a view as one foreign table, so it pushes whole aggregates down, and runs the
--- branches of a union concurrently.
+-- branches of a union concurrently. A query that names "shard" twice gets it materialized, so that no join is sent to a
+-- shard (see no-remote-join.sql).
 CREATE FUNCTION tidemark.fanned_out(whole regclass, query text) RETURNS text LANGUAGE plpgsql STABLE STRICT
   SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   name text := whole;
   columns text;
-  branch text := E'(WITH shard AS NOT MATERIALIZED (SELECT %s FROM %s) SELECT * FROM (\n%s\n) answer)';
+  branch text := E'(WITH shard AS (SELECT %s FROM %s) SELECT * FROM (\n%s\n) answer)';
 BEGIN
   IF name = whole::oid::text THEN
     RAISE 'the table has just been changed' USING ERRCODE = '40001', HINT = 'Try again, in a new transaction.';
