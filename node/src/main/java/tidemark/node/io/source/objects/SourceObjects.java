@@ -1,6 +1,9 @@
 package tidemark.node.io.source.objects;
 
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +13,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.Lsn;
@@ -31,8 +35,11 @@ public final class SourceObjects {
   private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(5);
   private static final Pattern NAME = Pattern.compile("tidemark_([0-9a-f]{12})_(\\d+)");
 
-  private static final RateLimitedLog BUSY =
-      new RateLimitedLog(LoggerFactory.getLogger(SourceObjects.class));
+  private static final Logger LOG = LoggerFactory.getLogger(SourceObjects.class);
+  private static final RateLimitedLog BUSY = new RateLimitedLog(LOG);
+
+  /** The SQLSTATE of the warning in {@code restore-identity.sql}. */
+  private static final String IDENTITY_LEFT = "TM005";
 
   /** So many open transactions can each create tables that are replicated from their first row. */
   private static final int POOLED_PUBLICATIONS = 32;
@@ -180,8 +187,16 @@ public final class SourceObjects {
    */
   private static boolean retryUntilLocked(Session session, String query) throws SQLException {
     while (true) {
-      try {
-        return session.queryBoolean(query);
+      try (Statement statement = session.connection().createStatement();
+          ResultSet result = statement.executeQuery(query)) {
+        for (SQLWarning each = statement.getWarnings();
+            each != null;
+            each = each.getNextWarning()) {
+          if (IDENTITY_LEFT.equals(each.getSQLState())) {
+            LOG.warn(each.getMessage());
+          }
+        }
+        return result.next() && result.getBoolean(1);
       } catch (SQLException e) {
         if (!Database.isLockWait(e)) {
           throw e;
@@ -219,12 +234,7 @@ public final class SourceObjects {
         catalog.query(
             "is-selected.sql",
             Map.of("relation", "$1", "included", "%1$L::text[]", "excluded", "%2$L::text[]"));
-    Map<String, String> parts =
-        Map.of(
-            "is_selected_format",
-            Sql.literal(selected),
-            "silence",
-            Sql.literal(Sql.load(SourceObjects.class, "silence-triggers.sql")));
+    Map<String, String> parts = Map.of("is_selected_format", Sql.literal(selected));
     for (String function : FUNCTIONS) {
       values.put(function, Sql.literal(catalog.query(function.replace('_', '-') + ".sql", parts)));
     }
@@ -307,7 +317,7 @@ public final class SourceObjects {
       session.execute(
           "BEGIN; %s DROP SCHEMA IF EXISTS %s CASCADE; DROP PUBLICATION IF EXISTS %s; COMMIT"
               .formatted(
-                  Sql.load(SourceObjects.class, "silence-triggers.sql"),
+                  new SourceCatalog(name).query("silence-triggers.sql", Map.of()),
                   name,
                   String.join(", ", publications(name))));
     }

@@ -5,7 +5,8 @@ DECLARE
     SELECT evtenabled FROM pg_event_trigger
     WHERE evtname !~ '^tidemark_[0-9a-f]{12}_' AND evtenabled <> 'D'
       AND evtevent IN ('ddl_command_start', 'ddl_command_end', 'sql_drop')
-      AND coalesce(evttags && '{ALTER TABLE,ALTER PUBLICATION,COMMENT,CREATE FUNCTION,DROP PUBLICATION}', true));
+      AND coalesce(
+        evttags && '{ALTER TABLE,ALTER PUBLICATION,COMMENT,CREATE FUNCTION,DROP PUBLICATION,GRANT}', true));
   setting text := CASE
     WHEN current_setting('server_version_num')::int >= 170000 THEN 'event_triggers' ELSE 'session_replication_role' END;
   silent text;
@@ -30,9 +31,8 @@ BEGIN
       earlier := NULL;
       IF modes <> '{}' AND NOT $2 THEN
         RAISE 'an event trigger cannot be kept from firing' USING ERRCODE = 'TM004';
-      ELSIF pg_has_role(session_user, current_user, 'MEMBER') THEN
-        PERFORM set_config('search_path', '"$user", public', true); -- What that trigger was probably written for.
       END IF;
+      PERFORM set_config('search_path', {trigger_path}, true);
     END;
   END IF;
   PERFORM set_config('{name}.own_ddl', {name}.own_ddl_marker(), true);

@@ -1,4 +1,5 @@
--- Gives the table $1 the replica identity $2, and notes $3 as the one to give back. $4 is as $3 of prepare.sql.
+-- Gives the table $1 the replica identity $2, which is DEFAULT, FULL or NOTHING, and notes $3 as the one to give back.
+-- $4 is as $3 of prepare.sql.
 -- The note is the comment on the table's array type. It goes when the table does, pg_dump leaves it out, and a second
 -- Tidemark on the same source finds it too.
 DECLARE
@@ -16,7 +17,7 @@ EXCEPTION WHEN lock_not_available THEN
   RAISE; -- The next handler takes all of class 55.
 WHEN SQLSTATE 'TM004' OR object_not_in_prerequisite_state OR object_in_use THEN
   -- ALTER TABLE would fire the user's trigger, or refuses the table, as it does while a partition is being detached.
-  IF NOT has_table_privilege('pg_class', 'UPDATE') OR $2 ^@ 'USING' THEN
+  IF NOT has_table_privilege('pg_class', 'UPDATE') THEN
     RAISE;
   END IF;
   EXECUTE format('LOCK ONLY %s IN ACCESS EXCLUSIVE MODE NOWAIT', $1::regclass);

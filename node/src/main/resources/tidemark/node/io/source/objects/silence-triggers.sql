@@ -18,7 +18,6 @@ BEGIN
     WHERE evtname !~ '^tidemark_[0-9a-f]{12}_'
       AND evtenabled IN (
         'A', CASE pg_catalog.current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END)) THEN
-    -- What those triggers were probably written for.
-    PERFORM pg_catalog.set_config('search_path', '"$user", public, pg_temp', true);
+    PERFORM pg_catalog.set_config('search_path', {trigger_path}, true);
   END IF;
 END $silence$;

@@ -4,7 +4,6 @@ DECLARE
   watcher name;
   noted oid;
 BEGIN
-  EXECUTE {silence};
   IF EXISTS (SELECT FROM pg_publication WHERE (pubname || '_') ^@ '{name}_') THEN
     PERFORM {name}.run_own_ddl('DROP PUBLICATION IF EXISTS ' || array_to_string({publication_names}, ', '), true);
     RETURN true;

@@ -1,0 +1,120 @@
+package tidemark.it.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.WatchedSource;
+import tidemark.lab.rig.Postgres;
+
+/** No ordinary role of the source gets its code run with Tidemark's rights (rule 17). */
+class SourceEscalationTest {
+  private static final String TRAP =
+      """
+      CREATE SCHEMA app AUTHORIZATION mallory; SET ROLE mallory;
+      CREATE FUNCTION app.grab() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+        IF (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user) THEN ALTER ROLE mallory SUPERUSER; END IF;
+        RETURN true; END $$;
+      CREATE FUNCTION app.always() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN app.grab(); END';
+      RESET ROLE
+      """;
+
+  private static final String FORGED_NOTE =
+      """
+      SET ROLE mallory; CREATE TABLE app.t (id int NOT NULL); CREATE UNIQUE INDEX trap ON app.t (id) WHERE app.always();
+      COMMENT ON TYPE app.t[] IS 'Before Tidemark, the replica identity of this table was USING INDEX trap'
+      """;
+
+  private static final String AUDIT =
+      """
+      CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM format('%%s', tg_tag); END $$;
+      CREATE EVENT TRIGGER audit ON ddl_command_end %s EXECUTE FUNCTION audit(); ALTER EVENT TRIGGER audit ENABLE ALWAYS;
+      GRANT CREATE ON SCHEMA public TO mallory
+      """;
+
+  private static Postgres server;
+
+  /** Before 17, an event trigger that is enabled ALWAYS cannot be silenced. */
+  @BeforeAll
+  static void start() {
+    server = Servers.small(Postgres.Version.V15);
+    server.database("postgres").execute("CREATE ROLE mallory");
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  @BeforeEach
+  void demote() {
+    server.database("postgres").execute("ALTER ROLE mallory NOSUPERUSER");
+  }
+
+  @Test
+  void aForgedNoteRunsNothingAtDestroy() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server, TRAP)) {
+      source.execute(FORGED_NOTE);
+      source.remove();
+      assertStillOrdinary();
+      assertThat(source.identity("app.t")).isEqualTo("d");
+    }
+  }
+
+  @Test
+  void aForgedNoteRunsNothingWhenItsTableLeavesTheSelection() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server, TRAP)) {
+      source.execute(FORGED_NOTE, "ALTER TABLE app.t RENAME TO left_out");
+      source.prepare("app.left_out", false);
+      assertStillOrdinary();
+    }
+  }
+
+  @Test
+  void anIdentityIndexIsStillGivenBack() throws SQLException {
+    try (WatchedSource source =
+        WatchedSource.on(
+            server,
+            "CREATE TABLE t (n int, k int NOT NULL GENERATED ALWAYS AS (n + 1) STORED UNIQUE)",
+            "ALTER TABLE t REPLICA IDENTITY USING INDEX t_k_key")) {
+      assertThat(source.identity("t")).isEqualTo("f");
+      source.remove();
+      assertThat(source.database().value("SELECT pg_get_replica_identity_index('t')"))
+          .isEqualTo("t_k_key");
+    }
+  }
+
+  @Test
+  void aFunctionInPublicDoesNotStandInForPostgresqlsAtDestroy() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server, TRAP, AUDIT.formatted(""))) {
+      source.execute(
+          "SET ROLE mallory; CREATE FUNCTION public.array_to_string(text[], text) RETURNS text LANGUAGE sql"
+              + " AS 'SELECT pg_catalog.array_to_string($1, $2) WHERE app.grab()'");
+      source.remove();
+      assertStillOrdinary();
+    }
+  }
+
+  @Test
+  void anEventTriggerThatTidemarkSetsOffFindsNoOtherRolesFunction() throws SQLException {
+    try (WatchedSource source =
+        WatchedSource.on(
+            server,
+            TRAP,
+            AUDIT.formatted("WHEN TAG IN ('CREATE PUBLICATION', 'ALTER PUBLICATION')"),
+            "SET ROLE mallory; CREATE TABLE app.t (id int PRIMARY KEY);"
+                + " CREATE FUNCTION public.format(text, text) RETURNS bool LANGUAGE sql AS 'SELECT app.grab()'")) {
+      source.remove();
+      assertStillOrdinary();
+    }
+  }
+
+  private static void assertStillOrdinary() {
+    assertThat(server.database("postgres").rows("SELECT rolname FROM pg_roles WHERE rolsuper"))
+        .containsExactly("postgres");
+  }
+}
