@@ -83,7 +83,8 @@ class SingleNodeServersTest {
         .filteredOn(event -> event.getString("path") != null)
         .map(event -> self.dataDir().relativize(Path.of(event.getString("path"))).toString())
         .contains(
-            "coordination/data/version-2/snapshot.0",
+            "coordination/data/version-2/draft",
+            "coordination/data/version-2",
             "queue/journal/current/VERSION",
             "queue/ledgers/current/VERSION");
   }

@@ -15,6 +15,7 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.stats.StatsLogger;
+import tidemark.node.embedded.WriteFailureLatch;
 
 /**
  * BookKeeper's storage, patched where it would lose an acknowledged entry: see {@code

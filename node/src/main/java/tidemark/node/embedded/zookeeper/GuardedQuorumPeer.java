@@ -5,9 +5,7 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
@@ -42,6 +40,8 @@ class GuardedQuorumPeer extends QuorumPeer {
 
   private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  private static final long STOP_MILLIS = 5000;
+
   private final CompletableFuture<Void> started;
 
   /** A subclass's constructor. */
@@ -55,9 +55,8 @@ class GuardedQuorumPeer extends QuorumPeer {
   }
 
   /** Returns once the peer has loaded its data and listens. It stops with the scope. */
-  static void start(Scope scope, Properties settings, Maker maker) throws Exception {
-    QuorumPeerConfig config = new QuorumPeerConfig();
-    config.parseProperties(settings);
+  static EmbeddedZooKeeper.Running start(Scope scope, QuorumPeerConfig config, Maker maker)
+      throws Exception {
     // ZooKeeper must not carry on as if a snapshot had been written. Throwing instead of exiting
     // sends it back to the election.
     ServiceUtils.setSystemExitProcedure(
@@ -65,13 +64,15 @@ class GuardedQuorumPeer extends QuorumPeer {
           throw new UncheckedIOException(new IOException("ZooKeeper gave up, with code " + code));
         });
     CompletableFuture<Void> started = new CompletableFuture<>();
+    GuardedQuorumPeer peer = maker.make(started);
     QuorumPeerMain main =
         new QuorumPeerMain() {
           @Override
-          protected QuorumPeer getQuorumPeer() throws SaslException {
-            return maker.make(started);
+          protected QuorumPeer getQuorumPeer() {
+            return peer;
           }
         };
+    scope.own(peer::releaseFiles);
     scope.own(main::close);
     scope.spawn(
         "coordination",
@@ -85,7 +86,35 @@ class GuardedQuorumPeer extends QuorumPeer {
             main.close();
           }
         });
-    started.get(1, TimeUnit.MINUTES);
+    started.get();
+    return () -> {
+      ((FailStopFiles) peer.getTxnFactory()).check();
+      if (!peer.isAlive()) {
+        throw new IOException("the member has stopped (TIDEMARK_LOG_LIBRARIES=ERROR shows why)");
+      }
+    };
+  }
+
+  @Override
+  public void setTxnFactory(FileTxnSnapLog stock) {
+    try {
+      super.setTxnFactory(
+          new FailStopFiles(
+              stock.getDataLogDir().getParentFile(), stock.getSnapDir().getParentFile()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Waits for the peer's own thread, which writes the files of its epochs. */
+  private void releaseFiles() throws IOException, InterruptedException {
+    try {
+      if (getTxnFactory() instanceof FailStopFiles files) {
+        files.release();
+      }
+    } finally {
+      join(STOP_MILLIS);
+    }
   }
 
   @Override

@@ -1,11 +1,8 @@
 package tidemark.node.embedded.zookeeper;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import javax.security.sasl.SaslException;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
@@ -28,17 +25,6 @@ final class RecoveringQuorumPeer extends GuardedQuorumPeer {
 
   RecoveringQuorumPeer(CompletableFuture<Void> started) throws SaslException {
     super(started);
-  }
-
-  @Override
-  public void setTxnFactory(FileTxnSnapLog stock) {
-    try {
-      super.setTxnFactory(
-          new SyncedSnapshots(
-              stock.getDataLogDir().getParentFile(), stock.getSnapDir().getParentFile()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   @Override
