@@ -283,6 +283,6 @@ public final class Installation {
             ReaderSchema.functions(false),
             "status",
             ReaderSchema.statusViews(false));
-    return Sql.template(Installation.class, "install.sql", values) + ReaderSchema.waiting();
+    return Sql.template(Installation.class, "install.sql", values) + ReaderSchema.waiting() + ReaderSchema.pinSearchPath();
   }
 }

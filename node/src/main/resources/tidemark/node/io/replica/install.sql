@@ -264,7 +264,7 @@ END $$;
 -- Indexes the rows of a keyless table by their text, which every type has. The settings make the result the same for
 -- whoever rebuilds such an index.
 CREATE FUNCTION tidemark_data.digest(record) RETURNS int8 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE
-  {text_format} SET search_path = pg_catalog SET quote_all_identifiers = off AS $$
+  {text_format} SET quote_all_identifiers = off AS $$
 BEGIN
   RETURN hashtextextended($1::text COLLATE "C", 0);
 END $$;

@@ -119,7 +119,7 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
                 columns.stream().map(Column::generated).collect(Collectors.joining(", ")),
                 columns.stream().map(c -> "new." + c.name()).collect(Collectors.joining(", ")));
     return """
-    CREATE FUNCTION tidemark.%1$s() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog AS %2$s;
+    CREATE FUNCTION tidemark.%1$s() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS %2$s;
     CREATE TRIGGER "~generated" BEFORE INSERT OR UPDATE ON %3$s FOR EACH ROW EXECUTE FUNCTION tidemark.%1$s()"""
         .formatted(new TableLayout(table).name("generate"), Sql.literal(body), relation.name());
   }

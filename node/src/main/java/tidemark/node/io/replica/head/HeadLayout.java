@@ -68,6 +68,7 @@ public record HeadLayout(
                 "catalog",
                 Sql.literal(Json.write(Catalog.EMPTY)))));
     script.add(ReaderSchema.waiting());
+    script.add(ReaderSchema.pinSearchPath());
     return String.join(";\n", script);
   }
 

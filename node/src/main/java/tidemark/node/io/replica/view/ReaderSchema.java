@@ -31,4 +31,9 @@ public final class ReaderSchema {
   public static String waiting() {
     return Sql.load(ReaderSchema.class, "wait.sql");
   }
+
+  /** Comes after all functions have been created. */
+  public static String pinSearchPath() {
+    return Sql.load(ReaderSchema.class, "pin-search-path.sql");
+  }
 }

@@ -32,8 +32,8 @@ CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, until float8
 -- The lease's clock, in seconds. Setting the time of day back must not revive a lease, so it is the
 -- system's uptime wherever that can be read.
 DO $$ BEGIN
-  EXECUTE 'CREATE FUNCTION tidemark.uptime() RETURNS float8 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog '
-      'RETURN '
+  EXECUTE 'CREATE FUNCTION tidemark.uptime() RETURNS float8 LANGUAGE sql SECURITY DEFINER '
+      'SET search_path = pg_catalog, pg_temp RETURN '
     || CASE
       WHEN pg_read_file('/proc/uptime', 0, 64, true) IS NULL THEN 'extract(epoch FROM clock_timestamp())'
       ELSE 'split_part(pg_read_file(''/proc/uptime'', 0, 64), '' '', 1)::float8' END;
@@ -51,8 +51,7 @@ CREATE FOREIGN TABLE tidemark.fence (fence int8) SERVER tidemark_0
 CREATE VIEW tidemark.fenced AS
 SELECT (SELECT fence FROM tidemark.fence) IS DISTINCT FROM (SELECT epoch FROM tidemark.consistent) AS fenced;
 
-CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean
-  LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
+CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
   -- The snapshot sees the lease as it was then, so it is judged by the time then.
   age float8 := extract(epoch FROM clock_timestamp() -
@@ -87,8 +86,7 @@ END $$;
 -- A head skips intermediate catalogs, and its schema can be ahead of its LSN. A view that is the same before and after
 -- such a step is not made again, and yet is wrong for an LSN within it: two tables may have swapped their names and
 -- swapped them back. So every LSN is published together with the relations whose views do not fit it.
-CREATE FUNCTION tidemark.matches_lsn(name text, relation int4) RETURNS boolean
-  LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
+CREATE FUNCTION tidemark.matches_lsn(name text, relation int4) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF (SELECT relation <> ALL (mismatched) FROM tidemark.consistent) THEN
     RETURN true;
@@ -105,7 +103,7 @@ BEGIN
   RETURN tidemark.matches_lsn(name, relation);
 END $$;
 
-CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
+CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE plpgsql STABLE AS $$
 BEGIN
   PERFORM tidemark.guard();
   IF (SELECT fenced FROM tidemark.fenced) THEN

@@ -3,9 +3,9 @@
 -- It commits before it first looks, so that in a transaction block it always fails, and not only when it is early.
 CREATE PROCEDURE tidemark.wait_for_lsn(lsn pg_lsn, timeout interval DEFAULT '30 s') LANGUAGE plpgsql AS $$
 DECLARE
-  deadline timestamptz := pg_catalog.clock_timestamp() + timeout;
-  pause float8 := 0.001;
-  seen pg_lsn;
+  deadline pg_catalog.timestamptz := pg_catalog.clock_timestamp() OPERATOR(pg_catalog.+) timeout;
+  pause pg_catalog.float8 := 0.001;
+  seen pg_catalog.pg_lsn;
 BEGIN
   IF lsn IS NULL THEN
     RAISE 'the LSN to wait for is null' USING ERRCODE = '22004';
@@ -13,13 +13,13 @@ BEGIN
   LOOP
     COMMIT;
     seen := tidemark.consistent_lsn();
-    EXIT WHEN seen >= lsn;
-    IF pg_catalog.clock_timestamp() >= deadline THEN
+    EXIT WHEN seen OPERATOR(pg_catalog.>=) lsn;
+    IF pg_catalog.clock_timestamp() OPERATOR(pg_catalog.>=) deadline THEN
       RAISE 'the replica has not reached % in time', lsn USING ERRCODE = '57014',
         DETAIL = pg_catalog.format('The consistent LSN is %s.', seen), HINT = 'See "tidemark status".';
     END IF;
     PERFORM pg_catalog.pg_sleep(pause);
-    pause := least(pause * 1.25, 0.05);
+    pause := least(pause OPERATOR(pg_catalog.*) 1.25, 0.05);
   END LOOP;
 END $$;
 GRANT EXECUTE ON PROCEDURE tidemark.wait_for_lsn TO PUBLIC;

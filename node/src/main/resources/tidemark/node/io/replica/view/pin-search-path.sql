@@ -1,0 +1,16 @@
+-- Ends an installation. These functions can run inside any role's SECURITY DEFINER function, so no name in them may be
+-- one that the session's user controls. pg_temp comes first for types unless it is listed, and PL/pgSQL keeps the types
+-- of variables from a session's first call, whoever made that.
+-- fan_out() runs the caller's text, and a procedure with a setting cannot commit. Those two qualify their names.
+DO $$
+DECLARE
+  routine regprocedure;
+BEGIN
+  FOR routine IN
+    SELECT p.oid FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+    WHERE nspname IN ('tidemark', 'tidemark_data', 'tidemark_retired_views') AND prosqlbody IS NULL
+      AND proname NOT IN ('fan_out', 'wait_for_lsn')
+  LOOP
+    EXECUTE format('ALTER FUNCTION %s SET search_path = pg_catalog, pg_temp', routine);
+  END LOOP;
+END $$;
