@@ -28,6 +28,7 @@ import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.definitions.StoredDefinitions;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.layout.SecondaryIndexes;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
@@ -124,7 +125,11 @@ public final class CopyLoader {
 
   /** The same, starting from the catalog that another copy of the shard was able to create. */
   public void create(ReducedCatalog catalog, Lsn since, List<Table> kept) throws SQLException {
-    created = new StorageBuilder(this, copy.behindHead(), since).build(catalog, kept, mayHaveTypes);
+    Scope evicting = evictReaders();
+    try (evicting) {
+      created =
+          new StorageBuilder(this, copy.behindHead(), since).build(catalog, kept, mayHaveTypes);
+    }
     mayHaveTypes = true;
     reduced = created.reductions().keySet();
     quarantineReduced(since);
@@ -164,7 +169,10 @@ public final class CopyLoader {
       if (rejections.containsKey(table.id())) {
         TableLayout layout = new TableLayout(table);
         pieces().forgetRows(table);
-        execute("TRUNCATE " + layout.versions());
+        Scope evicting = evictReaders();
+        try (evicting) {
+          execute("TRUNCATE " + layout.versions());
+        }
         pieces().runOnce(table, 0, layout.indexes().key());
         fenced(
             session -> {
@@ -306,6 +314,11 @@ public final class CopyLoader {
       session.connection().abort(Runnable::run);
       throw e;
     }
+  }
+
+  /** For DDL while no other session of this loader is at work. */
+  private Scope evictReaders() {
+    return ReaderEviction.clearClosedServer(Database.replica(copy.uri()), "load");
   }
 
   /** Begins a transaction that fails if a later attempt has begun, and blocks one until it ends. */

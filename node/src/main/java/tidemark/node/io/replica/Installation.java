@@ -15,6 +15,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.layout.RowArray;
 import tidemark.node.io.replica.view.ReaderSchema;
 
@@ -140,22 +141,48 @@ public final class Installation {
         DELETE FROM tidemark.consistent; DELETE FROM tidemark.serving; DELETE FROM tidemark_data.channel;
         DELETE FROM tidemark_data.stage; DELETE FROM tidemark_data.handover; DELETE FROM tidemark_data.inserted;
         DELETE FROM tidemark_data.fragment; DELETE FROM tidemark_data.arrival; DELETE FROM tidemark_data.quarantine;
-        DELETE FROM tidemark_data.view_deferral; DELETE FROM tidemark_data.shard_is_current; DELETE FROM tidemark.definitions; COMMIT
+        DELETE FROM tidemark_data.view_deferral; DELETE FROM tidemark_data.shard_is_current; DELETE FROM tidemark.definitions;
+        UPDATE tidemark_data.shard SET fence = 0; COMMIT
         """);
     if (found.isPresent()) {
       // A deposed gate's rebuild may come this far. The leader's session would notice nothing.
       endSessions("application_name = 'tidemark publish' AND pg_has_role(usesysid, 'USAGE')");
-      // An older snapshot would still see the consistent LSN, and the new tables empty.
-      endSessions(awaitPresentReaders(session));
+      awaitPresentReaders(session);
+      refuseOldSnapshots(copy, begun);
     }
     return begun;
   }
 
   /**
-   * Gives the readers that hold a snapshot now some time to finish. Returns the condition on {@code
-   * pg_stat_activity} that picks the sessions which still do.
+   * An older snapshot would still see that the server is serving, and the new tables empty. But it
+   * sees a truncated table empty too, so the guard refuses it, whether or not our role can see its
+   * session. A reader that has already passed the guard has a lock on that table, and is ended.
    */
-  public static String awaitPresentReaders(Session session) throws SQLException {
+  private void refuseOldSnapshots(Copy copy, Stored begun) throws SQLException {
+    Database database = Database.replica(copy.uri());
+    try (Scope scope = new Scope()) {
+      Session closing = database.open(scope, "close");
+      scope.own(ReaderEviction.clearClosedServer(database, "close"));
+      closing.execute("BEGIN; SET LOCAL lock_timeout = '10s'");
+      if (!closing.queryBoolean(
+          "SELECT attempt = ? FROM tidemark_data.setup FOR SHARE", begun.attempt())) {
+        throw takenOver();
+      }
+      closing.execute("TRUNCATE tidemark.serving; COMMIT");
+    } catch (SQLException e) {
+      if (!Database.isLockWait(e)) {
+        throw e;
+      }
+      throw new SQLException(
+          "a session that Tidemark may not terminate keeps %s from being filled again; end its transaction"
+              .formatted(copy.uri()),
+          e.getSQLState(),
+          e);
+    }
+  }
+
+  /** Gives the readers that hold a snapshot now some time to finish, if our role can see them. */
+  public static void awaitPresentReaders(Session session) throws SQLException {
     String old =
         "backend_xmin IS NOT NULL AND xact_start <= "
             + Sql.literal(session.text("SELECT clock_timestamp()"));
@@ -167,7 +194,6 @@ public final class Installation {
     for (int look = 0; look < GRACE_POLLS && session.queryBoolean(readers); look++) {
       session.execute("SELECT pg_sleep(0.02)");
     }
-    return old;
   }
 
   /**
@@ -283,6 +309,8 @@ public final class Installation {
             ReaderSchema.functions(false),
             "status",
             ReaderSchema.statusViews(false));
-    return Sql.template(Installation.class, "install.sql", values) + ReaderSchema.waiting() + ReaderSchema.pinSearchPath();
+    return Sql.template(Installation.class, "install.sql", values)
+        + ReaderSchema.waiting()
+        + ReaderSchema.pinSearchPath();
   }
 }

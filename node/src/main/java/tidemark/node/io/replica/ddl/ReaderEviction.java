@@ -33,6 +33,7 @@ public final class ReaderEviction {
   public static final String SHORT_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '400ms'";
 
   private static final long POLL_MILLIS = 20;
+  private static final long CLOSED_POLL_MILLIS = 250;
 
   private final Database database;
   private final Duration limit;
@@ -56,16 +57,39 @@ public final class ReaderEviction {
     Scope scope = new Scope();
     if (blockedNanos.isPresent()
         && System.nanoTime() - blockedNanos.getAsLong() >= limit.toNanos()) {
-      scope.spawn("eviction", () -> endBlockers(scope, pid));
+      scope.spawn("eviction", () -> endBlockers(database, scope, "SELECT " + pid, POLL_MILLIS));
     }
     return scope;
   }
 
-  private void endBlockers(Scope scope, int pid) throws InterruptedException {
+  /**
+   * To be held open around DDL that has no lock timeout, on a server that refuses readers. They
+   * have nothing to wait for there, so whoever holds up a session of this purpose for a second is
+   * terminated. Such sessions must not be waiting for each other.
+   */
+  public static Scope clearClosedServer(Database database, String purpose) {
+    String waiters =
+        "SELECT pid FROM pg_stat_activity JOIN pg_locks USING (pid) WHERE datname = current_database()"
+            + " AND application_name = %s AND waitstart < now() - interval '1 s'"
+                .formatted(Sql.literal("tidemark " + purpose));
+    Scope scope = new Scope();
+    scope.spawn(
+        "eviction",
+        () -> {
+          Thread.sleep(CLOSED_POLL_MILLIS);
+          endBlockers(database, scope, waiters, CLOSED_POLL_MILLIS);
+        });
+    return scope;
+  }
+
+  /** {@code waiters} selects the pids of the sessions whose way is cleared. */
+  private static void endBlockers(Database database, Scope scope, String waiters, long pollMillis)
+      throws InterruptedException {
+    String evict = Sql.template(ReaderEviction.class, "evict.sql", Map.of("waiters", waiters));
     try {
       Session session = database.open(scope, "evict");
-      for (; ; Thread.sleep(POLL_MILLIS)) {
-        List<String> ended = session.texts(Sql.load(ReaderEviction.class, "evict.sql"), pid);
+      for (; ; Thread.sleep(pollMillis)) {
+        List<String> ended = session.texts(evict);
         if (!ended.isEmpty()) {
           LOG.warn(
               "terminated the readers with pid {}, which held up a schema change",

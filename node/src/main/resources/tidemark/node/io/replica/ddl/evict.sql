@@ -1,8 +1,9 @@
--- Terminates the sessions that block the given pid, where we have the right to. A session of our own role that holds
+-- Terminates the sessions that block the given pids, where we have the right to. A session of our own role that holds
 -- only a row lock is left alone.
 SELECT pid::text FROM (
   SELECT DISTINCT blocker.pid
-  FROM pg_stat_get_activity(?) waiter, unnest(pg_blocking_pids(waiter.pid)) blocking(pid)
+  FROM ({waiters}) given(pid), pg_stat_get_activity(given.pid) waiter,
+    unnest(pg_blocking_pids(waiter.pid)) blocking(pid)
   JOIN pg_stat_activity blocker USING (pid) JOIN pg_roles r ON r.oid = blocker.usesysid
   WHERE waiter.wait_event_type = 'Lock' AND (waiter.wait_event IN ('relation', 'object') OR r.rolname <> current_user)
     AND (current_setting('is_superuser')::bool
