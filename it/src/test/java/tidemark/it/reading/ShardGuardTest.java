@@ -124,6 +124,26 @@ class ShardGuardTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aShardAtAnothersAddressRefusesTheHead() {
+    try (Sharded sharded = Sharded.of(ITEMS)) {
+      sharded.replication().assertSame();
+      List<String> keys = sharded.keysOn(1, "items");
+      sharded.replication().run().kill();
+
+      sharded
+          .head()
+          .execute(
+              "ALTER SERVER tidemark_1 OPTIONS (SET port '%d')"
+                  .formatted(sharded.shard(2).postgres().port()));
+
+      for (String query : queriesThatReach(keys)) {
+        assertThat(refusal(sharded.head(), query)).as(query).isEqualTo("08001");
+      }
+    }
+  }
+
   /** Each needs the shard that has these keys, though most would find nothing there. */
   private static List<String> queriesThatReach(List<String> keys) {
     return List.of(

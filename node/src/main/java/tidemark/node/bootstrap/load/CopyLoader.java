@@ -127,8 +127,7 @@ public final class CopyLoader {
   public void create(ReducedCatalog catalog, Lsn since, List<Table> kept) throws SQLException {
     Scope evicting = evictReaders();
     try (evicting) {
-      created =
-          new StorageBuilder(this, copy.behindHead(), since).build(catalog, kept, mayHaveTypes);
+      created = new StorageBuilder(this, copy, since).build(catalog, kept, mayHaveTypes);
     }
     mayHaveTypes = true;
     reduced = created.reductions().keySet();

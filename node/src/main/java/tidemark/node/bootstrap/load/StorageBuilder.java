@@ -13,9 +13,9 @@ import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
+import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.head.SchemaMarker;
@@ -32,12 +32,14 @@ import tidemark.node.io.replica.view.ShardView;
 final class StorageBuilder {
   private final CopyLoader loader;
   private final boolean behindHead;
+  private final String place;
   private final Lsn since;
   private ReducedCatalog catalog = ReducedCatalog.of(Catalog.EMPTY);
 
-  StorageBuilder(CopyLoader loader, boolean behindHead, Lsn since) {
+  StorageBuilder(CopyLoader loader, Copy copy, Lsn since) {
     this.loader = loader;
-    this.behindHead = behindHead;
+    behindHead = copy.behindHead();
+    place = copy.place();
     this.since = since;
   }
 
@@ -50,7 +52,6 @@ final class StorageBuilder {
   ReducedCatalog build(ReducedCatalog wanted, List<Table> kept, boolean mayHaveTypes)
       throws SQLException {
     catalog = wanted;
-    loader.execute("DROP TEXT SEARCH CONFIGURATION IF EXISTS " + Installation.READY_MARKER);
     loader.executeEach(loader.texts(SchemaMarker.DROP_ALL));
     loader.execute(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
@@ -75,7 +76,8 @@ final class StorageBuilder {
           return RetiredObjects.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);
         });
     loader.execute(TypeBuilder.FINISH + "; " + CatalogVersions.begin(catalog, since));
-    loader.execute(Installation.CREATE_READY_MARKER);
+    String replicator = loader.texts("SELECT id FROM tidemark_data.setup").get(0);
+    loader.execute(SchemaMarker.createReady(replicator, place));
     return catalog;
   }
 

@@ -75,12 +75,13 @@ public record PlanPreview(
 
   private static List<Script> scripts(Config config, Site site, RoutingPlan plan, Catalog catalog) {
     String name = site.name().equals(Site.DEFAULT) ? "the replica" : "site " + site.name();
+    String ofCopy = SetupScript.ofCopy(REPLICATOR, site.copies().get(0), catalog);
     if (site.heads().isEmpty()) {
-      return List.of(new Script(name, SetupScript.ofCopy(catalog, false)));
+      return List.of(new Script(name, ofCopy));
     }
     HeadLayout head = new HeadLayout(site, plan, REPLICATOR, 0, config.apply().evictAfter());
     return List.of(
-        new Script("each copy of " + name, SetupScript.ofCopy(catalog, true)),
+        new Script("each copy of " + name, ofCopy),
         new Script("each head of " + name, SetupScript.ofHead(head, catalog)));
   }
 }

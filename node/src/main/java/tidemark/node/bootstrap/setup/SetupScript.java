@@ -8,9 +8,11 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
+import tidemark.node.base.config.Copy;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.ReversibleScript;
 import tidemark.node.io.replica.head.HeadLayout;
+import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.view.ReaderViews;
@@ -23,7 +25,8 @@ import tidemark.node.io.replica.view.ShardView;
 final class SetupScript {
   private SetupScript() {}
 
-  static String ofCopy(Catalog catalog, boolean behindHead) {
+  static String ofCopy(String replicator, Copy copy, Catalog catalog) {
+    boolean behindHead = copy.behindHead();
     List<String> script = new ArrayList<>(List.of(Installation.script()));
     catalog.types().stream().map(UserType::statement).forEach(script::add);
     for (Table table : catalog.tables()) {
@@ -34,7 +37,7 @@ final class SetupScript {
     if (!behindHead) {
       script.addAll(new ReaderViews(from(catalog)).create(Lsn.ZERO, ""));
     }
-    script.add(Installation.CREATE_READY_MARKER);
+    script.add(SchemaMarker.createReady(replicator, copy.place()));
     for (Table table : catalog.tables()) {
       TableLayout layout = new TableLayout(table);
       script.add(layout.indexes().key());

@@ -23,17 +23,6 @@ import tidemark.node.io.replica.view.ReaderSchema;
 public final class Installation {
 
   /**
-   * An object that a copy has only while it has its tables. A head's connections name it in a
-   * setting, so the server refuses them while it is missing. To readers, a shard that has come back
-   * empty then looks like one that is still down, so they retry, rather than like one that lacks
-   * their table.
-   */
-  public static final String READY_MARKER = "tidemark_data.ready_marker";
-
-  public static final String CREATE_READY_MARKER =
-      "CREATE TEXT SEARCH CONFIGURATION " + READY_MARKER + " (COPY = simple)";
-
-  /**
    * The replica's record.
    *
    * @param attempt a fencing token that counts the attempts to prepare it; only the latest may

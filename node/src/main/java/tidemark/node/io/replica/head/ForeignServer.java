@@ -12,7 +12,6 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.Installation;
 
 /** A head's connection to one copy: a {@code postgres_fdw} server, with its user mapping. */
 public record ForeignServer(Session session, String name) {
@@ -67,8 +66,8 @@ public record ForeignServer(Session session, String name) {
   }
 
   /** Makes a copy that lacks the marker refuse new connections. Readers reconnect. */
-  void require(SchemaMarker marker) throws SQLException {
-    String settings = REMOTE_SETTINGS.formatted(marker.name());
+  void require(String marker) throws SQLException {
+    String settings = REMOTE_SETTINGS.formatted(marker);
     if (!settings.equals(optionsLike(session, name).getOrDefault(name, Map.of()).get("options"))) {
       session.execute(
           "ALTER SERVER %s OPTIONS (SET options %s)".formatted(name, Sql.literal(settings)));
@@ -91,14 +90,14 @@ public record ForeignServer(Session session, String name) {
     return copies;
   }
 
-  static String create(String name, boolean hasSpare) {
+  static String create(String name, String marker, boolean hasSpare) {
     return ("CREATE SERVER IF NOT EXISTS %1$s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (%2$s, tcp_user_timeout '%3$d', options '%4$s');"
             + " CREATE USER MAPPING IF NOT EXISTS FOR CURRENT_USER SERVER %1$s;")
         .formatted(
             name,
             SERVER_OPTIONS,
             hasSpare ? UNACKNOWLEDGED_MILLIS_WITH_A_SPARE : UNACKNOWLEDGED_MILLIS,
-            REMOTE_SETTINGS.formatted(Installation.READY_MARKER));
+            REMOTE_SETTINGS.formatted(marker));
   }
 
   static boolean pointsAt(Copy copy, Map<String, String> options) {

@@ -17,6 +17,7 @@ import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
+import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -37,16 +38,7 @@ public record HeadLayout(
 
   public String install() {
     String servers =
-        IntStream.range(0, site.shards())
-            .mapToObj(
-                shard ->
-                    ForeignServer.create(
-                        ForeignServer.nameOf(shard),
-                        site.copies().stream()
-                                .filter(copy -> copy.shard().number() == shard)
-                                .count()
-                            > 1))
-            .collect(Collectors.joining("\n"));
+        IntStream.range(0, site.shards()).mapToObj(this::server).collect(Collectors.joining("\n"));
     List<String> script = new ArrayList<>();
     script.add(
         Sql.template(
@@ -70,6 +62,15 @@ public record HeadLayout(
     script.add(ReaderSchema.waiting());
     script.add(ReaderSchema.pinSearchPath());
     return String.join(";\n", script);
+  }
+
+  private String server(int shard) {
+    List<Copy> copies =
+        site.copies().stream().filter(copy -> copy.shard().number() == shard).toList();
+    return ForeignServer.create(
+        ForeignServer.nameOf(shard),
+        SchemaMarker.ready(replicator, copies.get(0).place()),
+        copies.size() > 1);
   }
 
   /** For a promotion: the head may have got further than the LSN, or not yet as far. */

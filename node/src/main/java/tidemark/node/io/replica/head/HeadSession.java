@@ -289,7 +289,7 @@ public final class HeadSession {
         "UPDATE tidemark.consistent SET gate_token = gate_token WHERE gate_token = ?", gateToken);
     server(copy).pointAt(copy);
     if (marker.isPresent()) {
-      server(copy).require(marker.get());
+      server(copy).require(marker.get().name());
     }
     session.execute("COMMIT");
   }

@@ -20,14 +20,18 @@ public final class ProbeSession {
     String name = "tidemark_probe_" + number;
     question = "SELECT fence FROM tidemark_data." + name;
     session = new Database("head", head).open(scope, "probe");
+    String marker =
+        SchemaMarker.ready(session.text("SELECT replicator FROM tidemark_data.head"), copy.place());
     // A query that hangs would hold a snapshot, and the head's one busy row would bloat.
     session.execute(
         "SET client_min_messages = error; SET statement_timeout = '5s'; BEGIN; "
-            + ForeignServer.create(name, false)
+            + ForeignServer.create(name, marker, false)
             + (" CREATE FOREIGN TABLE IF NOT EXISTS tidemark_data.%1$s (fence int8) SERVER %1$s"
                     + " OPTIONS (schema_name 'tidemark_data', table_name 'shard')")
                 .formatted(name));
-    new ForeignServer(session, name).pointAt(copy);
+    ForeignServer server = new ForeignServer(session, name);
+    server.pointAt(copy);
+    server.require(marker); // In an earlier file, this number may have been another shard's.
     session.execute("COMMIT");
   }
 

@@ -16,6 +16,6 @@ BEGIN
   LOOP
     EXECUTE format('DROP TEXT SEARCH CONFIGURATION %s', old.oid::regconfig);
   END LOOP;
-  CREATE TEXT SEARCH CONFIGURATION tidemark_data.schema_{since} (PARSER = pg_catalog.default);
-  COMMENT ON TEXT SEARCH CONFIGURATION tidemark_data.schema_{since} IS '{fingerprint}';
+  CREATE TEXT SEARCH CONFIGURATION tidemark_data.schema_{since}_{owner} (PARSER = pg_catalog.default);
+  COMMENT ON TEXT SEARCH CONFIGURATION tidemark_data.schema_{since}_{owner} IS '{fingerprint}';
 END $$
