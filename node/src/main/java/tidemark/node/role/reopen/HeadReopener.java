@@ -56,7 +56,7 @@ public final class HeadReopener {
       """
       SELECT lsn, micros, epoch, gate_token, replicator, queues FROM tidemark.consistent, tidemark_data.head
       WHERE epoch > 0 AND now() - pg_postmaster_start_time() > interval '1 s'
-        AND NOT EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())
+        AND NOT EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in))
         AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark head')
       """;
 

@@ -42,14 +42,14 @@ public final class ServerReopener {
    * late it arrives.
    */
   private static final String OWN_ROW =
-      " WHERE pid = pg_backend_pid() AND since = pg_postmaster_start_time()";
+      " WHERE pid = pg_backend_pid() AND tidemark.holds_here(since, made_in)";
 
   private static final String CLAIM =
       "INSERT INTO tidemark_data.site_node VALUES (?, pg_postmaster_start_time(), pg_backend_pid(), false, NULL) ON CONFLICT (node)"
-          + " DO UPDATE SET (since, pid, allows_publishing, published) = (excluded.since, excluded.pid, false, NULL)";
+          + " DO UPDATE SET (since, made_in, pid, allows_publishing, published) = (excluded.since, excluded.made_in, excluded.pid, false, NULL)";
 
   private static final String SERVING =
-      "EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())";
+      "EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in))";
 
   /**
    * The lock waits for a publishing statement that has already seen the permission. It holds up no
@@ -64,9 +64,9 @@ public final class ServerReopener {
       """
       INSERT INTO tidemark.serving SELECT pg_postmaster_start_time() FROM tidemark.consistent, tidemark_data.shard,
         (SELECT count(published), max(published) FROM tidemark_data.site_node
-         WHERE node = ANY (?) AND since = pg_postmaster_start_time()) remembered(nodes, published)
+         WHERE node = ANY (?) AND tidemark.holds_here(since, made_in)) remembered(nodes, published)
       WHERE nodes = ? AND lsn = published AND lsn >= collected AND to_regclass('tidemark.promotion') IS NULL
-        AND NOT EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())
+        AND NOT EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in))
       RETURNING true
       """;
 

@@ -15,14 +15,8 @@ CREATE TABLE tidemark_data.uncatalogued_type (name text NOT NULL);
 
 -- One row, for heads. "collected" is the LSN below which row versions may have been removed. "fence" is the epoch of
 -- the one head that may read.
-CREATE TABLE tidemark_data.shard AS SELECT 0::int8 AS collected, 0::int8 AS fence, NULL::timestamptz AS fenced_at_start;
-
--- The fence as heads see it. An old disk has an old one, whose head may hold its lease for a few seconds more. So after
--- a start it is null, and refuses every head, until a gate has raised it again or that lease must have expired.
-CREATE VIEW tidemark_data.trusted_fence AS
-SELECT CASE WHEN fenced_at_start = pg_postmaster_start_time() OR pg_postmaster_start_time() < now() - interval '3.3 s'
-            THEN fence END AS fence
-FROM tidemark_data.shard;
+CREATE TABLE tidemark_data.shard AS
+  SELECT 0::int8 AS collected, 0::int8 AS fence, NULL::timestamptz AS fenced_at_start, NULL::oid[] AS fenced_in;
 
 -- One row, once the initial sync is complete: the consistent LSN. Updating it makes whole transactions visible on all
 -- channels at once. If the site "waits" for closed tables, all channels may be durably applied beyond it, up to
@@ -45,18 +39,28 @@ BEGIN
   RETURN seen;
 END $$;
 
--- Holds the server's start time once it has proved that it has all that was ever published.
+{readable}
+-- Holds the server's start time once it has proved that it has all that was ever published; see holds_here().
 -- A crash empties an unlogged table, and any other restart changes the start time.
-CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL);
+CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, made_in oid[] DEFAULT tidemark.incarnation());
 
 -- The same for a copy behind a head, which has no readers of its own. While all copies of a shard have this row, the
 -- highest of their LSNs bounds what the site has published, and a head that restarts need reach no more than that.
-CREATE UNLOGGED TABLE tidemark_data.shard_is_current (since timestamptz NOT NULL);
+CREATE UNLOGGED TABLE tidemark_data.shard_is_current (
+  since timestamptz NOT NULL, made_in oid[] DEFAULT tidemark.incarnation());
+
+-- The fence as heads see it. An old disk has an old one, whose head may hold its lease for a few seconds more. So after
+-- a start it is null, and refuses every head, until a gate has raised it again or that lease must have expired.
+-- In a restored dump it is null until a gate has raised it, since the rows may not all be there yet.
+CREATE VIEW tidemark_data.trusted_fence AS
+SELECT CASE WHEN (fenced_at_start = pg_postmaster_start_time() OR pg_postmaster_start_time() < now() - interval '3.3 s')
+              AND fenced_in = tidemark.incarnation() THEN fence END AS fence
+FROM tidemark_data.shard;
 
 -- On a single server: the apply nodes that name its site, each with the session and server start that wrote the row.
 -- They vouch for the server when it restarts without a gate; see ServerReopener.
 CREATE UNLOGGED TABLE tidemark_data.site_node (node text PRIMARY KEY, since timestamptz NOT NULL, pid int NOT NULL,
-  allows_publishing bool NOT NULL, published int8);
+  allows_publishing bool NOT NULL, published int8, made_in oid[] DEFAULT tidemark.incarnation());
 
 -- Each channel's ChannelProgress. "epoch" and "commits" are the expected values of a worker's compare-and-set; see
 -- advance(). The key grows with every update, so the newest version is found at once, however many an old snapshot
@@ -133,10 +137,9 @@ CREATE TABLE tidemark_data.view_deferral (pending bool PRIMARY KEY);
 -- that all channels may pass.
 CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8, run_length int, made int8[]);
 
-{readable}
 CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF EXISTS (SELECT FROM tidemark.serving WHERE since OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time()) THEN
+  IF EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in)) THEN
     RETURN CASE WHEN tidemark.lsn() OPERATOR(pg_catalog.>=) floor THEN true ELSE tidemark.refuse_newer_plan() END;
   ELSIF EXISTS (SELECT FROM tidemark.consistent) THEN
     RAISE 'the replica is catching up' USING ERRCODE = '40001',

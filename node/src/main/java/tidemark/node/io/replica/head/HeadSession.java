@@ -127,7 +127,7 @@ public final class HeadSession {
     gateToken = epoch;
     return session.first(
         "UPDATE tidemark.consistent SET gate_token = ? WHERE gate_token < ? AND epoch = ? AND epoch > 0"
-            + " AND EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())"
+            + " AND EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in))"
             + " RETURNING lsn, micros",
         Session::timedLsn,
         epoch,

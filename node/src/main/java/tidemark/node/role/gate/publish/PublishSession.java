@@ -36,7 +36,7 @@ public final class PublishSession {
    * none does.
    */
   private static final String ALLOWED =
-      "EXISTS (SELECT FROM tidemark_data.site_node WHERE allows_publishing AND since = pg_postmaster_start_time())";
+      "EXISTS (SELECT FROM tidemark_data.site_node WHERE allows_publishing AND tidemark.holds_here(since, made_in))";
 
   private static final int PERMISSION_POLLS = 50;
   private static final String PUBLISH = statement("");
@@ -154,7 +154,7 @@ public final class PublishSession {
    */
   public boolean isCurrent() throws SQLException {
     return session.queryBoolean(
-        "SELECT EXISTS (SELECT FROM %s WHERE since = pg_postmaster_start_time())"
+        "SELECT EXISTS (SELECT FROM %s WHERE tidemark.holds_here(since, made_in))"
             .formatted(currentMark()));
   }
 
@@ -168,7 +168,7 @@ public final class PublishSession {
    */
   public void markCurrent() throws SQLException {
     String statement =
-        "WITH old AS (DELETE FROM %1$s WHERE since <> pg_postmaster_start_time()) INSERT INTO %1$s SELECT pg_postmaster_start_time() WHERE ? OR %2$s RETURNING true"
+        "WITH old AS (DELETE FROM %1$s WHERE NOT tidemark.holds_here(since, made_in)) INSERT INTO %1$s SELECT pg_postmaster_start_time() WHERE ? OR %2$s RETURNING true"
             .formatted(currentMark(), ALLOWED);
     for (int poll = 0; !session.queryBoolean(statement, !needsPermission); poll++) {
       if (poll == PERMISSION_POLLS) {
@@ -192,7 +192,7 @@ public final class PublishSession {
         epoch);
     return session
         .first(
-            "UPDATE tidemark_data.shard SET fence = greatest(fence, ?), fenced_at_start = pg_postmaster_start_time() RETURNING fence",
+            "UPDATE tidemark_data.shard SET fence = greatest(fence, ?), fenced_at_start = pg_postmaster_start_time(), fenced_in = tidemark.incarnation() RETURNING fence",
             row -> row.getLong(1),
             epoch)
         .orElseThrow();

@@ -11,7 +11,7 @@ BEGIN
     UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest(
       '{guard, guard_planning, lsn, floor, is_long_transaction, refuse_newer_plan, readable, readable_planning,
         matches_lsn, matches_lsn_planning, uptime, not_quarantined, fan_out, fanned_out, permitted,
-        permitted_planning, refuse_feeding}'::text[])
+        permitted_planning, refuse_feeding, holds_here, incarnation}'::text[])
   LOOP
     IF tidemark.users_dependent(kind, target) IS NULL THEN
       PERFORM tidemark.safe_drop(kind, target);

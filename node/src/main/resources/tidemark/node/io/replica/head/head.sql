@@ -25,10 +25,6 @@ END $$;
 CREATE TABLE tidemark.consistent WITH (vacuum_truncate = off) AS
 SELECT 0::int8 AS lsn, 0::int8 AS micros, 0::int8 AS epoch, 0::int8 AS gate_token, ARRAY[]::int4[] AS mismatched;
 
--- Has a row while the head may answer readers, as on a copy. Here the row is a lease, because a head that is cut off
--- together with some copies cannot be fenced on those.
-CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, until float8 NOT NULL);
-
 -- The lease's clock, in seconds. Setting the time of day back must not revive a lease, so it is the
 -- system's uptime wherever that can be read.
 DO $$ BEGIN
@@ -46,6 +42,11 @@ CREATE FUNCTION tidemark.lsn() RETURNS int8
 
 {readable}
 
+-- Has a row while the head may answer readers, as on a copy. Here the row is a lease, because a head that is cut off
+-- together with some copies cannot be fenced on those.
+CREATE UNLOGGED TABLE tidemark.serving (
+  since timestamptz NOT NULL, until float8 NOT NULL, made_in oid[] DEFAULT tidemark.incarnation());
+
 CREATE FOREIGN TABLE tidemark.fence (fence int8) SERVER tidemark_0
   OPTIONS (schema_name 'tidemark_data', table_name 'trusted_fence');
 CREATE VIEW tidemark.fenced AS
@@ -58,7 +59,7 @@ DECLARE
     CASE current_setting('transaction_isolation') WHEN 'read committed' THEN statement_timestamp() ELSE now() END);
   taken float8 := tidemark.uptime() - greatest(age, 0);
 BEGIN
-  IF EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time() AND until > taken) THEN
+  IF EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in) AND until > taken) THEN
     RETURN CASE WHEN tidemark.lsn() >= floor THEN true ELSE tidemark.refuse_newer_plan() END;
   END IF;
   RAISE 'this head is not serving' USING ERRCODE = '40001',

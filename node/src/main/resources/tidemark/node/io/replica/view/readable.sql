@@ -1,3 +1,16 @@
+-- Tells this database from a copy of it on the same server. One made with TEMPLATE has another OID, and one restored
+-- from a dump has another for its schema.
+CREATE FUNCTION tidemark.incarnation() RETURNS oid[] LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RETURN ARRAY[(SELECT oid FROM pg_database WHERE datname = current_database()), to_regnamespace('tidemark')::oid];
+END $$;
+
+-- A row which says that the server has all that was published can be copied, or come back with an old disk. It counts
+-- only in the database where it was written, and until the server next starts.
+CREATE FUNCTION tidemark.holds_here(since timestamptz, made_in oid[]) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN since = pg_postmaster_start_time() AND made_in = tidemark.incarnation();
+GRANT EXECUTE ON FUNCTION tidemark.incarnation, tidemark.holds_here TO PUBLIC;
+
 -- Called in the view of a table that has changed since the initial sync. DDL ignores a reader's snapshot, so a snapshot
 -- from before the change would show the table wrongly. For a closed table, "since" is the largest int8.
 CREATE FUNCTION tidemark.readable(name text, since int8) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$

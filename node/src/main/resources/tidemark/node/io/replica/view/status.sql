@@ -47,7 +47,7 @@ CREATE VIEW tidemark.status AS
       WHEN n.document::json ->> 'closed' IS NOT NULL THEN n.document::json #>> '{closed,whole_lsn}'
       WHEN readable OR f.document IS NOT NULL THEN n.document::json ->> 'consistent_lsn' END::pg_lsn AS whole_lsn,
     n.posted_at AS reported_at
-  FROM (SELECT EXISTS (SELECT FROM tidemark.serving s WHERE since = pg_postmaster_start_time(){leased})) here(readable)
+  FROM (SELECT EXISTS (SELECT FROM tidemark.serving s WHERE tidemark.holds_here(since, made_in){leased})) here(readable)
     LEFT JOIN tidemark.consistent c ON true
     LEFT JOIN tidemark_data.posted_status n ON true
     LEFT JOIN (SELECT * FROM tidemark_data.fresh_status OFFSET 0) f ON true,

@@ -1,0 +1,92 @@
+package tidemark.it.reading;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.TIMEOUT;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.reading.Sharded.ITEMS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.it.fixture.Tools;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
+
+/** A database that is replaced by its backup, with no restart, answers only on a gate's word. */
+class RestoredDatabaseTest {
+
+  /** The server that is replaced is a single one, a head, and a copy behind a head. */
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 0", "1, 1"})
+  void aCloneThatTakesTheDatabasesNameRefuses(int heads, int replaced) {
+    try (Site site = Site.start(new Site.Layout(1, 1, heads, false), Site::smallServer);
+        Replication replication = stopped(site)) {
+      Site.Server server = site.servers().get(replaced);
+      String name = server.database().name();
+      Database other = server.postgres().database("postgres");
+      eventually(
+          () -> assertThat(refusal(other, "CREATE DATABASE backup TEMPLATE " + name)).isEmpty());
+      other.execute(
+          "DROP DATABASE " + name + " WITH (FORCE)", "ALTER DATABASE backup RENAME TO " + name);
+
+      assertRefusesUntilAGateIsBack(replication);
+    }
+  }
+
+  /** The database itself stays. The oldest release is one that any pg_dump can read. */
+  @SideBySide
+  @Test
+  void aRestoredDumpRefuses(@TempDir Path folder) throws IOException, InterruptedException {
+    String dump = folder.resolve("dump").toString();
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, () -> Servers.small(Postgres.Version.V15));
+        Replication replication = stopped(site)) {
+      String uri = replication.replica().uri();
+      run(folder, Tools.require("pg_dump").toString(), "--file=" + dump, uri);
+      replication
+          .replica()
+          .execute("DROP SCHEMA tidemark, tidemark_data, tidemark_retired_views CASCADE");
+      run(folder, Tools.require("psql").toString(), "--no-psqlrc", "--file=" + dump, uri);
+
+      assertRefusesUntilAGateIsBack(replication);
+    }
+  }
+
+  private static void assertRefusesUntilAGateIsBack(Replication replication) {
+    assertThat(refusal(replication.replica(), "TABLE items")).isEqualTo("40001");
+    assertThat(refusal(replication.replica(), "SELECT tidemark.consistent_lsn()"))
+        .isEqualTo("40001");
+
+    replication.run().restart();
+    replication.source().execute("UPDATE items SET v = 1");
+    replication.awaitOpen();
+    replication.assertSame();
+  }
+
+  private static Replication stopped(Site site) {
+    Database source = Servers.newDatabase();
+    source.execute(ITEMS);
+    Replication replication = Replication.between(source, site, cluster -> cluster);
+    replication.assertSame();
+    replication.run().kill();
+    return replication;
+  }
+
+  private static void run(Path folder, String... command) throws IOException, InterruptedException {
+    Path log = folder.resolve("log");
+    Process process =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    assertThat(process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+    assertThat(process.exitValue()).as(Files.readString(log)).isZero();
+  }
+}
