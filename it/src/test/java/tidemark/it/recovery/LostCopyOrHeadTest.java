@@ -1,6 +1,8 @@
 package tidemark.it.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
@@ -77,6 +79,37 @@ class LostCopyOrHeadTest {
         assertThat(refusal(old.database(), "SELECT count(*) FROM items")).isEqualTo("40001");
       }
     }
+  }
+
+  /** A snapshot is taken by a transaction's first query, which may come long after its BEGIN. */
+  @SideBySide
+  @Test
+  void aTransactionIsAnsweredForAsLongAsTheLeaseIsRenewedAndNoLonger() throws SQLException {
+    try (Site site = Site.start(new Site.Layout(1, 1, 2, false), Site::smallServer);
+        Replication replication = replicate(site, UnaryOperator.identity())) {
+      replication.catchUp();
+      Database head = site.heads().get(isOpen(site.heads().get(0)) ? 0 : 1).database();
+      try (Connection connection = head.connect();
+          Statement reader = connection.createStatement()) {
+        eventually(() -> assertThatNoException().isThrownBy(() -> readPastOneRenewal(reader)));
+
+        reader.execute("ROLLBACK");
+        eventually(() -> assertThat(refusal(head, "TABLE items")).isEmpty());
+        reader.execute("BEGIN");
+        replication.run().kill();
+        eventually(() -> assertThat(refusal(head, "TABLE items")).isEqualTo("40001"));
+
+        assertThatThrownBy(() -> reader.execute("TABLE items"))
+            .hasMessageContaining("this head is not serving");
+      }
+    }
+  }
+
+  /** Reads when the lease, as the transaction's snapshot sees it, is over. */
+  private static void readPastOneRenewal(Statement reader) throws SQLException {
+    reader.execute("ROLLBACK");
+    reader.execute("BEGIN; SELECT pg_sleep(until - tidemark.uptime() + 0.1) FROM tidemark.serving");
+    reader.execute("TABLE items");
   }
 
   @SideBySide

@@ -7,6 +7,7 @@ BEGIN
   FOR kind, target IN
     SELECT 'SCHEMA', quote_ident(nspname) FROM pg_namespace WHERE nspname ~ '^tidemark_(retired_|portions$)'
     UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent}'::text[])
+    UNION ALL SELECT 'SEQUENCE', 'tidemark.' || unnest('{lease, lease_end}'::text[])
     UNION ALL SELECT 'FOREIGN TABLE', 'tidemark.fence'
     UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest(
       '{guard, guard_planning, lsn, floor, is_long_transaction, refuse_newer_plan, readable, readable_planning,

@@ -43,9 +43,14 @@ CREATE FUNCTION tidemark.lsn() RETURNS int8
 {readable}
 
 -- Has a row while the head may answer readers, as on a copy. Here the row is a lease, because a head that is cut off
--- together with some copies cannot be fenced on those.
+-- together with some copies cannot be fenced on those. "lease" stays the same when it is renewed.
 CREATE UNLOGGED TABLE tidemark.serving (
-  since timestamptz NOT NULL, until float8 NOT NULL, made_in oid[] DEFAULT tidemark.incarnation());
+  since timestamptz NOT NULL, until float8 NOT NULL, lease int8 NOT NULL, made_in oid[] DEFAULT tidemark.incarnation());
+
+-- The latest lease, and its end in milliseconds. No snapshot hides a sequence, so an old one learns of renewals here.
+CREATE UNLOGGED SEQUENCE tidemark.lease;
+CREATE UNLOGGED SEQUENCE tidemark.lease_end;
+GRANT SELECT ON tidemark.lease, tidemark.lease_end TO PUBLIC;
 
 CREATE FOREIGN TABLE tidemark.fence (fence int8) SERVER tidemark_0
   OPTIONS (schema_name 'tidemark_data', table_name 'trusted_fence');
@@ -54,12 +59,15 @@ SELECT (SELECT fence FROM tidemark.fence) IS DISTINCT FROM (SELECT epoch FROM ti
 
 CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  -- The snapshot sees the lease as it was then, so it is judged by the time then.
-  age float8 := extract(epoch FROM clock_timestamp() -
-    CASE current_setting('transaction_isolation') WHEN 'read committed' THEN statement_timestamp() ELSE now() END);
-  taken float8 := tidemark.uptime() - greatest(age, 0);
+  -- Nothing says when the snapshot was taken, only that it was before now. So its lease must still be running.
+  moment float8 := tidemark.uptime();
+  -- Read before the lease's number, since serve() writes it after that.
+  renewed boolean := pg_sequence_last_value('tidemark.lease_end') > moment * 1000;
 BEGIN
-  IF EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in) AND until > taken) THEN
+  IF EXISTS (
+    SELECT FROM tidemark.serving
+    WHERE tidemark.holds_here(since, made_in)
+      AND (until > moment OR renewed AND until > '-Infinity' AND lease = pg_sequence_last_value('tidemark.lease'))) THEN
     RETURN CASE WHEN tidemark.lsn() >= floor THEN true ELSE tidemark.refuse_newer_plan() END;
   END IF;
   RAISE 'this head is not serving' USING ERRCODE = '40001',
@@ -124,13 +132,18 @@ BEGIN
 END $$;
 
 CREATE FUNCTION tidemark_data.serve(my_gate_token int8, until float8) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  running int8;
 BEGIN
   PERFORM FROM tidemark.consistent WHERE gate_token = my_gate_token FOR UPDATE;
   IF NOT FOUND THEN
     RAISE 'another gate has taken this head over';
   END IF;
-  DELETE FROM tidemark.serving;
-  INSERT INTO tidemark.serving VALUES (pg_postmaster_start_time(), until);
+  DELETE FROM tidemark.serving RETURNING CASE WHEN tidemark.holds_here(since, made_in) THEN lease END INTO running;
+  INSERT INTO tidemark.serving VALUES (pg_postmaster_start_time(), until, coalesce(running, nextval('tidemark.lease')));
+  IF until > 1 THEN
+    PERFORM setval('tidemark.lease_end', least(floor(until * 1000), 9e18)::int8);
+  END IF;
 END $$;
 
 -- The views in this schema each show one shard's part of a table, for fan_out(). They are granted to everyone, and
