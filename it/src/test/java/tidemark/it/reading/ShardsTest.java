@@ -233,6 +233,24 @@ class ShardsTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aNullElementIsNotTakenForTextByTheHeadOrByAShard() {
+    try (Sharded sharded =
+        Sharded.of(
+            "CREATE TABLE notes (k int PRIMARY KEY, tags text[]); INSERT INTO notes VALUES (1, '{NULL,x}')")) {
+      sharded.replication().assertSame();
+      for (Site.Server copy : sharded.site().copies()) {
+        copy.database().execute("ALTER ROLE postgres SET array_nulls = off");
+      }
+
+      assertThat(sharded.head().rows("SELECT k FROM notes WHERE tags = '{NULL,x}'"))
+          .containsExactly("1");
+      assertThat(refusal(sharded.head(), "SET array_nulls = off; SELECT tags FROM notes"))
+          .isEqualTo("0A000");
+    }
+  }
+
   private static void assertSameJoins(Replication replication) {
     for (String join : JOINS) {
       assertThat(replication.replica().rows(join))

@@ -31,6 +31,8 @@ public record ForeignServer(Session session, String name) {
   /** The first names an object without which the copy refuses the connection. */
   private static final String REMOTE_SETTINGS =
       "-c default_text_search_config=%s"
+          // The arrays in a reader's conditions are sent as text.
+          + " -c array_nulls=on"
           // The copy must notice a head that is gone: its snapshots would keep old rows for hours.
           + " -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=3"
           + " -c tcp_user_timeout=60000";

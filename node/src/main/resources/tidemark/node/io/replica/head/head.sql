@@ -64,6 +64,11 @@ DECLARE
   -- Read before the lease's number, since serve() writes it after that.
   renewed boolean := pg_sequence_last_value('tidemark.lease_end') > moment * 1000;
 BEGIN
+  IF NOT current_setting('array_nulls')::boolean THEN
+    RAISE 'a head cannot be read with array_nulls = off' USING ERRCODE = '0A000',
+      DETAIL = 'The head would take a null element in a shard''s answer for the text NULL.',
+      HINT = 'Run SET array_nulls = on.';
+  END IF;
   IF EXISTS (
     SELECT FROM tidemark.serving
     WHERE tidemark.holds_here(since, made_in)
