@@ -15,8 +15,20 @@ import tidemark.node.base.postgres.Sql;
 
 /** A head's connection to one copy: a {@code postgres_fdw} server, with its user mapping. */
 public record ForeignServer(Session session, String name) {
+  /** Where the copy is, and all that its URI demands of a connection. */
   public static final List<String> SERVER_KEYWORDS =
-      List.of("host", "port", "dbname", "sslmode", "sslrootcert", "sslcert", "sslkey");
+      List.of(
+          "host",
+          "port",
+          "dbname",
+          "sslmode",
+          "sslrootcert",
+          "sslcert",
+          "sslkey",
+          "channel_binding",
+          "require_auth",
+          "gssencmode",
+          "krbsrvname");
 
   public static final List<String> LOGIN_KEYWORDS = List.of("user", "password");
 
