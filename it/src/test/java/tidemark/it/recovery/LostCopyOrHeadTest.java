@@ -112,6 +112,25 @@ class LostCopyOrHeadTest {
     reader.execute("TABLE items");
   }
 
+  /** This session stands for that of a gate which froze, and has no timeout that could end it. */
+  @SideBySide
+  @Test
+  void aNewGateEndsASchemaChangeThatItsPredecessorLeftOpenOnTheHead() throws SQLException {
+    try (Site site = Site.start(new Site.Layout(1, 1, 1, false), Site::smallServer);
+        Replication replication = replicate(site, UnaryOperator.identity());
+        Connection connection = replication.replica().connect();
+        Statement frozen = connection.createStatement()) {
+      replication.assertSame();
+      replication.run().kill();
+      frozen.execute("SET application_name = 'tidemark head'");
+      frozen.execute("BEGIN; SELECT FROM tidemark_data.head FOR UPDATE");
+
+      replication.run().restart();
+
+      replication.assertSameAfter("ALTER TABLE items ADD later int");
+    }
+  }
+
   @SideBySide
   @Test
   void aLostHeadLeavesNoSnapshotOnTheCopies() throws SQLException {

@@ -121,10 +121,16 @@ public final class HeadSession {
 
   /**
    * Takes over a lease from earlier gates without interrupting readers. That is possible if the
-   * head has served under that lease, and has not been restarted since.
+   * head has served under that lease, and has not been restarted since. Either way their sessions
+   * are ended: a gate that froze in a schema change would keep its locks.
    */
   public Optional<TimedLsn> resume(long turn, long epoch) throws SQLException {
     gateToken = epoch;
+    session.call(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
+            + " AND application_name = 'tidemark head' AND usename = current_user AND pid <> pg_backend_pid()"
+            + " AND (SELECT gate_token FROM tidemark.consistent) < ?",
+        epoch);
     return session.first(
         "UPDATE tidemark.consistent SET gate_token = ? WHERE gate_token < ? AND epoch = ? AND epoch > 0"
             + " AND EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in))"
