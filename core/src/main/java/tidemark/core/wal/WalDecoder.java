@@ -267,7 +267,18 @@ public final class WalDecoder {
           abortCrashed(record.mainInt32(OLDEST_RUNNING_OFFSET), record.end());
         }
       }
+      case WalRecord.DATABASE -> databaseRecord(record);
       default -> requireIrrelevant(record);
+    }
+  }
+
+  /** Each names its database first. One for ours is a move, which changes most tables' files. */
+  private void databaseRecord(WalRecord record) {
+    if (record.mainInt32(0) == layouts.database()) {
+      noteLayoutChange(record.end());
+      if (record.end() > deliverAfter) {
+        throw stale("The database was moved to another tablespace.");
+      }
     }
   }
 

@@ -15,6 +15,7 @@ final class WalRecord {
   // Resource managers.
   static final int XLOG = 0;
   static final int TRANSACTION = 1;
+  static final int DATABASE = 4;
   static final int STANDBY = 8;
   static final int HEAP2 = 9;
   static final int HEAP = 10;

@@ -152,6 +152,11 @@ final class SyntheticWal {
     return plain(xid, WalRecord.HEAP2, 0x00, integers(xid, DATABASE, PG_CLASS));
   }
 
+  /** The copy of a database's folder to another tablespace. */
+  static Draft databaseMove(int xid, int database) {
+    return plain(xid, WalRecord.DATABASE, 0x00, integers(database, TABLESPACE, database, 30_000));
+  }
+
   /** Only the newest transaction is running. */
   static Draft runningTransactions(int xid) {
     return plain(0, WalRecord.STANDBY, 0x10, integers(1, 0, 0, xid + 1, xid, 2, xid));

@@ -93,6 +93,23 @@ class WalDecoderStartTest {
   }
 
   @Test
+  void theLayoutsDoNotHoldBeforeAMoveOfTheDatabase() {
+    SyntheticWal wal = new SyntheticWal();
+    wal.append(SyntheticWal.databaseMove(9, SyntheticWal.DATABASE));
+    Lsn moved = wal.end();
+    wal.append(SyntheticWal.databaseMove(10, SyntheticWal.DATABASE + 1));
+    SourceLayouts layouts = SyntheticWal.layouts(new Snapshot(20, Set.of()), wal.end());
+    byte[] bytes = wal.take();
+
+    decoder = WalDecoder.forScan(layouts, NO_LZ4, START, 1 << 20);
+    assertThat(tags(bytes)).isEmpty();
+    assertThat(decoder.lastLayoutChange()).isEqualTo(moved);
+
+    decoder = new WalDecoder(layouts, NO_LZ4, START, START, 1 << 20);
+    assertThatThrownBy(() -> tags(bytes)).hasMessageContaining("moved to another tablespace");
+  }
+
+  @Test
   void aScanPrintsNothingOfALargeTransactionAndFindsTheLastChange() {
     SyntheticWal wal = new SyntheticWal();
     wal.append(commitOfDdl(9));
