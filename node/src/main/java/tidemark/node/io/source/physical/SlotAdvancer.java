@@ -4,12 +4,12 @@ import java.io.InterruptedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.handover.AuditSample;
+import tidemark.core.handover.SlotAdvancePace;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.wal.tuple.UndecodableWalException;
@@ -25,21 +25,11 @@ import tidemark.node.io.source.objects.SourceObjects;
  * that are durable in the queues, and never connects again.
  */
 final class SlotAdvancer {
-  private static final Duration SHORTEST_PAUSE = Duration.ofSeconds(1);
-
-  /**
-   * The source rereads the WAL from {@code restart_lsn} each time, so the pause grows with that.
-   */
-  private static final int PAUSE_FACTOR = 15;
-
   /** The slot is touched this often at least, for {@code idle_replication_slot_timeout}. */
   private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** The walsender that held the slot may take a moment to exit. */
   private static final int TRIES_WHILE_IN_USE = 10;
-
-  private static final Map<Integer, Integer> FIRST_SAFE_MINOR_RELEASES =
-      Map.of(15, 13, 16, 9, 17, 5);
 
   private static final String ADVANCE =
       "SELECT pg_replication_slot_advance(slot_name, greatest(confirmed_flush_lsn, ?::pg_lsn))"
@@ -71,27 +61,17 @@ final class SlotAdvancer {
   }
 
   /**
-   * Checks that the session may advance and audit a slot, and that this is safe on its server.
+   * Checks that the session may advance and audit a slot.
    *
    * @throws UndecodableWalException if not
    */
   static void checkPossible(Session session) throws SQLException {
-    int version = (int) session.number("SHOW server_version_num");
-    int major = version / 10_000;
-    int fixed = FIRST_SAFE_MINOR_RELEASES.getOrDefault(major, 0);
-    if (version % 10_000 < fixed) {
-      throw unsupported(
-          "Before PostgreSQL %d.%d, advancing a slot can let vacuum remove catalog rows that it needs."
-              .formatted(major, fixed));
-    }
     List<String> denied = session.texts(DENIED_FUNCTIONS);
     if (!denied.isEmpty()) {
-      throw unsupported("Tidemark's role may not execute " + String.join(" and ", denied) + ".");
+      throw new UndecodableWalException(
+          UndecodableWalException.Reason.UNSUPPORTED_SERVER,
+          "Tidemark's role may not execute " + String.join(" and ", denied) + ".");
     }
-  }
-
-  private static UndecodableWalException unsupported(String detail) {
-    return new UndecodableWalException(UndecodableWalException.Reason.UNSUPPORTED_SERVER, detail);
   }
 
   void run(Scope scope) throws InterruptedException {
@@ -111,8 +91,8 @@ final class SlotAdvancer {
     // An advance takes as long as the WAL is that an open transaction has kept.
     session.withNetworkTimeout(Duration.ZERO);
     int timesInUse = 0;
-    for (long pauseMillis = 0; ; ) {
-      Thread.sleep(Math.max(SHORTEST_PAUSE.toMillis(), pauseMillis));
+    for (Duration pause = SlotAdvancePace.SHORTEST_PAUSE; ; ) {
+      Thread.sleep(pause.toMillis());
       try {
         Lsn target = released;
         reader.layoutsAt(target).ifPresent(decoding::remember);
@@ -128,7 +108,7 @@ final class SlotAdvancer {
         }
         long began = System.nanoTime();
         advance(session, audit.holdBack(target));
-        pauseMillis = PAUSE_FACTOR * (System.nanoTime() - began) / 1_000_000;
+        pause = SlotAdvancePace.pauseAfter(Duration.ofNanos(System.nanoTime() - began));
         timesInUse = 0;
       } catch (SQLException e) {
         if (!PhysicalFailure.isSlotInUse(e) || ++timesInUse == TRIES_WHILE_IN_USE) {
