@@ -38,13 +38,20 @@ final class RewritingProxy implements AutoCloseable {
   private void accept(int serverPort) {
     try {
       while (true) {
-        Socket client = listener.accept();
-        Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort);
-        inBackground(() -> forward(client, server, this::filter));
-        inBackground(() -> forward(server, client, UnaryOperator.identity()));
+        connect(listener.accept(), serverPort);
       }
     } catch (IOException e) {
       // The proxy has been closed.
+    }
+  }
+
+  private void connect(Socket client, int serverPort) throws IOException {
+    try {
+      Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort);
+      inBackground(() -> forward(client, server, this::filter));
+      inBackground(() -> forward(server, client, UnaryOperator.identity()));
+    } catch (IOException serverIsDown) {
+      client.close();
     }
   }
 

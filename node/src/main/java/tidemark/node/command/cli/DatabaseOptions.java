@@ -28,7 +28,8 @@ final class DatabaseOptions {
   @Option(
       names = "--decoding",
       paramLabel = "MODE",
-      description = "logical (default), or physical: decode the source's WAL in Tidemark.")
+      description =
+          "logical (default), or physical (experimental): decode the source's WAL in Tidemark.")
   private Optional<Decoding> decoding = Optional.empty();
 
   @Mixin private TablePatterns tables;

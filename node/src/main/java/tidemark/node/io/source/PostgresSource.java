@@ -31,6 +31,8 @@ final class PostgresSource implements Source {
   static final Map<String, String> REPLICATION =
       Map.of("replication", "database", "preferQueryMode", "simple");
 
+  static final String CHECK_READING = Sql.load(PostgresSource.class, "check-reading.sql");
+
   private final Database database;
   private final TableSelection selection;
   private final SourceCatalog catalog;
@@ -57,6 +59,7 @@ final class PostgresSource implements Source {
     Session session = database.open(scope, "check");
     List<Problem> problems =
         new ArrayList<>(session.problems(Sql.load(getClass(), "check-server.sql"), mayHaveSlot));
+    problems.addAll(session.problems(CHECK_READING));
     problems.addAll(SourceRights.missing(session, catalog));
     if (problems.isEmpty()) {
       database.open(scope, "check", REPLICATION);

@@ -1,8 +1,10 @@
 package tidemark.node.io.source;
 
+import java.sql.SQLException;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.postgres.Database;
 
 /** The ways in which a source can stop being the one that we were reading. */
 public final class SlotProblems {
@@ -42,6 +44,17 @@ public final class SlotProblems {
           "If the data directory was restored from a backup, remove it: the queues are then rebuilt from the"
               + " replica's position. If that fails too, something else has read, advanced or recreated the slot. "
               + RESYNC);
+    }
+  }
+
+  /** The error has no SQLSTATE of its own, and is never translated. */
+  static void checkDecodable(SQLException failure) {
+    if (Database.firstLine(failure).matches(".*could not map file(node|number) .*")) {
+      throw new ProblemException(
+          "the source can no longer decode WAL that the replica needs",
+          "PostgreSQL cannot decode changes from before ALTER DATABASE ... SET TABLESPACE. It says: "
+              + Database.firstLine(failure),
+          RESYNC);
     }
   }
 

@@ -130,6 +130,11 @@ public interface Source {
     /** Returns a warning, if one is due. Fails if reading must not go on. */
     Optional<Problem> poll() throws SQLException;
 
+    /** The highest LSN that may be confirmed to the source, by the last poll. For any thread. */
+    default Lsn confirmable() {
+      return Lsn.MAX;
+    }
+
     /** Whether a stream that has come this far is so far behind that a new one would be faster. */
     default boolean isFarBehind(Lsn read) throws SQLException {
       return false;

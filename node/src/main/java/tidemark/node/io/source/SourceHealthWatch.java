@@ -2,8 +2,10 @@ package tidemark.node.io.source;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
+import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.postgres.Database;
@@ -12,9 +14,10 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 
 /**
- * Detects what the WAL does not show: a disabled event trigger, a slot at risk, and a shutdown. A
- * source that is shutting down waits until its WAL has been read, so a throttled reader must
- * disconnect. Its session also asks for {@link StandbySnapshotRequester}.
+ * Detects what the WAL does not show: a disabled event trigger, a slot at risk, a setting that
+ * forbids reading, and a shutdown. A source that is shutting down waits until its WAL has been
+ * read, so a throttled reader must disconnect. Its session also asks for {@link
+ * StandbySnapshotRequester}.
  */
 final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   /** A "smart" shutdown waits for every session to end, so this one is not kept for ever. */
@@ -31,6 +34,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   private final StandbySnapshotRequester standbySnapshots = new StandbySnapshotRequester();
   private volatile Scope connection = new Scope();
   private volatile boolean closed;
+  private volatile Lsn confirmable = Lsn.ZERO;
   private Optional<Session> cachedSession = Optional.empty();
   private long openedNanos;
 
@@ -74,6 +78,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
       if (Database.isUnavailable(e) || Thread.currentThread().isInterrupted()) {
         throw e;
       }
+      confirmable = Lsn.MAX; // A changed password must not fill the source's disk.
       return Optional.of(database.cannotUse(e));
     }
   }
@@ -84,6 +89,13 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
     } catch (ConfigException e) {
       throw e.asRetryable();
     }
+    // The source may count a confirmation as a standby's, so later commits wait for the next poll.
+    Lsn written = session.lsn("SELECT pg_current_wal_insert_lsn()");
+    List<Problem> obstacles = session.problems(PostgresSource.CHECK_READING);
+    if (!obstacles.isEmpty()) {
+      throw new ProblemException(obstacles);
+    }
+    confirmable = written;
     forceWalFlush(session);
     if (walEnd.isPresent()) {
       standbySnapshots.addIfDue(session, walEnd.get());
@@ -107,6 +119,11 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
       // It is a standby, or our role may not write messages. The next commit will do as well.
       walEnd = Optional.empty();
     }
+  }
+
+  @Override
+  public Lsn confirmable() {
+    return confirmable;
   }
 
   @Override

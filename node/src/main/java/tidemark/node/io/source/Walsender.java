@@ -85,8 +85,7 @@ final class Walsender implements Source.Stream {
     }
     Optional<byte[]> next = messages.next();
     if (next.isEmpty()) {
-      copy.readFromCopy(); // Throws the source's error, if it sent one.
-      throw new SQLException("the source ended the stream", "08006");
+      throw whyItEnded();
     }
     byte[] message = next.get();
     if (PgOutput.wantsReply(message)) {
@@ -94,6 +93,16 @@ final class Walsender implements Source.Stream {
     }
     PacedSockets.arrived(message, path.clockOffsetMicros());
     return message;
+  }
+
+  private SQLException whyItEnded() {
+    try {
+      copy.readFromCopy();
+      return new SQLException("the source ended the stream", "08006");
+    } catch (SQLException e) {
+      SlotProblems.checkDecodable(e);
+      return e;
+    }
   }
 
   @Override

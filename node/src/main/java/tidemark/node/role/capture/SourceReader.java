@@ -55,6 +55,7 @@ final class SourceReader {
   private volatile boolean isBetweenTransactions;
 
   private volatile boolean farBehind;
+  private Source.Watch watch;
   private RowTranscoder transcoder = RowTranscoder.NONE;
   private long lastReleaseNanos = System.nanoTime();
 
@@ -80,17 +81,17 @@ final class SourceReader {
   void start(Scope attempt, boolean queuesAreRedundant) {
     attempt.spawnWithRetry(
         new Retry("recording the source's last commit"), unused -> divergenceCheck.keepRecording());
-    Source.Watch watch = source.watch(attempt, setup.slot());
+    watch = source.watch(attempt, setup.slot());
     attempt.spawnWithRetry(
         new Retry("source", notes::obstacle),
         connection -> {
-          Source.Stream stream = connect(connection, watch);
+          Source.Stream stream = connect(connection);
           LOG.info(
               "following the source's WAL from {} on {} channels",
               captureLoop.read(),
               setup.channels());
           notes.obstacle("");
-          attempt.spawn("watching the source", () -> keepWatching(watch));
+          attempt.spawn("watching the source", this::keepWatching);
           try {
             Problem obstacle = follow(stream, new WalReleasePolicy(queuesAreRedundant));
             LOG.error("{}", obstacle);
@@ -101,10 +102,10 @@ final class SourceReader {
         });
   }
 
-  private Source.Stream connect(Scope connection, Source.Watch watch) throws Exception {
+  private Source.Stream connect(Scope connection) throws Exception {
     try {
       Source.Wal wal = source.wal(connection, setup.slot());
-      poll(watch); // Its warning may explain why the next step takes long.
+      poll(); // Its warning may explain why the next step takes long.
       divergenceCheck.admit(connection, wal);
       transcoder = new RowTranscoder(wal.encoding(), CopyDataReader.LARGEST_ROW_BYTES);
       return wal.from(captureLoop.read());
@@ -203,7 +204,7 @@ final class SourceReader {
     long now = System.nanoTime();
     if (asked || now - lastReleaseNanos > RELEASE_NANOS) {
       lastReleaseNanos = now;
-      Lsn gate = divergenceCheck.releasable(captureLoop.lowestWatermark());
+      Lsn gate = divergenceCheck.releasable(captureLoop.lowestWatermark()).min(watch.confirmable());
       stream.release(walRelease.advance(gate, captureLoop.durable().consistent()));
     }
   }
@@ -212,12 +213,12 @@ final class SourceReader {
    * If this fails, the attempt ends. That also closes a stream that a throttled reader is not
    * reading.
    */
-  private void keepWatching(Source.Watch watch) throws SQLException, InterruptedException {
+  private void keepWatching() throws SQLException, InterruptedException {
     for (int behind = 0; ; farBehind = behind >= POLLS_BEHIND) {
       wasThrottled = false;
       isBetweenTransactions = false;
       Thread.sleep(WATCH_MILLIS);
-      poll(watch);
+      poll();
       behind =
           isBetweenTransactions && !wasThrottled && watch.isFarBehind(captureLoop.read())
               ? behind + 1
@@ -225,7 +226,7 @@ final class SourceReader {
     }
   }
 
-  private void poll(Source.Watch watch) throws SQLException {
+  private void poll() throws SQLException {
     Optional<Problem> risk = watch.poll();
     notes.warning(risk.map(Problem::toString).orElse(""));
     risk.ifPresent(problem -> warnings.warn(problem.message(), problem.toString()));

@@ -1,0 +1,127 @@
+package tidemark.it.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.source.Sources.TABLE;
+import static tidemark.it.source.Sources.assertStoppedAt;
+import static tidemark.it.source.Sources.createSource;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Commands;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Postgres.Version;
+import tidemark.lab.rig.Scratch;
+
+/** A source on which reading would lose data is refused at first, and whenever it becomes so. */
+class UnfitSourceTest {
+  private static final String AS_STANDBY = "would take Tidemark for a synchronous standby";
+  private static final String RELEASE = "(SELECT current_setting('server_version_num')::int)";
+
+  @SideBySide
+  @Test
+  void aReleaseWhoseWalsenderCanMissANewlyPublishedTable() throws IOException {
+    try (Postgres server = Servers.small(Version.DEFAULT);
+        RewritingProxy proxy = new RewritingProxy(server.port())) {
+      createSource(server, TABLE);
+      Database source = new Database(proxy.port(), Sources.NAME);
+      for (int release : List.of(150_012, 160_008, 170_004)) {
+        pretend(proxy, release);
+        assertThat(check(source, 2)).contains("can lose the changes", "Update the source to");
+      }
+      pretend(proxy, 170_005);
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.assertSame();
+        pretend(proxy, 170_004); // As after a failover to a standby that was not updated.
+        server.restart();
+        source.execute("INSERT INTO t VALUES (2)");
+        assertStoppedAt(replication, "can lose the changes", "1");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void captureNeverAcknowledgesACommitInPlaceOfASynchronousStandby() {
+    try (Postgres server = Postgres.start(Map.of("synchronous_commit", "local"))) {
+      Database source = createSource(server, TABLE);
+      for (String names : List.of("ANY 1 (a, *)", "\"*\"", "a,\"Tidemark Capture\"")) {
+        setStandbys(source, names);
+        assertThat(check(source, 2)).contains(AS_STANDBY, names);
+      }
+      setStandbys(source, "FIRST 1 (tidemark, \"a*\", \"a\"\"tidemark capture\")");
+      assertThat(check(source, 0)).doesNotContain(AS_STANDBY);
+      setStandbys(source, "");
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.assertSame();
+        setStandbys(source, "*");
+        CompletableFuture<Void> commit =
+            CompletableFuture.runAsync(
+                () -> source.execute("SET synchronous_commit = on", "INSERT INTO t VALUES (2)"),
+                task -> new Thread(task).start());
+        eventually(() -> assertThat(commit.isDone() || isRefused(replication)).isTrue());
+        assertThat(commit).isNotDone();
+        replication.assertStoppedBecause(AS_STANDBY);
+        assertThat(commit).isNotDone();
+
+        setStandbys(source, "");
+        commit.join();
+        replication.assertSame();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void walFromBeforeAMoveOfTheDatabaseNamesTheRemedy() {
+    try (Postgres server = Postgres.start(Map.of("allow_in_place_tablespaces", "on"));
+        Replication replication =
+            Replication.between(createSource(server, TABLE), Servers.newDatabase())) {
+      replication.assertSame();
+      replication.run().stop();
+      replication.source().execute("INSERT INTO t VALUES (2)");
+      server
+          .database("postgres")
+          .execute(
+              "CREATE TABLESPACE roomy LOCATION ''",
+              "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = 'source'",
+              "ALTER DATABASE source SET TABLESPACE roomy");
+      replication.run().restart();
+      replication.assertStoppedBecause("can no longer decode", "resync --all");
+
+      finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+      replication.assertSame();
+    }
+  }
+
+  private static boolean isRefused(Replication replication) {
+    return replication.run().log().contains(AS_STANDBY);
+  }
+
+  private static void pretend(RewritingProxy proxy, int release) {
+    proxy.replace(RELEASE, ("%-" + RELEASE.length() + "s").formatted("(SELECT " + release + ")"));
+  }
+
+  private static void setStandbys(Database source, String names) {
+    source.execute(
+        "ALTER SYSTEM SET synchronous_standby_names = '%s'".formatted(names),
+        "SELECT pg_reload_conf()");
+    eventually(() -> assertThat(source.value("SHOW synchronous_standby_names")).isEqualTo(names));
+  }
+
+  private static String check(Database source, int exitCode) {
+    List<String> arguments =
+        List.of("check", "--source", source.uri(), "--replica", Servers.newDatabase().uri());
+    try (Scratch scratch = Scratch.create("check")) {
+      return finish(Commands.start(scratch, "check", arguments), exitCode);
+    }
+  }
+}
