@@ -22,7 +22,6 @@ import tidemark.node.base.task.Task;
 import tidemark.node.command.promote.Promotion;
 import tidemark.node.command.promote.PromotionInputs;
 import tidemark.node.command.promote.PromotionReport;
-import tidemark.node.command.promote.ReplicationDrain;
 import tidemark.node.role.LocalNodes;
 
 @Command(
@@ -82,8 +81,16 @@ final class PromoteCommand implements Callable<Integer> {
     Promotion promotion = new Promotion(scope, servers, System.err::println);
     Optional<PromotionInputs> begun = promotion.begun();
     PromotionReport report =
-        promotion.run(begun.isPresent() ? begun.get() : drain(promotion, config));
+        promotion.run(
+            begun.isPresent() ? resume(promotion, begun.get(), config) : drain(promotion, config));
     System.out.println(replicator.json ? Json.write(report) : report.text());
+  }
+
+  private PromotionInputs resume(
+      Promotion promotion, PromotionInputs begun, Optional<Config> config) throws SQLException {
+    return config.map(Config::source).orElse(null) instanceof DatabaseUri source
+        ? promotion.resumed(begun, source, sourceLost)
+        : begun;
   }
 
   private PromotionInputs drain(Promotion promotion, Optional<Config> given) throws Exception {
@@ -102,21 +109,17 @@ final class PromoteCommand implements Callable<Integer> {
     confirm(
         sourceLost
             ? "What has not reached the queues will be lost."
-            : "The source will be made read-only, and its clients disconnected.");
+            : "The source will be made read-only, and its clients disconnected and kept out.");
     try (Scope scope = new Scope()) {
       LocalNodes.Started local = LocalNodes.start(scope, given.orElseThrow());
       Config config = local.config();
       local
           .names()
           .forEach(name -> System.err.println("running the stopped node " + name + " meanwhile"));
-      ReplicationDrain drain = promotion.drain(config);
       AtomicReference<PromotionInputs> basis = new AtomicReference<>();
       Task task =
           () ->
-              basis.set(
-                  sourceLost
-                      ? drain.toGate()
-                      : drain.everything(scope, (DatabaseUri) config.source()));
+              basis.set(sourceLost ? promotion.drainQueues(config) : promotion.drainSource(config));
       scope.runInterruptibly("drain", task);
       return basis.get();
     }

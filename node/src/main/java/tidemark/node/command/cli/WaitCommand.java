@@ -17,6 +17,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.SourcePositionCheck;
 import tidemark.node.status.ClosedTables;
 import tidemark.node.status.LsnWaiter;
 import tidemark.node.status.StatusText;
@@ -78,7 +79,7 @@ final class WaitCommand implements Callable<Integer> {
             .map(known -> site.map(known::site).orElse(known.sites().get(0)))
             .orElseGet(
                 () -> Site.ofOneServer(Site.DEFAULT, OptionConverters.replica(replica.get())));
-    Lsn target = lsn.orElseGet(() -> endOfWal(config.orElseThrow()));
+    Lsn target = lsn.isPresent() ? lsn.get() : endOfWal(config.orElseThrow(), Lsn.ZERO);
     LsnWaiter waiter = LsnWaiter.at(chosen, () -> config.flatMap(replicator::findAgain));
     long began = System.nanoTime();
     Lsn reached =
@@ -90,6 +91,10 @@ final class WaitCommand implements Callable<Integer> {
                         "the replica has not reached %s in time".formatted(target),
                         waiter.explain(target),
                         "See \"tidemark status\"."));
+    if (lsn.isEmpty()) {
+      // The replica may have passed the target long ago, in WAL that a restored source has lost.
+      endOfWal(config.orElseThrow(), reached);
+    }
     Optional<ClosedTables> closed = waiter.closedSince(reached);
     while (whole && closed.isPresent()) {
       if (timeout.filter(time -> System.nanoTime() - began > time.toNanos()).isPresent()) {
@@ -113,13 +118,14 @@ final class WaitCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static Lsn endOfWal(Config config) {
+  /** Fails if it lies below what Tidemark has read, or below {@code reached}. */
+  private static Lsn endOfWal(Config config, Lsn reached) throws InterruptedException {
     if (!(config.source() instanceof DatabaseUri uri)) {
       throw new ConfigException("a generator has no current LSN", "", "Give --lsn.");
     }
     Database source = Database.source(uri);
     try (Scope scope = new Scope()) {
-      return source.open(scope, "wait").lsn("SELECT pg_current_wal_insert_lsn()::text");
+      return SourcePositionCheck.endOfWal(config, source.open(scope, "wait"), reached);
     } catch (SQLException e) {
       throw new ProblemException(List.of(source.cannotUse(e)));
     }

@@ -2,43 +2,85 @@ package tidemark.node.command.promote;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.sequence.SequenceReader;
 import tidemark.node.io.sequence.SequenceReading;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.objects.SourceObjects;
 
-/** The source of a planned promotion, which has to stop taking writes. */
-final class OldSource {
+/**
+ * The source of a planned promotion, which has to stop taking writes. It takes them again when this
+ * is closed or the process is told to end, unless the site has been fenced by then.
+ *
+ * <p>How it was before is noted on the site's copies, for the attempt that follows a {@code kill
+ * -9}.
+ */
+final class OldSource implements AutoCloseable {
   /**
-   * The clients, other than Tidemark, that connected before a given time. Not every role may see
-   * when a client connected.
+   * The sessions other than Tidemark's. Any client can take its name, but not its right to connect.
    */
-  private static final String EARLIER =
+  private static final String CLIENTS =
       """
       SELECT pid::text FROM pg_stat_activity WHERE datname = current_database() AND usesysid IS NOT NULL
-        AND coalesce(backend_type = 'client backend' AND backend_start < ?::timestamptz, true) AND application_name !~ '^tidemark '
+        AND NOT (application_name ~ '^tidemark ' AND has_database_privilege(usesysid, datid, 'CONNECT'))
+      """;
+
+  /** Those that connected before a given time. Not every role may see when a client connected. */
+  private static final String EARLIER =
+      CLIENTS
+          + "AND coalesce(backend_type = 'client backend' AND backend_start < ?::timestamptz, true)";
+
+  /** A session holds this lock from before it reads the database's settings until it is listed. */
+  private static final String CONNECTING =
+      """
+      SELECT pid::text FROM pg_locks JOIN pg_database d ON d.oid = objid
+      WHERE classid = 'pg_database'::regclass AND mode = 'RowExclusiveLock' AND datname = current_database()
       """;
 
   private static final Duration DDL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration READER_TIMEOUT = Duration.ofSeconds(10);
 
+  private final Database source;
   private final Session session;
-  private final String database;
+  private final String role;
+  private final ReachableServers site;
+  private final ProgressListener listener;
+  private final Thread onSignal = new Thread(this::release);
   private String stoppedAt = "infinity";
-  private boolean stoppedByUs;
 
-  OldSource(Scope scope, DatabaseUri uri) {
-    database = Sql.name(uri.database());
+  /** Present while there are changes of ours to undo. */
+  private Optional<SourceAccess> before = Optional.empty();
+
+  private boolean fenced;
+  private boolean released;
+
+  private OldSource(
+      Database source, Session session, ReachableServers site, ProgressListener listener)
+      throws SQLException {
+    this.source = source;
+    this.session = session;
+    this.site = site;
+    this.listener = listener;
+    role = session.text("SELECT session_user::text");
+  }
+
+  static OldSource open(
+      Scope scope, DatabaseUri uri, ReachableServers site, ProgressListener listener) {
     Database source = Database.source(uri);
     try {
-      session = source.open(scope, "promote");
+      OldSource opened = new OldSource(source, source.open(scope, "promote"), site, listener);
+      Runtime.getRuntime().addShutdownHook(opened.onSignal);
+      return scope.own(opened);
     } catch (SQLException e) {
       throw new ProblemException(
           source.cannotUse(e).message(),
@@ -47,45 +89,54 @@ final class OldSource {
     }
   }
 
+  Session session() {
+    return session;
+  }
+
+  /** Takes on what an attempt that was killed has changed, to undo it if this one fails too. */
+  synchronized void adoptEarlierStop() throws SQLException {
+    SourceAccess now = SourceAccess.read(session);
+    before =
+        site.notedSourceAccess()
+            .map(earlier -> now.undoneTo(earlier, role))
+            .filter(earlier -> !earlier.equals(now));
+  }
+
+  boolean isStopped() throws SQLException {
+    return SourceAccess.read(session).isStoppedFor(role);
+  }
+
+  /** Changes nothing. */
   void checkCanStop() throws SQLException {
-    if (!mayStopWriters() && !(isReadOnly() && session.texts(EARLIER, stoppedAt).isEmpty())) {
+    if (!mayStopWriters() && !(isStopped() && session.texts(EARLIER, stoppedAt).isEmpty())) {
       throw new ProblemException(
           "Tidemark's role may not stop the source's writers",
           "The role has to own the database, and to be a member of pg_signal_backend and pg_read_all_stats.",
           "Have an administrator run this, disconnect all clients, and try again: "
-              + setting("SET", " = on"));
+              + change(SourceAccess.read(session), SourceAccess.stopped(role)));
     }
+    checkOnlyClientsWrite();
   }
 
-  /** Tries the read-only setting and rolls it back. */
   private boolean mayStopWriters() throws SQLException {
-    try {
-      session.execute("BEGIN; " + setting("SET", " = on"));
-      return session.queryBoolean(
-          "SELECT pg_has_role('pg_signal_backend', 'USAGE') AND pg_has_role('pg_read_all_stats', 'USAGE')");
-    } catch (SQLException e) {
-      if (!Database.isDenied(e)) {
-        throw e;
-      }
-      return false;
-    } finally {
-      session.execute("ROLLBACK");
-    }
+    return session.queryBoolean(
+        """
+        SELECT pg_has_role(datdba, 'USAGE') AND pg_has_role('pg_signal_backend', 'USAGE') AND pg_has_role('pg_read_all_stats', 'USAGE')
+        FROM pg_database WHERE datname = current_database()
+        """);
   }
 
-  /** An LSN that covers all that has committed, and that capture is sure to pass. */
-  Lsn endOfWal() throws SQLException {
-    return session.lsn("SELECT pg_logical_emit_message(true, 'tidemark promote', '')::text");
-  }
-
-  /** Makes new sessions read-only, and then terminates the older ones. */
-  void stopWrites() throws SQLException {
-    if (!isReadOnly()) {
-      session.execute(setting("SET", " = on"));
-      stoppedByUs = true;
+  private void checkOnlyClientsWrite() throws SQLException {
+    List<String> subscriptions =
+        session.texts(
+            "SELECT subname::text FROM pg_subscription JOIN pg_database d ON d.oid = subdbid"
+                + " WHERE subenabled AND datname = current_database()");
+    if (!subscriptions.isEmpty()) {
+      throw new ProblemException(
+          "the source has enabled subscriptions: " + String.join(", ", subscriptions),
+          "A subscription goes on committing in a read-only database, and those commits would be lost.",
+          "Run ALTER SUBSCRIPTION ... DISABLE for each, and try again.");
     }
-    stoppedAt = session.text("SELECT clock_timestamp()::text");
-    endEarlierSessions();
     if (session.queryBoolean(
         "SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())")) {
       throw new ProblemException(
@@ -95,22 +146,158 @@ final class OldSource {
     }
   }
 
-  /** Returns whether there were any. One that was just connecting may be missed the first time. */
-  boolean endEarlierSessions() throws SQLException {
-    boolean any = false;
+  /** Fails unless capture reads this very server. A clone has the same identifier and slot. */
+  void checkIsRead(Source.Slot slot) throws SQLException, InterruptedException {
+    for (long since = System.nanoTime(); !SourceObjects.isBeingRead(session, slot.name()); ) {
+      if (System.nanoTime() - since > READER_TIMEOUT.toNanos()) {
+        throw new ProblemException(
+            "Tidemark is not reading the source at " + source.uri(),
+            "Nothing uses slot %s there, so that server may be a clone of the source."
+                .formatted(slot.name()),
+            "Check the source's URI, and see \"tidemark status\".");
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  /** An LSN that covers all that has committed, and that capture is sure to pass. */
+  Lsn endOfWal() throws SQLException {
+    return session.lsn("SELECT pg_logical_emit_message(true, 'tidemark promote', '')::text");
+  }
+
+  /** Keeps new clients out, and then terminates those that are there. */
+  void stopWrites() throws SQLException {
+    keepClientsOut();
+    stoppedAt = awaitConnecting(session);
+    endEarlierSessions();
+    checkOnlyClientsWrite();
+  }
+
+  private synchronized void keepClientsOut() throws SQLException {
+    checkNotReleased();
+    SourceAccess now = SourceAccess.read(session);
+    if (!now.isStoppedFor(role)) {
+      SourceAccess original = before.orElse(now);
+      site.noteSourceAccess(Optional.of(original));
+      before = Optional.of(original);
+      listener.say(
+          "If this command is killed, run it again. Or, to give up, run on the source: " + undo());
+      session
+          .withNetworkTimeout(DDL_TIMEOUT)
+          .execute(inTransaction(change(now, SourceAccess.stopped(role))));
+      session.withNetworkTimeout(Duration.ZERO);
+    }
+  }
+
+  /** Returns a time at which every session that began under the former settings was listed. */
+  private static String awaitConnecting(Session session) throws SQLException {
+    List<String> connecting = new ArrayList<>(session.texts(CONNECTING));
+    for (long since = System.nanoTime(); !connecting.isEmpty(); ) {
+      if (System.nanoTime() - since > DDL_TIMEOUT.toNanos()) {
+        throw new ProblemException(
+            "sessions on the source take too long to connect",
+            "Those are the processes " + connecting + ".",
+            "End them, and try again.");
+      }
+      session.execute("SELECT pg_sleep(0.005)");
+      connecting.retainAll(session.texts(CONNECTING));
+    }
+    return session.text("SELECT clock_timestamp()::text");
+  }
+
+  private void endEarlierSessions() throws SQLException {
     while (session.queryBoolean(
         "SELECT count(pg_terminate_backend(pid::int)) > 0 FROM (" + EARLIER + ") clients",
         stoppedAt)) {
-      any = true;
       session.execute("SELECT pg_sleep(0.02)");
     }
-    return any;
   }
 
-  void allowWrites() throws SQLException {
-    if (stoppedByUs) {
-      session.execute(setting("RESET", ""));
+  /** Fails if a transaction has written, and may yet commit. */
+  void checkNoOpenWriter() throws SQLException {
+    if (!session.texts(CLIENTS + "AND backend_xid IS NOT NULL").isEmpty()) {
+      throw stillWrites();
     }
+    checkOnlyClientsWrite();
+  }
+
+  ProblemException stillWrites() {
+    return new ProblemException(
+        "the source is still being written to, and those commits would be lost",
+        "A superuser, a member of role %s or a background worker overrides the read-only default."
+            .formatted(role),
+        "Stop that writer, and try again.");
+  }
+
+  /** Called just before the site is fenced: from then on there is no way back. */
+  synchronized void keepStopped() {
+    checkNotReleased();
+    fenced = true;
+  }
+
+  /** For a fence that is known to have failed. */
+  synchronized void fenceFailed() {
+    fenced = false;
+  }
+
+  private void checkNotReleased() {
+    if (released) {
+      throw new ProblemException("the promotion was cancelled", "", "");
+    }
+  }
+
+  @Override
+  public void close() {
+    release();
+    try {
+      Runtime.getRuntime().removeShutdownHook(onSignal);
+    } catch (IllegalStateException ending) {
+      // The hook is running, and finds nothing left to do.
+    }
+  }
+
+  private synchronized void release() {
+    released = true;
+    if (before.isEmpty() || fenced) {
+      return;
+    }
+    // The failure may have been that of our session.
+    try (Scope scope = new Scope()) {
+      Session own = source.open(scope, "promote").withNetworkTimeout(DDL_TIMEOUT);
+      own.execute(inTransaction(change(SourceAccess.read(own), before.get())));
+      before = Optional.empty();
+      listener.say("Nothing was promoted, and the source takes writes as it did before.");
+      // A session keeps the default that it began with.
+      SiteServer.end(own, own.texts(EARLIER, awaitConnecting(own)));
+      site.noteSourceAccess(Optional.empty());
+    } catch (SQLException e) {
+      listener.say(
+          "WARNING: %s.%s"
+              .formatted(
+                  Database.firstLine(e),
+                  before.isEmpty()
+                      ? ""
+                      : " The source may still refuse its clients. Run there: " + undo()));
+    }
+  }
+
+  /** For the report. */
+  synchronized String describeStop() {
+    return "The source is read-only by default now, and only superusers and members of role %s may connect to it.%s"
+            .formatted(role, before.isEmpty() ? "" : " This undoes that: " + undo())
+        + " \"tidemark destroy\" removes its slot, which retains WAL until then.";
+  }
+
+  private String undo() {
+    return inTransaction(change(SourceAccess.stopped(role), before.orElseThrow()));
+  }
+
+  private String change(SourceAccess from, SourceAccess to) {
+    return from.changeTo(to, source.uri().database());
+  }
+
+  private static String inTransaction(String statements) {
+    return "BEGIN READ WRITE; " + statements + " COMMIT;";
   }
 
   /**
@@ -118,6 +305,10 @@ final class OldSource {
    * table briefly.
    */
   String definitions() throws SQLException, InterruptedException {
+    // So that our own revocation is not taken for one of the source's.
+    session.call(
+        "SELECT set_config('tidemark.revoked_connect', ?, false)",
+        String.valueOf(admittedPublic()));
     DefinitionReader reader = new DefinitionReader(session);
     try {
       for (long since = System.nanoTime(); System.nanoTime() - since < DDL_TIMEOUT.toNanos(); ) {
@@ -136,19 +327,11 @@ final class OldSource {
         "Find that session in pg_locks, end it, and try again.");
   }
 
+  private synchronized boolean admittedPublic() {
+    return before.filter(SourceAccess::admitsPublic).isPresent();
+  }
+
   SequenceReading sequences() throws SQLException {
     return new SequenceReader(session).next();
-  }
-
-  private boolean isReadOnly() throws SQLException {
-    return session.queryBoolean(
-        """
-        SELECT 'default_transaction_read_only=on' = ANY (setconfig) FROM pg_db_role_setting
-        JOIN pg_database d ON d.oid = setdatabase WHERE datname = current_database() AND setrole = 0
-        """);
-  }
-
-  private String setting(String verb, String value) {
-    return "ALTER DATABASE %s %s default_transaction_read_only%s".formatted(database, verb, value);
   }
 }

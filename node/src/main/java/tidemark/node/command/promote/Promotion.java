@@ -1,5 +1,6 @@
 package tidemark.node.command.promote;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,13 +10,16 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
+import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.command.promote.convert.ShardLogins;
+import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.head.ForeignServer;
 
 /** One attempt at promoting a site. It resumes from wherever an earlier one stopped. */
@@ -23,6 +27,7 @@ public final class Promotion {
   private final Scope scope;
   private final ProgressListener listener;
   private final ReachableServers reachable;
+  private volatile Optional<OldSource> source = Optional.empty();
 
   /** {@code servers} are the site's heads and copies. Not all have to answer. */
   public Promotion(Scope scope, List<DatabaseUri> servers, ProgressListener listener)
@@ -70,8 +75,92 @@ public final class Promotion {
     return lines;
   }
 
-  public ReplicationDrain drain(Config config) {
-    return new ReplicationDrain(config, reachable, listener);
+  /** Applies all that the queues hold. */
+  public PromotionInputs drainQueues(Config config) throws SQLException, InterruptedException {
+    return new ReplicationDrain(config, reachable, listener).toGate();
+  }
+
+  /**
+   * Stops the source, and applies all that it committed. Unless {@link #run} then fences the site,
+   * the source takes writes again when the scope ends.
+   */
+  public PromotionInputs drainSource(Config config)
+      throws IOException, SQLException, InterruptedException {
+    source = Optional.of(OldSource.open(scope, (DatabaseUri) config.source(), reachable, listener));
+    return new ReplicationDrain(config, reachable, listener).everything(scope, source.get());
+  }
+
+  /**
+   * The inputs with which to resume. If the source of a planned promotion has been opened again
+   * before the site was, it may have commits that the fenced site will never get.
+   */
+  public PromotionInputs resumed(PromotionInputs inputs, DatabaseUri uri, boolean sourceLost)
+      throws SQLException {
+    if (!inputs.planned() || hasOpened() || !isOpenAgain(uri)) {
+      return inputs;
+    } else if (!sourceLost) {
+      throw new ProblemException(
+          "the source has been opened to its clients since this promotion stopped it",
+          "The replica is fenced, and cannot get what the source has committed since.",
+          "To promote it without those commits, add --source-lost.");
+    }
+    PromotionInputs without =
+        PromotionInputs.ofLostSource(
+            inputs.gate(), List.of("The source was opened again during the promotion."), 0);
+    for (SiteServer server : fenced()) {
+      server.session().call("UPDATE tidemark.promotion SET basis = ?", Json.write(without));
+    }
+    return without;
+  }
+
+  private boolean isOpenAgain(DatabaseUri uri) {
+    try (Scope asking = new Scope()) {
+      Session session = Database.source(uri).open(asking, "promote");
+      return !SourceAccess.read(session).isStoppedFor(session.text("SELECT session_user::text"));
+    } catch (SQLException e) {
+      return false; // A promotion that has begun needs no source.
+    }
+  }
+
+  private boolean hasOpened() throws SQLException {
+    for (SiteServer server : fenced()) {
+      if (server
+          .session()
+          .queryBoolean(
+              "SELECT bool_and(done) FROM tidemark.promotion_step WHERE phase IN (?, ?) AND essential",
+              ConversionPhase.CONVERT.name(),
+              ConversionPhase.OPEN.name())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<SiteServer> fenced() throws SQLException {
+    List<SiteServer> fenced = new ArrayList<>();
+    for (SiteServer server : reachable.servers()) {
+      if (PromotedCheck.isPromoted(server.session())) {
+        fenced.add(server);
+      }
+    }
+    return fenced;
+  }
+
+  private void fence(PromotionInputs inputs) throws SQLException {
+    source.ifPresent(OldSource::keepStopped);
+    try {
+      for (SiteServer server : reachable.servers()) {
+        server.fence(inputs);
+      }
+    } catch (SQLException e) {
+      if (!Database.isUnavailable(e)) {
+        reachable.servers().get(0).session().execute("ROLLBACK");
+        if (!PromotedCheck.isPromoted(reachable.servers().get(0).session())) {
+          source.ifPresent(OldSource::fenceFailed);
+        }
+      }
+      throw e;
+    }
   }
 
   public PromotionReport run(PromotionInputs inputs) throws Exception {
@@ -79,9 +168,7 @@ public final class Promotion {
     if (begun().isEmpty()) {
       reachable.check(reachable.best(), inputs.gate());
     }
-    for (SiteServer server : reachable.servers()) {
-      server.fence(inputs);
-    }
+    fence(inputs);
     ChosenServers chosen = ChosenServers.among(reachable, decide(inputs));
     for (SiteServer server : chosen.retired()) {
       if (server.isHead()) {

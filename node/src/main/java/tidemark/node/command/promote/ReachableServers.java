@@ -14,6 +14,7 @@ import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
+import tidemark.node.Json;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
@@ -80,6 +81,25 @@ final class ReachableServers {
 
   List<Problem> absent() {
     return absent;
+  }
+
+  /** How the source was before an attempt that has not undone its changes there. */
+  Optional<SourceAccess> notedSourceAccess() throws SQLException {
+    List<String> notes = new ArrayList<>();
+    for (SiteServer copy : contents().keySet()) {
+      notes.addAll(copy.session().texts("TABLE tidemark_data.source_access"));
+    }
+    return notes.stream().findFirst().map(json -> Json.read(json, SourceAccess.class));
+  }
+
+  void noteSourceAccess(Optional<SourceAccess> access) throws SQLException {
+    for (SiteServer copy : contents().keySet()) {
+      copy.session()
+          .call(
+              "WITH old AS (DELETE FROM tidemark_data.source_access)"
+                  + " INSERT INTO tidemark_data.source_access SELECT body FROM nullif(?, '') body WHERE body IS NOT NULL",
+              access.map(Json::write).orElse(""));
+    }
   }
 
   /** Fails if some shard has no complete copy left, or if there are several shards and no head. */

@@ -1,5 +1,6 @@
 package tidemark.node.command.promote;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,15 +18,21 @@ import tidemark.core.schema.ClosureReason;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.SourcePositionCheck;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.sequence.SequenceReading;
+import tidemark.node.io.source.Source;
 import tidemark.node.status.PauseClient;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
 import tidemark.node.status.StatusSummary;
 
 /** Waits for a replicator that is running to bring the site as far as it can go. */
-public final class ReplicationDrain {
+final class ReplicationDrain {
   private static final long POLL_MILLIS = 50;
   private static final long SETTLE_MILLIS = 500;
+  private static final long WATCH_MILLIS = 1000;
   private static final int MAX_ROUNDS = 5;
   private static final long REPORT_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(40);
@@ -45,32 +52,52 @@ public final class ReplicationDrain {
   }
 
   /** Stops the source's writers, and applies all that they committed. */
-  public PromotionInputs everything(Scope scope, DatabaseUri uri)
-      throws SQLException, InterruptedException {
-    OldSource source = new OldSource(scope, uri);
+  PromotionInputs everything(Scope scope, OldSource source)
+      throws IOException, SQLException, InterruptedException {
+    Source.Slot slot =
+        Setup.on(new Installation(reachable.best().shards().get(0).session())).orElseThrow().slot();
+    Source.of(config).released(scope, slot);
+    source.adoptEarlierStop();
+    checkNotBehind(source);
     source.checkCanStop();
     listener.say("catching up with the source, which is still taking writes");
     awaitWithResyncs(source.endOfWal());
+    // Again, since a gate may not have known at first where the queues end.
+    checkNotBehind(source);
+    source.checkIsRead(slot);
     listener.say("making the source read-only, and ending its sessions");
-    try {
-      source.stopWrites();
-      Lsn end;
-      do {
-        end = source.endOfWal();
-        awaitWithResyncs(end);
-      } while (source.endEarlierSessions());
-      List<String> notes =
-          List.of(
-              "The source is read-only by default now. \"tidemark destroy\" removes its slot, which retains WAL until then.");
-      return new PromotionInputs(end, source.definitions(), source.sequences(), notes, seconds());
-    } catch (ProblemException | SQLException e) {
-      source.allowWrites();
-      throw e;
+    source.stopWrites();
+    Lsn end = awaitWithResyncs(source.endOfWal());
+    String definitions = source.definitions();
+    SequenceReading sequences = source.sequences();
+    Lsn last = proveStopped(source, end);
+    return new PromotionInputs(
+        last, definitions, sequences, List.of(source.describeStop()), seconds());
+  }
+
+  private void checkNotBehind(OldSource source) throws SQLException, InterruptedException {
+    SourcePositionCheck.endOfWal(config, source.session(), reachable.best().resolved().lsn());
+  }
+
+  /**
+   * Nothing can keep a superuser out. So this watches the source for a moment, and fails if any
+   * commit above {@code end} has changed a table. Returns how far it has looked.
+   */
+  private Lsn proveStopped(OldSource source, Lsn end) throws SQLException, InterruptedException {
+    Thread.sleep(WATCH_MILLIS);
+    source.checkNoOpenWriter();
+    Lsn last = source.endOfWal();
+    awaitWithResyncs(last);
+    for (SiteServer shard : reachable.best().shards()) {
+      if (!end.covers(shard.lastCommit())) {
+        throw source.stillWrites();
+      }
     }
+    return last;
   }
 
   /** Applies every transaction that the queues hold completely. */
-  public PromotionInputs toGate() throws SQLException, InterruptedException {
+  PromotionInputs toGate() throws SQLException, InterruptedException {
     Status status = awaitGate();
     Lsn gate = Lsn.ZERO;
     // Frames that were in flight may still advance the gate.
@@ -143,9 +170,10 @@ public final class ReplicationDrain {
 
   /**
    * Waits for the target and also for the tables that are being resynced, without a time limit.
-   * Fails if a table will not open by itself, once Tidemark has had time to retry it.
+   * Fails if a table will not open by itself, once Tidemark has had time to retry it. Returns the
+   * LSN that has been reached.
    */
-  private void awaitWithResyncs(Lsn target) throws SQLException, InterruptedException {
+  private Lsn awaitWithResyncs(Lsn target) throws SQLException, InterruptedException {
     to(target);
     long sinceNanos = System.nanoTime();
     for (long reportedNanos = sinceNanos - REPORT_NANOS; ; Thread.sleep(POLL_MILLIS)) {
@@ -156,7 +184,7 @@ public final class ReplicationDrain {
       }
       long now = System.nanoTime();
       if (closed.isEmpty()) {
-        return;
+        return best.resolved().lsn();
       } else if (now - reportedNanos >= REPORT_NANOS) {
         reportedNanos = now;
         if (now - sinceNanos >= REPORT_NANOS) {

@@ -163,6 +163,11 @@ final class SiteServer {
     return new CatalogVersions(session).lastWhole(resolved);
   }
 
+  /** The latest commit of which any channel has applied a part. */
+  Lsn lastCommit() throws SQLException {
+    return new Lsn(session.number("SELECT max(applied_lsn) FROM tidemark_data.channel"));
+  }
+
   Published published() throws SQLException {
     return session
         .first(

@@ -94,7 +94,7 @@ final class PostgresWal implements Source.Wal {
     if (!read.end().covers(fingerprint.furthest())) {
       throw SlotProblems.forked(read, fingerprint.furthest());
     }
-    checkReaches(fingerprint.furthest());
+    SlotProblems.checkReaches(flushed, fingerprint.furthest());
     if (fingerprint.amidLargeTransaction()) {
       backlogPlanner.leaveToWalsender(resume);
     }
@@ -132,16 +132,9 @@ final class PostgresWal implements Source.Wal {
         .orElseThrow(() -> SlotProblems.otherBranch(read, incarnation));
   }
 
-  private void checkReaches(Lsn read) {
-    if (!flushed.covers(read)) {
-      throw SlotProblems.restored(
-          "The source's WAL ends below %s, which Tidemark had already read.".formatted(read));
-    }
-  }
-
   @Override
   public Source.Stream from(Lsn lsn) throws SQLException {
-    checkReaches(lsn);
+    SlotProblems.checkReaches(flushed, lsn);
     PostgresSource.released(session, slot);
     Source.Stream stream = reread.isPresent() ? reread.get() : start(scope, lsn);
     // Checked while we hold the slot: PostgreSQL would silently start later than asked.

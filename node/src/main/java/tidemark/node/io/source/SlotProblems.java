@@ -58,6 +58,13 @@ public final class SlotProblems {
     }
   }
 
+  public static void checkReaches(Lsn endOfWal, Lsn read) {
+    if (!endOfWal.covers(read)) {
+      throw restored(
+          "The source's WAL ends below %s, which Tidemark had already read.".formatted(read));
+    }
+  }
+
   static ProblemException standby() {
     return new ProblemException(
         "the source is a standby",

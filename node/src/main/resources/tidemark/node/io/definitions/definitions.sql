@@ -358,6 +358,7 @@ WITH locked AS MATERIALIZED (
   SELECT 'UNSUPPORTED', 0, 0, format('the revocation of %s on the database from PUBLIC', privilege), ''
   FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege
   WHERE NOT has_database_privilege('public', current_database(), privilege)
+    AND (privilege, current_setting('tidemark.revoked_connect', true)) IS DISTINCT FROM ('CONNECT', 'true')
 ), deferred(stage, owner, rank, subject, query) AS (
   -- Printing a query keeps its tables locked until the transaction ends. So each of these is left to a query of its
   -- own.

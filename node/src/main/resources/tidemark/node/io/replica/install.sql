@@ -112,6 +112,9 @@ CREATE TABLE tidemark.definitions (
 -- Also for promotion: the values of the source's sequences when its WAL had reached "lsn". At most one row.
 CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int8 NOT NULL, body text NOT NULL);
 
+-- While a planned promotion has stopped the source: its setting and grants as they were (see OldSource).
+CREATE TABLE tidemark_data.source_access (body text NOT NULL);
+
 -- The catalog as of each commit that changed it (see CatalogVersions and CatalogStore).
 -- "revert" is the SQL that takes the storage back to the previous catalog, until the commit is published.
 -- "renewed" lists the tables that got new storage, and "touched" those whose views have to be recreated.

@@ -248,6 +248,15 @@ public final class SourceObjects {
     return session.queryBoolean(new SourceCatalog(name).query("is-intact.sql", Map.of()));
   }
 
+  /** Whether either decoder is reading this installation's WAL. */
+  public static boolean isBeingRead(Session session, String name) throws SQLException {
+    return session.queryBoolean(
+        "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ? AND active)"
+            + " OR EXISTS (SELECT FROM pg_stat_activity WHERE application_name = ?)",
+        name,
+        "tidemark " + physicalReader(name));
+  }
+
   /** All installations in the database, whoever made them, and however little is left of them. */
   public static List<Found> find(Session session) throws SQLException {
     String query = Sql.load(SourceObjects.class, "list-objects.sql");

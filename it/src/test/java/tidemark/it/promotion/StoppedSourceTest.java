@@ -1,0 +1,229 @@
+package tidemark.it.promotion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.TIMEOUT;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.promotion.Promotions.promote;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Disk;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
+import tidemark.lab.rig.Wait;
+
+/** A planned promotion ends with one writable database, which has every acknowledged commit. */
+class StoppedSourceTest {
+  private static final String SCHEMA =
+      """
+      CREATE ROLE teller LOGIN; CREATE ROLE auditor;
+      CREATE TABLE postings (id uuid PRIMARY KEY); GRANT ALL ON postings TO PUBLIC;
+      GRANT CONNECT ON DATABASE source TO auditor WITH GRANT OPTION
+      """;
+
+  private static final String ACCESS =
+      """
+      SELECT concat_ws(' ', grantee::regrole, privilege_type, is_grantable) FROM pg_database, aclexplode(datacl)
+      WHERE datname = current_database()
+      UNION ALL SELECT setconfig::text FROM pg_db_role_setting ORDER BY 1
+      """;
+
+  private static final String WRITE = "DELETE FROM postings WHERE false";
+
+  /** What the command says, in this order. It is killed some time after one of these. */
+  private static final List<String> STAGES =
+      List.of("To be promoted", "catching up", "making the source read-only", "turning the views");
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void killedAtRandomUnderWritersThatOverrideTheDefaultItLosesNothing(long seed) {
+    Random random = new Random(seed);
+    try (Postgres server = Site.smallServer();
+        Replication replication = replicate(server);
+        StubbornWriters writers = new StubbornWriters(replication.source(), "teller", seed)) {
+      Database source = replication.source();
+      Database replica = replication.replica();
+      writers.awaitCommits();
+      for (String stage : STAGES) {
+        ChildProcess command = replication.cluster().command("promote", "--yes");
+        assertThat(Wait.until(TIMEOUT, () -> command.log().contains(stage) || !command.isAlive()))
+            .isTrue();
+        Wait.sleep(Duration.ofMillis(random.nextInt(1 << random.nextInt(4, 11))));
+        command.kill();
+        if (refusal(replica, WRITE).isEmpty()) {
+          assertKeepsOut(source);
+        }
+      }
+
+      assertThat(promote(replication.cluster()).sourceLost()).isFalse();
+
+      assertKeepsOut(source);
+      assertThat(refusal(replica, WRITE)).isEmpty();
+      writers.stop();
+      assertThat(writers.acknowledged()).isSubsetOf(replica.rows("TABLE postings"));
+      assertThat(replica.rows("TABLE postings ORDER BY 1"))
+          .isEqualTo(source.rows("TABLE postings ORDER BY 1"));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aWriterThatCannotBeKeptOutMakesItRefuse() throws SQLException {
+    try (Postgres server = Postgres.start(Map.of("max_prepared_transactions", "1"));
+        Replication replication = replicate(server)) {
+      Database source = replication.source();
+      List<String> access = source.rows(ACCESS);
+      try (StubbornWriters writers = new StubbornWriters(source, "postgres", 0)) {
+        writers.awaitCommits();
+        assertRefused(replication, access, "is still being written to");
+      }
+
+      source.execute(
+          "CREATE SUBSCRIPTION feed CONNECTION 'host=127.0.0.1 port=1' PUBLICATION p WITH (connect = false)",
+          "ALTER SUBSCRIPTION feed ENABLE");
+      assertRefused(replication, access, "enabled subscriptions: feed");
+      source.execute("ALTER SUBSCRIPTION feed DISABLE");
+
+      source.execute("BEGIN; " + WRITE + "; PREPARE TRANSACTION 'in doubt'");
+      try (OpenTransaction pooled = OpenTransaction.on(source, WRITE)) {
+        assertRefused(replication, access, "prepared transactions");
+        pooled.execute(WRITE);
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void oneThatIsInterruptedGivesTheSourceBackThoughAnEarlierOneHadStoppedIt() throws SQLException {
+    try (Postgres server = Site.smallServer();
+        Replication replication = replicate(server)) {
+      Database source = replication.source();
+      List<String> access = source.rows(ACCESS);
+      ChildProcess first = heldAfterTheStop(replication);
+      first.kill();
+      assertThat(refusal(source, WRITE)).isEqualTo("25006");
+
+      ChildProcess second = replication.cluster().command("promote", "--yes");
+      eventually(() -> assertThat(second.log()).contains("catching up"));
+      try (OpenTransaction meanwhile = OpenTransaction.on(source, "SELECT")) {
+        second.stop();
+
+        assertThat(source.rows(ACCESS)).isEqualTo(access);
+        assertThat(refusal(source, WRITE)).isEmpty();
+        assertThatThrownBy(() -> meanwhile.execute(WRITE))
+            .as("a session that would stay read-only is ended")
+            .isInstanceOfSatisfying(
+                SQLException.class, e -> assertThat(e.getSQLState()).matches("57P01|08..."));
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSourceThatWasOpenedAgainBehindTheFenceIsNotSaidToBeComplete() {
+    try (Postgres server = Site.smallServer();
+        Replication replication = replicate(server)) {
+      Database replica = replication.replica();
+      replica.execute(
+          """
+          CREATE FUNCTION public.halt() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF to_regclass('tidemark.promotion') IS NOT NULL THEN
+              IF EXISTS (SELECT FROM tidemark.promotion WHERE decision IS NOT NULL) THEN RAISE 'halted'; END IF;
+            END IF;
+          END $$;
+          CREATE EVENT TRIGGER halt ON ddl_command_start EXECUTE FUNCTION public.halt();
+          ALTER EVENT TRIGGER halt ENABLE ALWAYS
+          """);
+      assertThat(finish(replication.cluster().command("promote", "--yes"), 1)).contains("halted");
+      replica.execute("DROP EVENT TRIGGER halt");
+      replication
+          .source()
+          .execute(
+              "SET default_transaction_read_only = off",
+              "ALTER DATABASE source RESET default_transaction_read_only",
+              "INSERT INTO postings VALUES (gen_random_uuid())");
+
+      assertThat(finish(replication.cluster().command("promote", "--yes"), 1))
+          .contains("has been opened to its clients", "--source-lost");
+      assertThat(promote(replication.cluster(), "--source-lost").sourceLost()).isTrue();
+      assertThat(refusal(replica, WRITE)).isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aRestoredSourceIsNeitherWaitedForNorPromoted() {
+    try (Postgres server = Site.smallServer();
+        Replication replication = replicate(server)) {
+      Database source = replication.source();
+      List<String> access = source.rows(ACCESS);
+      server.stop();
+      new Disk(server.dataFolder()).keepImage();
+      server.restart();
+      replication.assertSameAfter(
+          "SELECT pg_switch_wal()", "INSERT INTO postings VALUES (gen_random_uuid())");
+      server.stop();
+      new Disk(server.dataFolder()).restoreImage();
+      server.restart();
+      source.execute("INSERT INTO postings VALUES (gen_random_uuid())");
+
+      assertThat(finish(replication.cluster().command("wait"), 1)).contains("has lost WAL");
+      assertRefused(replication, access, "has lost WAL");
+      replication.run().kill();
+      assertThat(finish(replication.cluster().command("wait"), 1)).contains("has lost WAL");
+    }
+  }
+
+  /** Returns a promotion that has stopped the source, and cannot finish its drain. */
+  private static ChildProcess heldAfterTheStop(Replication replication) throws SQLException {
+    Database source = replication.source();
+    // The stop has to wait for this transaction, so that Tidemark can be frozen in between.
+    try (OpenTransaction holder =
+        OpenTransaction.on(
+            source, "BEGIN; ALTER DATABASE source SET default_transaction_read_only = off")) {
+      ChildProcess command = replication.cluster().command("promote", "--yes");
+      eventually(() -> assertThat(command.log()).contains("making the source read-only"));
+      replication.run().pause();
+      holder.execute("ROLLBACK");
+      eventually(() -> assertThat(refusal(source, WRITE)).isEqualTo("25006"));
+      return command;
+    }
+  }
+
+  private static void assertRefused(Replication replication, List<String> access, String reason) {
+    assertThat(finish(replication.cluster().command("promote", "--yes"), 1)).contains(reason);
+    assertThat(replication.source().rows(ACCESS)).isEqualTo(access);
+    assertThat(refusal(replication.source(), WRITE)).isEmpty();
+    assertThat(replication.replica().value("SELECT to_regclass('tidemark.promotion') IS NULL"))
+        .isEqualTo("t");
+  }
+
+  private static void assertKeepsOut(Database source) {
+    assertThatThrownBy(() -> StubbornWriters.connect(source, "teller").close())
+        .hasMessageContaining("permission denied for database");
+  }
+
+  private static Replication replicate(Postgres server) {
+    Database source = server.createDatabase("source");
+    source.execute(SCHEMA);
+    Replication replication = Replication.between(source, Servers.newDatabase());
+    replication.catchUp();
+    return replication;
+  }
+}

@@ -1,0 +1,43 @@
+package tidemark.node.bootstrap.setup;
+
+import java.sql.SQLException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.source.SlotProblems;
+import tidemark.node.status.Status;
+import tidemark.node.status.StatusClient;
+
+/**
+ * For a command that waits until the replica reaches an LSN of the source. That proves something
+ * only if Tidemark has not passed the LSN already, in WAL that a restored source no longer has.
+ * Whatever it reads from here on, capture checks.
+ */
+public final class SourcePositionCheck {
+  private SourcePositionCheck() {}
+
+  /**
+   * Returns the end of the source's WAL. Fails if that lies below what the queues hold, or below
+   * {@code replica}.
+   */
+  public static Lsn endOfWal(Config config, Session source, Lsn replica)
+      throws SQLException, InterruptedException {
+    Optional<Status> status =
+        config.members().isEmpty() ? Optional.empty() : StatusClient.ask(config);
+    Lsn read = status.stream().flatMap(SourcePositionCheck::positions).reduce(replica, Lsn::max);
+    Lsn end = source.lsn("SELECT pg_current_wal_insert_lsn()::text");
+    SlotProblems.checkReaches(end, read);
+    return end;
+  }
+
+  private static Stream<Lsn> positions(Status status) {
+    return Stream.concat(
+            Stream.of(status.gateLsn()),
+            status.channels().stream().map(Status.Channel::watermarkLsn))
+        .filter(Objects::nonNull)
+        .map(Lsn::parse);
+  }
+}
