@@ -1,6 +1,7 @@
 package tidemark.node.role;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import tidemark.node.base.config.SourceUri;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.security.AtomicFileWriter;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.Source;
 
 /** A node's data directory, held by one process at a time. */
 public final class DataDir implements AutoCloseable {
@@ -32,8 +34,12 @@ public final class DataDir implements AutoCloseable {
   private static final String LOCK = "lock";
   private static final String FORMAT = "format";
   private static final String RUN = "run.json";
+  private static final String OWNER = "replicator.json";
   private static final List<String> OURS =
-      List.of("coordination", "queue", RUN, RUN + ".new", FORMAT, LOCK);
+      List.of("coordination", "queue", RUN, RUN + ".new", OWNER, OWNER + ".new", FORMAT, LOCK);
+
+  /** The replicator whose state is here, and the slot that it had when the node last started. */
+  public record Owner(String id, Source.Slot slot) {}
 
   /** What {@code run} leaves for the other commands, so that they can find it and its databases. */
   private record Run(
@@ -92,6 +98,21 @@ public final class DataDir implements AutoCloseable {
   /** Whether a {@code run} has got past its checks there before. */
   public static boolean wasUsed(Path path) {
     return Files.exists(path.resolve(RUN));
+  }
+
+  /** Empty until the initial sync is complete, and on a node that keeps no state. */
+  public static Optional<Owner> owner(Path path) {
+    try {
+      return Optional.of(Json.read(Files.readString(path.resolve(OWNER)), Owner.class));
+    } catch (IOException | UncheckedIOException e) {
+      return Optional.empty();
+    }
+  }
+
+  static void recordOwner(Path path, Owner owner) throws IOException {
+    if (!owner(path).equals(Optional.of(owner))) {
+      AtomicFileWriter.write(path.resolve(OWNER), AtomicFileWriter.SECRET, Json.write(owner));
+    }
   }
 
   /** The single node that {@code run} is. */

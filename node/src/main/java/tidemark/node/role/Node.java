@@ -16,6 +16,7 @@ import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
 import tidemark.node.io.cluster.LiveNodes;
 import tidemark.node.io.cluster.NodeLinkServer;
@@ -96,6 +97,11 @@ public final class Node {
     if (!config.isAlone()) {
       LiveNodes.announce(roles, zooKeeper, self);
     }
+    if (self.roles().contains(NodeConfig.Role.COORDINATION) || config.isAlone()) {
+      roles.spawnWithRetry(
+          new Retry("recording whose data directory this is"),
+          scope -> recordOwner(zooKeeper, self));
+    }
     NodeLinkServer linkServer = new NodeLinkServer(config);
     for (NodeConfig.Role role : self.roles()) {
       switch (role) {
@@ -117,6 +123,12 @@ public final class Node {
     }
     linkServer.open(roles, self);
     LOG.info("node {} has started as {}", self.name(), self.roles());
+  }
+
+  private static void recordOwner(ZooKeeperSession zooKeeper, NodeConfig self) throws Exception {
+    zooKeeper.awaitConnection();
+    Setup setup = Setup.await(zooKeeper);
+    DataDir.recordOwner(self.dataDir(), new DataDir.Owner(setup.id(), setup.slot()));
   }
 
   private static void startReopener(

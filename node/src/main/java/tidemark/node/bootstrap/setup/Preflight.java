@@ -65,16 +65,20 @@ public final class Preflight {
   }
 
   /**
-   * A replica may get a new address, but not be exchanged for an empty one: {@code destroy} would
-   * then no longer find the old one's slot, which would retain the source's WAL forever.
+   * A replica may get a new address, but not be exchanged for another: {@code destroy} would then
+   * no longer find the old one's slot, which would retain the source's WAL forever.
+   *
+   * @param replicator the data directory's, if it has got as far as having one
    */
-  public static void checkMove(DatabaseUri earlier, DatabaseUri now) {
+  public static void checkMove(DatabaseUri earlier, DatabaseUri now, Optional<String> replicator) {
     if (earlier.isSameDatabase(now)) {
       return;
     }
     Database replica = Database.replica(now);
     try (Scope scope = new Scope()) {
-      if (new Installation(replica.open(scope, "check")).stored().isEmpty()) {
+      Optional<String> found =
+          new Installation(replica.open(scope, "check")).stored().map(Installation.Stored::id);
+      if (found.isEmpty() || !found.equals(replicator)) {
         throw new ConfigException(
             "the data directory belongs to another replica",
             "The directory was last used for " + earlier + ".",

@@ -117,7 +117,7 @@ public record Setup(
     return copy.stored().flatMap(Setup::in);
   }
 
-  static Optional<Setup> in(Installation.Stored stored) {
+  public static Optional<Setup> in(Installation.Stored stored) {
     return stored.setup().map(json -> Json.read(json, Setup.class));
   }
 

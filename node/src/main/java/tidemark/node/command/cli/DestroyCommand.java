@@ -15,8 +15,8 @@ import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.ConfigFile;
-import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.ExternalServices;
 import tidemark.node.base.config.NodeConfig;
@@ -26,11 +26,11 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
-import tidemark.node.io.replica.Installation;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCleanup;
 import tidemark.node.io.source.objects.SourceObjects;
 import tidemark.node.role.DataDir;
+import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.StatusClient;
 
 @Command(
@@ -72,11 +72,13 @@ final class DestroyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Config config = source.isPresent() ? sourceAlone() : replicator.databases();
+    Optional<SameReplicatorCheck> known =
+        source.isPresent() ? Optional.empty() : Optional.of(SameReplicatorCheck.ofReplica(config));
     if (!config.members().isEmpty() && StatusClient.ask(config).isPresent()) {
       throw new ProblemException("Tidemark is running", "", "Stop it first.");
     }
     try (Scope scope = new Scope()) {
-      destroy(scope, config);
+      destroy(scope, config, known);
       return 0;
     } catch (SQLException e) {
       Problem cause = Source.of(config).cannotUse(e);
@@ -86,12 +88,12 @@ final class DestroyCommand implements Callable<Integer> {
     }
   }
 
-  private void destroy(Scope scope, Config config)
+  private void destroy(Scope scope, Config config, Optional<SameReplicatorCheck> known)
       throws IOException, SQLException, InterruptedException {
     List<Path> paths =
         config.members().stream().map(NodeConfig::dataDir).filter(Files::isDirectory).toList();
     List<DataDir> folders = paths.stream().map(path -> scope.own(new DataDir(path))).toList();
-    Optional<SourceCleanup> removal = plan(scope, config);
+    Optional<SourceCleanup> removal = plan(scope, config, known);
     Removed removed =
         new Removed(
             removal.map(SourceCleanup::objects).orElse(List.of()),
@@ -145,33 +147,37 @@ final class DestroyCommand implements Callable<Integer> {
         new ConfigFile.Flags(source, ConfigFile.Flags.ANY_REPLICA, Optional.empty()));
   }
 
-  private Optional<SourceCleanup> plan(Scope scope, Config config)
+  private Optional<SourceCleanup> plan(
+      Scope scope, Config config, Optional<SameReplicatorCheck> known)
       throws SQLException, InterruptedException {
     if (!(config.source() instanceof DatabaseUri uri)) {
       return Optional.empty();
     }
     Session session = Database.source(uri).open(scope, "destroy");
-    return Optional.of(SourceCleanup.plan(session, ours(scope, config), keepGrants));
+    Optional<String> id = known.flatMap(SameReplicatorCheck::replicator);
+    // A source that was upgraded or dumped is another server, and still has our objects.
+    if (id.isPresent()
+        && SourceObjects.find(session).stream()
+            .noneMatch(found -> found.replicator().equals(id.get()))) {
+      known.orElseThrow().andSource();
+    }
+    return Optional.of(SourceCleanup.plan(session, ours(config, id), keepGrants));
   }
 
-  private Predicate<SourceObjects.Found> ours(Scope scope, Config config) {
+  private Predicate<SourceObjects.Found> ours(Config config, Optional<String> id) {
     if (slot.isPresent()) {
+      if (id.filter(own -> !slot.get().contains("_" + own + "_")).isPresent()) {
+        throw new ConfigException(
+            "slot %s is not that of this data directory and replica".formatted(slot.get()),
+            "Those belong to replicator " + id.get() + ".",
+            "To remove only that slot, give --source with --slot.");
+      }
       return found -> found.name().equals(slot.get());
     } else if (source.isPresent()) {
       return found -> true;
     }
-    Optional<String> id =
-        config.copies().stream().flatMap(copy -> replicatorOf(scope, copy).stream()).findFirst();
-    return found -> id.equals(Optional.of(found.replicator())) || found.isFor(config.replica());
-  }
-
-  private static Optional<String> replicatorOf(Scope scope, Copy copy) {
-    try {
-      Session replica = Database.replica(copy.uri()).open(scope, "destroy");
-      return new Installation(replica).stored().map(Installation.Stored::id);
-    } catch (SQLException e) {
-      return Optional.empty(); // A replica that is gone is a common reason to be here.
-    }
+    // The address is the last resort: two replicas can have the same, such as "localhost".
+    return found -> id.map(found.replicator()::equals).orElse(found.isFor(config.replica()));
   }
 
   /** Returns whether there is anything to remove. */
@@ -182,7 +188,9 @@ final class DestroyCommand implements Callable<Integer> {
     plan.fromExisting().forEach(what -> System.err.println("On the existing servers: " + what));
     plan.others()
         .forEach(
-            other -> System.err.println("Not removed, unless it is named with --slot: " + other));
+            other ->
+                System.err.println(
+                    "Not removed, unless it is named with --source and --slot: " + other));
     return !plan.fromSource().isEmpty()
         || !plan.folders().isEmpty()
         || !plan.fromExisting().isEmpty();

@@ -12,6 +12,7 @@ import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.ReloadedSelection;
 import tidemark.node.role.DataDir;
 import tidemark.node.role.Node;
+import tidemark.node.role.SameReplicatorCheck;
 
 @Command(
     name = "node",
@@ -46,6 +47,7 @@ final class NodeCommand implements Callable<Integer> {
     listen.orAsIn(Optional.of(file));
     listen.secure(config, self);
     try (DataDir folder = new DataDir(self.dataDir())) {
+      SameReplicatorCheck.ofNode(config, self);
       Node.run(config, self, listen.address(), new ReloadedSelection(config, this::read));
     }
     return 0;

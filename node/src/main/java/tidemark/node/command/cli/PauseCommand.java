@@ -8,6 +8,7 @@ import picocli.CommandLine.Mixin;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
+import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.LsnWaiter;
 import tidemark.node.status.PauseClient;
 
@@ -33,6 +34,7 @@ final class PauseCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Config config = replicator.config();
+    SameReplicatorCheck.ofAll(config);
     Lsn at = PauseClient.pause(config);
     boolean reached =
         LsnWaiter.at(config.sites().get(0), () -> Optional.of(config))

@@ -23,6 +23,7 @@ import tidemark.node.command.promote.Promotion;
 import tidemark.node.command.promote.PromotionInputs;
 import tidemark.node.command.promote.PromotionReport;
 import tidemark.node.role.LocalNodes;
+import tidemark.node.role.SameReplicatorCheck;
 
 @Command(
     name = "promote",
@@ -65,6 +66,7 @@ final class PromoteCommand implements Callable<Integer> {
         config
             .map(this::servers)
             .orElseGet(() -> Promotion.serversBehind(OptionConverters.replica(replica.get())));
+    config.ifPresent(this::checkBelongsTogether);
     try (Scope scope = new Scope()) {
       scope.runInterruptibly("promote", () -> promote(scope, config, servers));
       return 0;
@@ -73,6 +75,14 @@ final class PromoteCommand implements Callable<Integer> {
           "the promotion was interrupted",
           e.getMessage(),
           "Run \"tidemark promote\" again: it resumes where it stopped.");
+    }
+  }
+
+  /** What stands at the address of a source that is lost does not matter. */
+  private void checkBelongsTogether(Config config) {
+    SameReplicatorCheck check = SameReplicatorCheck.ofReplica(config);
+    if (!sourceLost) {
+      check.andSource();
     }
   }
 

@@ -1,11 +1,16 @@
 package tidemark.node.command.cli;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.security.CertificateFolder;
 import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.role.DataDir;
@@ -44,16 +49,56 @@ final class ReplicatorOptions {
 
   /** Also loads a certificate, if the replicator's nodes require one. */
   Config config() {
-    Config config =
-        location
-            .file()
-            .map(path -> ConfigFile.read(location.file(), ConfigFile.Flags.NONE))
-            .filter(read -> !read.members().isEmpty())
-            .orElseGet(() -> DataDir.readLastRun(location.dataDir()));
+    Optional<Config> file =
+        location.file().map(path -> ConfigFile.read(location.file(), ConfigFile.Flags.NONE));
+    Config config = file.filter(read -> !read.members().isEmpty()).orElseGet(() -> lastRun(file));
     config
         .tls()
         .map(CertificateFolder::new)
         .ifPresent(folder -> TlsIdentity.assume(folder, folder.forCommand(config.members())));
     return config;
+  }
+
+  /** Two files in one folder have the same default directory, which only one of them has used. */
+  private Config lastRun(Optional<Config> file) {
+    Config run = DataDir.readLastRun(location.dataDir());
+    if (file.isPresent() && !(sameSource(file.get(), run) && sameSites(file.get(), run))) {
+      throw new ConfigException(
+          "the file %s and the data directory %s name different databases"
+              .formatted(location.file().orElseThrow(), location.dataDir()),
+          "The file has %s. The directory was last used for %s."
+              .formatted(describe(file.get()), describe(run)),
+          "Give the --data-dir that goes with this file. If the databases have moved, start \"tidemark run\" with the file first.");
+    }
+    return run;
+  }
+
+  private static boolean sameSource(Config file, Config run) {
+    return file.source() instanceof DatabaseUri one && run.source() instanceof DatabaseUri other
+        ? one.isSameDatabase(other)
+        : file.source().equals(run.source());
+  }
+
+  /** The file may have gained or lost a site or a copy, of which {@code run} has yet to learn. */
+  private static boolean sameSites(Config file, Config run) {
+    List<String> known = run.sites().stream().map(Site::name).toList();
+    List<Site> common = file.sites().stream().filter(site -> known.contains(site.name())).toList();
+    return !common.isEmpty()
+        && common.stream().allMatch(site -> shareACopy(site, run.site(site.name())));
+  }
+
+  private static boolean shareACopy(Site one, Site other) {
+    return one.copies().stream()
+        .anyMatch(
+            copy -> other.copies().stream().map(Copy::uri).anyMatch(copy.uri()::isSameDatabase));
+  }
+
+  private static String describe(Config config) {
+    return "the source %s and the replica %s"
+        .formatted(
+            config.source(),
+            config.sites().stream()
+                .map(site -> site.copies().get(0).uri().toString())
+                .collect(Collectors.joining(", ")));
   }
 }

@@ -6,6 +6,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.PauseClient;
 
 @Command(
@@ -20,7 +22,9 @@ final class ResumeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    Optional<String> from = PauseClient.resume(replicator.config()).map(Lsn::toString);
+    Config config = replicator.config();
+    SameReplicatorCheck.ofAll(config);
+    Optional<String> from = PauseClient.resume(config).map(Lsn::toString);
     System.out.println(
         replicator.json
             ? Json.write(new Result(false, from.orElse(null)))

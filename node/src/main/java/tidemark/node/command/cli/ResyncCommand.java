@@ -31,6 +31,7 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.TableResyncSource;
+import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.StatusClient;
 
 @Command(
@@ -87,6 +88,7 @@ final class ResyncCommand implements Callable<Integer> {
 
   private int resyncAll() throws Exception {
     Config config = replicator.databases();
+    SameReplicatorCheck.ofAll(config);
     FullResyncRun run = new FullResyncRun(config, () -> replicator.findAgain(config));
     run.request(confirmation);
     System.err.println("Requested a resync of all tables.");
@@ -107,6 +109,7 @@ final class ResyncCommand implements Callable<Integer> {
 
   private int resyncNamed() throws InterruptedException {
     Config config = replicator.config();
+    SameReplicatorCheck.ofAll(config);
     List<Integer> tables = new ArrayList<>();
     try (Scope scope = new Scope()) {
       Lsn asked =

@@ -16,6 +16,7 @@ import tidemark.node.bootstrap.setup.Preflight;
 import tidemark.node.bootstrap.setup.ReplicaAdvisoryLock;
 import tidemark.node.role.DataDir;
 import tidemark.node.role.Node;
+import tidemark.node.role.SameReplicatorCheck;
 
 @Command(
     name = "run",
@@ -63,7 +64,7 @@ final class RunCommand implements Callable<Integer> {
     Path dataDir = location.dataDir();
     try (DataDir folder = new DataDir(dataDir)) {
       if (resuming) {
-        Preflight.checkMove(DataDir.readLastRun(dataDir).replica(), given.replica());
+        checkIsOurs(dataDir, given);
         // A database that is down is waited for: there may be a replica to serve meanwhile.
         Preflight.check(given, true)
             .outages()
@@ -73,5 +74,15 @@ final class RunCommand implements Callable<Integer> {
       NodeConfig self = config.members().get(0);
       Node.run(config, self, address, new ReloadedSelection(given, () -> databases.read(location)));
     }
+  }
+
+  /** Comes before the directory learns of the databases, which the other commands then use. */
+  private static void checkIsOurs(Path dataDir, Config given) {
+    NodeConfig self = DataDir.member(dataDir, 0);
+    Preflight.checkMove(
+        DataDir.readLastRun(dataDir).replica(),
+        given.replica(),
+        DataDir.owner(dataDir).map(DataDir.Owner::id));
+    SameReplicatorCheck.ofNode(given, self).andSource();
   }
 }

@@ -18,6 +18,7 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.SourcePositionCheck;
+import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.ClosedTables;
 import tidemark.node.status.LsnWaiter;
 import tidemark.node.status.StatusText;
@@ -79,6 +80,9 @@ final class WaitCommand implements Callable<Integer> {
             .map(known -> site.map(known::site).orElse(known.sites().get(0)))
             .orElseGet(
                 () -> Site.ofOneServer(Site.DEFAULT, OptionConverters.replica(replica.get())));
+    if (lsn.isEmpty()) {
+      SameReplicatorCheck.ofAll(config.orElseThrow().withSites(List.of(chosen)));
+    }
     Lsn target = lsn.isPresent() ? lsn.get() : endOfWal(config.orElseThrow(), Lsn.ZERO);
     LsnWaiter waiter = LsnWaiter.at(chosen, () -> config.flatMap(replicator::findAgain));
     long began = System.nanoTime();

@@ -23,7 +23,7 @@ public final class SlotProblems {
       throw new ConfigException(
           "the source is not the one that the replica was copied from",
           "The server identifies itself as %s, not %s.".formatted(system, slot.system()),
-          "Check the source's URI. If the source has been replaced for good, run \"tidemark destroy\" and start again with an empty replica.");
+          "Check the source's URI. If the source has been replaced for good, delete the data directories and start again with an empty replica.");
     }
   }
 
