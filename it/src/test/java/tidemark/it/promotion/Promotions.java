@@ -13,12 +13,15 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Schemas;
+import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
 import tidemark.node.Json;
 import tidemark.node.command.promote.PromotionReport;
 
@@ -85,6 +88,23 @@ final class Promotions {
     return Json.read(
         command.log().lines().filter(line -> line.startsWith("{")).findFirst().orElseThrow(),
         PromotionReport.class);
+  }
+
+  static List<String> whatIsLeftOut(PromotionReport report) {
+    return report.leftOut().stream().map(PromotionReport.LeftOut::what).toList();
+  }
+
+  /** Replicates the schema within a server of its own, so that both databases have its roles. */
+  static void onOneServer(String schema, Consumer<Replication> test) {
+    try (Postgres server = Servers.small(Postgres.Version.DEFAULT)) {
+      Database source = server.createDatabase("source");
+      source.execute(schema);
+      try (Replication replication =
+          Replication.between(source, server.createDatabase("replica"))) {
+        replication.catchUp();
+        test.accept(replication);
+      }
+    }
   }
 
   static void assertSameSchema(Database promoted, Database source) {

@@ -167,6 +167,7 @@ public final class Promotion {
     long started = System.nanoTime();
     if (begun().isEmpty()) {
       reachable.check(reachable.best(), inputs.gate());
+      new PreFenceChecks(reachable.best()).beforeFencing(inputs);
     }
     fence(inputs);
     ChosenServers chosen = ChosenServers.among(reachable, decide(inputs));

@@ -20,6 +20,7 @@ import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedRole;
 import tidemark.node.command.promote.convert.PromotedTables;
 import tidemark.node.command.promote.convert.ShardLogins;
+import tidemark.node.command.promote.convert.SourceNames;
 import tidemark.node.command.promote.convert.TableShards;
 import tidemark.node.command.promote.sequence.SequencePlanner;
 import tidemark.node.io.definitions.StoredDefinitions;
@@ -76,6 +77,7 @@ final class PromotionPlanner {
         ConversionSteps steps = plan(server, definitions, setup.plan(), logins);
         server.session().execute("BEGIN; " + Sql.load(getClass(), "step-functions.sql"));
         server.session().execute(OwnerCheck.runAsFunctions());
+        server.session().execute(SourceNames.checkFunction());
         if (server.isHead()) {
           headLayout(setup).revertTo(server.session(), catalog, lsn);
         }
@@ -110,7 +112,7 @@ final class PromotionPlanner {
       throws SQLException {
     PromotedTables promotedTables = definitions.outline();
     PromotedRole role = chosen.decision().roles().get(server.token());
-    ConversionSteps steps = new ConversionSteps(definitions.certainty());
+    ConversionSteps steps = new ConversionSteps(definitions);
     definitions.caveat().ifPresent(steps::note);
     if (role == PromotedRole.HEAD) {
       HeadSteps.connect(steps, server.uri(), chosen.copies(), logins);

@@ -65,6 +65,7 @@ final class ReplicationDrain {
     // Again, since a gate may not have known at first where the queues end.
     checkNotBehind(source);
     source.checkIsRead(slot);
+    new PreFenceChecks(reachable.best()).beforeStopping((DatabaseUri) config.source());
     listener.say("making the source read-only, and ending its sessions");
     source.stopWrites();
     Lsn end = awaitWithResyncs(source.endOfWal());

@@ -1,12 +1,16 @@
 package tidemark.node.command.promote;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import tidemark.core.ProblemException;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.command.promote.convert.ConversionPhase;
+import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
 
 /** Runs the steps that are stored in one server, each in the transaction that marks it as done. */
 final class StepRunner {
@@ -16,7 +20,10 @@ final class StepRunner {
   private static final String ALREADY_THERE = "42710";
   private static final long PAUSE_MILLIS = 200;
 
-  private record Step(int number, String subject, String sql, String clear, boolean essential) {}
+  private record Step(
+      int number, String phase, String subject, List<String> provides, List<String> needs) {}
+
+  private record Script(String guard, String sql, String clear, OnFailure onFailure) {}
 
   private final SiteServer server;
   private final Session session;
@@ -42,32 +49,68 @@ final class StepRunner {
     session.execute("SET synchronous_commit = off");
     for (boolean helped = true; helped; ) {
       helped = false;
-      for (Step step : pending(phase)) {
-        server.begin(step.subject(), urgent);
-        helped |= finish(step, urgent);
+      List<Step> unfinished = unfinished();
+      Multimap<String, Step> lacking = LinkedHashMultimap.create();
+      unfinished.forEach(step -> step.provides().forEach(fact -> lacking.put(fact, step)));
+      for (Step step : unfinished) {
+        if (step.phase().equals(phase.name()) && tryOnce(step, lacking, urgent)) {
+          helped = true;
+          step.provides().forEach(fact -> lacking.remove(fact, step));
+        }
       }
     }
     server.endWatch();
     server.flush();
   }
 
-  private List<Step> pending(ConversionPhase phase) throws SQLException {
+  private List<Step> unfinished() throws SQLException {
     return session.list(
-        "SELECT number, subject, sql, clear, essential FROM tidemark.promotion_step WHERE phase = ? AND NOT done ORDER BY number",
+        "SELECT number, phase, subject, provides, needs FROM tidemark.promotion_step WHERE NOT done ORDER BY number",
         row ->
             new Step(
                 row.getInt(1),
                 row.getString(2),
                 row.getString(3),
-                row.getString(4),
-                row.getBoolean(5)),
-        phase.name());
+                List.of((String[]) row.getArray(4).getArray()),
+                List.of((String[]) row.getArray(5).getArray())));
   }
 
-  private boolean finish(Step step, boolean urgent) throws SQLException, InterruptedException {
+  /** Returns whether the step is done. {@code lacking} has the unfinished steps by their facts. */
+  private boolean tryOnce(Step step, Multimap<String, Step> lacking, boolean urgent)
+      throws SQLException, InterruptedException {
+    Optional<Script> script = scriptUnlessDone(step);
+    if (script.isEmpty()) {
+      return true; // The step before it has run it.
+    }
+    Optional<Step> awaited =
+        step.needs().stream().flatMap(fact -> lacking.get(fact).stream()).findFirst();
+    if (awaited.isPresent()) {
+      leaveOut(step, "it needs %s, which was left out".formatted(awaited.get().subject()));
+      return false;
+    }
+    server.begin(step.subject(), urgent);
+    return finish(step, script.get(), urgent);
+  }
+
+  private Optional<Script> scriptUnlessDone(Step step) throws SQLException {
+    return session.first(
+        "SELECT guard, sql, clear, on_failure FROM tidemark.promotion_step WHERE number = ? AND NOT done",
+        row ->
+            new Script(
+                row.getString(1),
+                row.getString(2),
+                row.getString(3),
+                OnFailure.valueOf(row.getString(4))),
+        step.number());
+  }
+
+  private boolean finish(Step step, Script script, boolean urgent)
+      throws SQLException, InterruptedException {
     while (true) {
       try {
-        attempt(step, urgent);
+        long started = System.nanoTime();
+        attempt(script, urgent);
+        commit(step, (System.nanoTime() - started) / 1e9);
         return true;
       } catch (SQLException e) {
         if (Database.isUnavailable(e)) {
@@ -75,27 +118,34 @@ final class StepRunner {
         }
         session.execute("ROLLBACK");
         if (!Database.isLockWait(e)) {
-          return failed(step, e);
+          return failed(step, script.onFailure(), e);
         }
         Thread.sleep(PAUSE_MILLIS);
       }
     }
   }
 
-  private void attempt(Step step, boolean urgent) throws SQLException {
-    long started = System.nanoTime();
-    if (step.clear().isEmpty()) {
+  private void attempt(Script script, boolean urgent) throws SQLException {
+    if (script.clear().isEmpty()) {
       // Other sessions that want the table queue behind our lock request, so a timeout lets them
-      // pass from time to time.
+      // pass from time to time. The guard comes again for a name that was taken meanwhile.
       session.execute(
-          "BEGIN; SET LOCAL lock_timeout = '%s';\n%s"
-              .formatted(urgent ? "0" : "500ms", step.sql()));
-    } else {
-      session.execute(step.clear());
-      session.execute(step.sql());
-      session.execute("BEGIN");
+          "BEGIN; SET LOCAL lock_timeout = '%1$s'; %2$s;\n%3$s;\n%2$s"
+              .formatted(urgent ? "0" : "500ms", script.guard(), script.sql()));
+      return;
     }
-    commit(step, (System.nanoTime() - started) / 1e9);
+    session.execute(script.guard());
+    session.execute(script.clear());
+    try {
+      session.execute(script.sql());
+    } catch (SQLException e) {
+      if (!Database.isUnavailable(e)) {
+        session.execute(script.guard());
+        session.execute(script.clear());
+      }
+      throw e;
+    }
+    session.execute("BEGIN");
   }
 
   private void commit(Step step, double seconds) throws SQLException {
@@ -106,23 +156,26 @@ final class StepRunner {
   }
 
   /** Returns whether the step counts as done all the same. */
-  private boolean failed(Step step, SQLException failure) throws SQLException {
+  private boolean failed(Step step, OnFailure meaning, SQLException failure) throws SQLException {
     String state = Objects.toString(failure.getSQLState(), "");
     String reason = Database.firstLine(failure).replace("ERROR: ", "");
-    if (step.essential() || state.matches(TEMPORARY_ERRORS)) {
+    if (meaning == OnFailure.STOP || state.matches(TEMPORARY_ERRORS)) {
       throw new ProblemException(
           "the promotion has stopped at %s, on %s".formatted(step.subject(), server.uri()),
           failure.getMessage(),
           "Remove the cause, and run \"tidemark promote\" again: it resumes where it stopped.");
     }
-    if (state.equals(ALREADY_THERE)) {
+    if (meaning == OnFailure.ACCEPT_DUPLICATE && state.equals(ALREADY_THERE)) {
       session.execute("BEGIN");
       commit(step, 0);
       return true;
     }
-    session.execute(step.clear());
+    leaveOut(step, reason);
+    return false;
+  }
+
+  private void leaveOut(Step step, String reason) throws SQLException {
     session.call(
         "UPDATE tidemark.promotion_step SET failure = ? WHERE number = ?", reason, step.number());
-    return false;
   }
 }

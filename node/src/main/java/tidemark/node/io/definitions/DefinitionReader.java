@@ -12,6 +12,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.DatabaseLocale;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.postgres.UnconvertedText;
@@ -39,7 +40,7 @@ public final class DefinitionReader {
       """;
 
   private static final List<String> LISTS =
-      List.of("authors", "relations", "indexes", "constraints", "sequences", "statements");
+      List.of("authors", "names", "relations", "indexes", "constraints", "sequences", "statements");
 
   /** One look at the catalogs, which were in this state at {@code lsn} or later. */
   private record CatalogState(Lsn lsn, long micros, boolean locked, String fingerprint) {}
@@ -114,6 +115,7 @@ public final class DefinitionReader {
       }
     }
     LISTS.forEach(list -> removeDropped((ArrayNode) body.get(list)));
+    body.putObject("server").put("locale", source.text(DatabaseLocale.QUERY));
     Set<Integer> busy = new HashSet<>();
     body.remove("busy").forEach(id -> busy.add(id.asInt()));
     CatalogState after = readState();

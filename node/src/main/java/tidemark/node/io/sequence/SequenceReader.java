@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.RestrictedTableReader;
 import tidemark.node.base.postgres.Session;
@@ -60,7 +61,10 @@ public final class SequenceReader {
     this.source = source;
   }
 
-  /** Takes a reading. A sequence that is being altered keeps its value from the previous one. */
+  /**
+   * Takes a reading. A sequence that is being altered keeps its value from the previous one, and so
+   * the reading keeps that one's LSN.
+   */
   public SequenceReading next() throws SQLException {
     Lsn now = source.lsn("SELECT pg_current_wal_lsn()::text");
     List<Listed> all =
@@ -102,8 +106,14 @@ public final class SequenceReader {
     for (List<Listed> some : Lists.partition(unknown, SEQUENCES_PER_QUERY)) {
       readThroughView(some, values);
     }
-    latest = new SequenceReading(now, values);
+    boolean stale = all.stream().anyMatch(each -> each.locked() && values.containsKey(each.id()));
+    latest = new SequenceReading(stale ? latest.lsn() : now, values);
     return latest;
+  }
+
+  /** A problem for each sequence that no reading has, because this role may not read it. */
+  public List<Problem> unreadable() throws SQLException {
+    return source.problems(Sql.load(SequenceReader.class, "unreadable.sql"));
   }
 
   /** Creating a view plans nothing, and the view is never committed. */

@@ -5,9 +5,11 @@ CREATE TABLE tidemark.promotion (
   final_lsn pg_lsn, decision text, undone text, notes text, trusted bool, definitions_proven bool, authors text[]);
 INSERT INTO tidemark.promotion (place, basis) VALUES ({place}, {basis});
 
+-- See ConversionStep.
 CREATE TABLE tidemark.promotion_step (
-  number int PRIMARY KEY, phase text NOT NULL, subject text NOT NULL, sql text NOT NULL, clear text NOT NULL,
-  essential bool NOT NULL, done bool NOT NULL DEFAULT false, failure text, seconds float8 NOT NULL DEFAULT 0);
+  number int PRIMARY KEY, phase text NOT NULL, subject text NOT NULL, guard text NOT NULL, sql text NOT NULL,
+  clear text NOT NULL, on_failure text NOT NULL, provides text[] NOT NULL, needs text[] NOT NULL,
+  done bool NOT NULL DEFAULT false, failure text, seconds float8 NOT NULL DEFAULT 0);
 
 CREATE FUNCTION tidemark.refuse_feeding() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN

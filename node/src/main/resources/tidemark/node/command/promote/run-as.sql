@@ -56,7 +56,8 @@ DECLARE
   unassumable text := tidemark.unassumable_owners();
   lend text;
   take_back text;
-  refresh text := 'REFRESH MATERIALIZED VIEW tidemark_step.step;';
+  home text := 'tidemark_step_' || md5(gen_random_uuid()::text); -- No user can have taken this name.
+  refresh text := format('REFRESH MATERIALIZED VIEW %s.step;', home);
 BEGIN
   IF pg_has_role(id, current_user, 'USAGE') OR unassumable IS NOT NULL AND NOT code THEN
     EXECUTE statement;
@@ -100,9 +101,9 @@ BEGIN
       || refresh || 'DROP EVENT TRIGGER tidemark_step_start, tidemark_step_end;';
   END IF;
   PERFORM tidemark.with_schemas(role, object, statement, concat(lend, format(
-    'CREATE SCHEMA tidemark_step; GRANT CREATE ON SCHEMA tidemark_step TO %1$I;
-     CREATE MATERIALIZED VIEW tidemark_step.step AS SELECT tidemark.run(%2$L) WITH NO DATA;
-     ALTER MATERIALIZED VIEW tidemark_step.step OWNER TO %1$I;
+    'CREATE SCHEMA %4$s; GRANT CREATE ON SCHEMA %4$s TO %1$I;
+     CREATE MATERIALIZED VIEW %4$s.step AS SELECT tidemark.run(%2$L) WITH NO DATA;
+     ALTER MATERIALIZED VIEW %4$s.step OWNER TO %1$I;
      %3$s
-     DROP MATERIALIZED VIEW tidemark_step.step; DROP SCHEMA tidemark_step;', role, statement, refresh), take_back));
+     DROP MATERIALIZED VIEW %4$s.step; DROP SCHEMA %4$s;', role, statement, refresh, home), take_back));
 END $$;

@@ -35,10 +35,14 @@ BEGIN
   RETURN true;
 END $$;
 
+-- A name beside the table that no user can have foreseen.
+CREATE FUNCTION tidemark.unused_name(beside regclass) RETURNS text LANGUAGE sql
+RETURN (SELECT relnamespace::regnamespace || '._tm_' || md5(gen_random_uuid()::text) FROM pg_class WHERE oid = beside);
+
 -- Gives a future partition the check that its bound implies. An empty partition with the same bound tells what that is.
 CREATE FUNCTION tidemark.check_bound(parent regclass, child regclass, bound text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  trial text := (SELECT relnamespace::regnamespace || '._tm_trial' FROM pg_class WHERE oid = parent);
+  trial text := tidemark.unused_name(parent);
   fact text;
 BEGIN
   EXECUTE format('CREATE TABLE %s PARTITION OF %s %s', trial, parent, bound);
@@ -49,6 +53,50 @@ BEGIN
   EXECUTE format(
     'DROP TABLE %1$s, %1$s_fact; ALTER TABLE %2$s ADD CONSTRAINT _tm_given CHECK (%3$s) NO INHERIT NOT VALID', trial,
     child, fact);
+END $$;
+
+-- Fails if a partition has a row outside its bound, which attaching does not find out for foreign tables.
+CREATE FUNCTION tidemark.verify_bound(child regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  trial text := tidemark.unused_name(child);
+  fact text;
+  strays int;
+BEGIN
+  -- Both may evaluate the partition key: see check_bound().
+  EXECUTE format('CREATE TABLE %s AS SELECT pg_get_partition_constraintdef(%s)', trial, child::oid);
+  EXECUTE 'TABLE ' || trial INTO fact;
+  EXECUTE format(
+    'CREATE TABLE %s_stray AS SELECT FROM (TABLE %s OFFSET 0) own WHERE NOT (%s) LIMIT 1', trial, child,
+    coalesce(fact, 'true'));
+  GET DIAGNOSTICS strays = ROW_COUNT;
+  IF strays > 0 THEN
+    RAISE 'partition constraint of relation % is violated by some row', child USING ERRCODE = '23514';
+  END IF;
+  EXECUTE format('DROP TABLE %1$s, %1$s_stray', trial);
+EXCEPTION WHEN connection_exception THEN
+  RAISE 'the rows of % cannot be checked against their bound: %', child, sqlerrm USING ERRCODE = '28000';
+END $$;
+
+-- Runs another step in this one's transaction. If that fails, it is left for later, and the fallback is run.
+CREATE FUNCTION tidemark.try_step(step int, fallback text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE (SELECT concat_ws(';', guard, sql, guard) FROM tidemark.promotion_step WHERE number = step);
+  UPDATE tidemark.promotion_step SET done = true, failure = NULL WHERE number = step;
+EXCEPTION
+  WHEN transaction_rollback OR insufficient_resources OR lock_not_available THEN
+    RAISE;
+  WHEN OTHERS OR assert_failure THEN
+    EXECUTE fallback;
+END $$;
+
+-- Fails if the name of a table's index is that of anything else, which cleaning up would drop.
+CREATE FUNCTION tidemark.check_index_name(called text, target regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF to_regclass(called) IS NOT NULL
+    AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = to_regclass(called) AND indrelid = target)
+  THEN
+    RAISE 'relation % already exists', called USING ERRCODE = '42P07';
+  END IF;
 END $$;
 
 -- Frees a table's name, if one of Tidemark's views has it.
@@ -88,7 +136,7 @@ EXCEPTION WHEN dependent_objects_still_exist THEN
 END $$;
 
 -- Grants the new table to the readers of the view that it replaces, and drops the view. If users' objects depend on the
--- view, it stays and selects from the table.
+-- view, it stays and selects from the table, with the rights of whoever asks.
 CREATE FUNCTION tidemark.replace_view(heir regclass, former text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   old regclass := to_regclass('tidemark.' || former);
@@ -114,7 +162,7 @@ BEGIN
     EXECUTE format('DROP VIEW %s', old);
   EXCEPTION WHEN dependent_objects_still_exist THEN
     EXECUTE format(
-      'CREATE OR REPLACE VIEW %s AS SELECT %s FROM %s; REVOKE ALL ON %1$s FROM PUBLIC', old,
+      'CREATE OR REPLACE VIEW %s WITH (security_invoker) AS SELECT %s FROM %s', old,
       (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
        WHERE attrelid = old AND attnum > 0),
       heir);

@@ -25,6 +25,7 @@ WITH locked AS MATERIALIZED (
 ), space AS MATERIALIZED (
   SELECT oid, nspname, nspowner, nspacl FROM pg_namespace
   WHERE nspname !~ '^(pg_|information_schema$|tidemark$|tidemark_data$|tidemark_[0-9a-f]+_[0-9]+$|tidemark_grants_)'
+    AND nspname !~ '^tidemark_(retired_|portions$)'
 ), rel AS MATERIALIZED (
   SELECT c.oid, c.oid::regclass::text AS name, relkind, relpersistence, relowner, relacl, relispartition, relpartbound,
     relrowsecurity, relforcerowsecurity, relreplident, relispopulated, reltype,
@@ -68,7 +69,8 @@ WITH locked AS MATERIALIZED (
             OR refclassid = 'pg_type'::regclass
               AND EXISTS (
                 SELECT FROM pg_type y JOIN pg_type e ON e.oid IN (y.oid, y.typelem)
-                WHERE y.oid = refobjid AND e.typtype = 'c'))) AS needs_tables
+                JOIN pg_class c ON c.oid = e.typrelid
+                WHERE y.oid = refobjid AND relkind <> 'c'))) AS needs_tables
   FROM pg_proc p
   WHERE p.oid >= 16384 AND pronamespace IN (SELECT oid FROM space) AND p.oid NOT IN (SELECT oid FROM foreign_to_us)
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i')
@@ -83,7 +85,7 @@ WITH locked AS MATERIALIZED (
     AND deptype IN ('a', 'i')
   LEFT JOIN pg_attribute a ON (attrelid, attnum) = (refobjid, refobjsubid)
 ), owned(owner, word, grant_word, name, role, acl, initial) AS (
-  SELECT 0::oid, 'SCHEMA', 'SCHEMA', quote_ident(nspname), nspowner, coalesce(nspacl, acldefault('n', nspowner)),
+  SELECT oid, 'SCHEMA', 'SCHEMA', quote_ident(nspname), nspowner, coalesce(nspacl, acldefault('n', nspowner)),
     acldefault('n', nspowner)
   FROM space
   UNION ALL SELECT oid, word, CASE relkind WHEN 'S' THEN word ELSE 'TABLE' END, name, relowner, relacl,
@@ -128,7 +130,7 @@ WITH locked AS MATERIALIZED (
     CASE WHEN prosecdef THEN format('; ALTER ROUTINE %s SECURITY INVOKER', name) ELSE '' END AS suffix
   FROM routine WHERE prokind <> 'a'
 ), statement(stage, owner, rank, subject, sql) AS (
-  SELECT 'FOUNDATION', 0::oid, 0::oid, 'schema ' || quote_ident(nspname),
+  SELECT 'FOUNDATION', oid, 0::oid, 'schema ' || quote_ident(nspname),
     format('CREATE SCHEMA IF NOT EXISTS %I', nspname)
   FROM space
   UNION ALL
@@ -210,7 +212,7 @@ WITH locked AS MATERIALIZED (
     format('ALTER TABLE ONLY %s ALTER %s SET DEFAULT %s', of, name, expression)
   FROM col WHERE expression IS NOT NULL AND attgenerated = ''
   UNION ALL
-  SELECT 'IDENTITY', of, oid, 'sequence ' || name,
+  SELECT CASE deptype WHEN 'a' THEN 'OWNED_BY' ELSE 'IDENTITY' END, of, oid, 'sequence ' || name,
     CASE deptype
       WHEN 'a' THEN format('ALTER SEQUENCE %s OWNED BY %s.%s', name, of::regclass, owning_column)
       ELSE format(
@@ -220,7 +222,7 @@ WITH locked AS MATERIALIZED (
         CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, name, options) END
   FROM seq WHERE of IN (SELECT oid FROM rel)
   UNION ALL
-  SELECT 'TRIGGER', r.oid, t.oid, format('trigger %I on %s', tgname, name),
+  SELECT 'PROTECTION', r.oid, t.oid, format('trigger %I on %s', tgname, name),
     concat(
       pg_get_triggerdef(t.oid),
       CASE
@@ -229,7 +231,7 @@ WITH locked AS MATERIALIZED (
           CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, tgname) END)
   FROM rel r JOIN pg_trigger t ON tgrelid = r.oid WHERE NOT tgisinternal AND tgparentid = 0
   UNION ALL
-  SELECT 'TRIGGER', oid, 0, 'row security on ' || name,
+  SELECT 'PROTECTION', oid, 0, 'row security on ' || name,
     format(
       'ALTER TABLE %s %s', name,
       concat_ws(
@@ -239,17 +241,17 @@ WITH locked AS MATERIALIZED (
   FROM rel WHERE relrowsecurity OR relforcerowsecurity
   UNION ALL
   -- If a restrictive policy cannot be made, this one stays in its place.
-  SELECT 'TRIGGER', r.oid, 0, format('the stand-in for policy %I on %s', polname, name),
+  SELECT 'PROTECTION', r.oid, 0, format('the stand-in for policy %I on %s', polname, name),
     format('CREATE POLICY %I ON %s AS RESTRICTIVE USING (false)', polname, name)
   FROM rel r JOIN pg_policy ON polrelid = r.oid WHERE NOT polpermissive
   UNION ALL
-  SELECT CASE WHEN word IN ('TABLE', 'SEQUENCE', 'TYPE', 'DOMAIN') THEN 'OWNER' ELSE 'ACCESS' END, owner, 1,
+  SELECT CASE WHEN word IN ('TABLE', 'SEQUENCE', 'TYPE', 'DOMAIN') THEN 'OWNER' ELSE 'LATE_OWNER' END, owner, 1,
     'the owner of ' || name,
     format('ALTER %s %s OWNER TO %s', word, name, role::regrole)
   FROM owned WHERE owner NOT IN (SELECT oid FROM seq WHERE deptype = 'i')
   UNION ALL
   -- The default privileges of an object that the source has revoked. A new database's schema "public" is open to all.
-  SELECT 'ACCESS', owner, 2, 'a revocation on ' || name,
+  SELECT 'REVOCATION', owner, 2, 'a revocation on ' || name,
     format(
       'REVOKE %s ON %s %s FROM %s', privilege_type, grant_word, name,
       CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
@@ -261,7 +263,7 @@ WITH locked AS MATERIALIZED (
   WHERE acl IS NOT NULL AND privilege_type <> 'MAINTAIN'
   UNION ALL
   -- The same for the functions that come with PostgreSQL or an extension. This server's version may lack one.
-  SELECT 'ACCESS', 0, 2, 'a revocation on ' || oid::regprocedure,
+  SELECT 'REVOCATION', 0, 2, 'a revocation on ' || oid::regprocedure,
     format(
       'SELECT tidemark.run(%L) WHERE to_regprocedure(%L) IS NOT NULL',
       format('REVOKE EXECUTE ON ROUTINE %s FROM PUBLIC', oid::regprocedure), oid::regprocedure)
@@ -272,11 +274,11 @@ WITH locked AS MATERIALIZED (
       SELECT FROM pg_init_privs
       WHERE (objoid, classoid) = (p.oid, p.tableoid) AND 0 NOT IN (SELECT grantee FROM aclexplode(initprivs)))
   UNION ALL
-  SELECT 'ACCESS', oid, 4, 'SECURITY DEFINER of ' || name, format('ALTER ROUTINE %s SECURITY DEFINER', name)
+  SELECT 'SECURITY_DEFINER', oid, 4, 'SECURITY DEFINER of ' || name, format('ALTER ROUTINE %s SECURITY DEFINER', name)
   FROM routine WHERE prosecdef
   UNION ALL
   -- MAINTAIN gets a statement of its own, since older servers do not know it.
-  SELECT 'ACCESS', owner, 3, 'a grant on ' || name,
+  SELECT 'GRANT', owner, 3, 'a grant on ' || name,
     format(
       'GRANT %s ON %s %s TO %s%s', string_agg(DISTINCT concat(privilege_type, columns), ', '),
       grant_word, name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
@@ -323,7 +325,7 @@ WITH locked AS MATERIALIZED (
     'the comment on ' || name, format('COMMENT ON %s %s IS %L', word, name, description)
   FROM pg_description d
   JOIN (
-    SELECT 'pg_namespace'::regclass, oid, 0, 0::oid, 'SCHEMA', quote_ident(nspname) FROM space WHERE oid >= 16384
+    SELECT 'pg_namespace'::regclass, oid, 0, oid, 'SCHEMA', quote_ident(nspname) FROM space WHERE oid >= 16384
     UNION ALL SELECT 'pg_class', oid, 0, oid, word, name FROM rel
     UNION ALL SELECT 'pg_class', oid, attnum, oid, 'COLUMN', of || '.' || name FROM col
     UNION ALL SELECT 'pg_type', oid, 0, oid, word, name FROM typ
@@ -350,6 +352,7 @@ WITH locked AS MATERIALIZED (
     UNION ALL SELECT tableoid, oid FROM pg_cast WHERE oid >= 16384 AND castsource NOT IN (SELECT rngtypid FROM pg_range)
     UNION ALL SELECT tableoid, oid FROM pg_ts_config WHERE oid >= 16384
     UNION ALL SELECT tableoid, oid FROM pg_default_acl
+    UNION ALL SELECT tableoid, oid FROM pg_namespace WHERE nspname ~ '^tidemark_(data$|retired_|portions$)'
     UNION ALL SELECT 'pg_class'::regclass, ftrelid FROM pg_foreign_table
     UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname !~ '^tidemark_'
     UNION ALL SELECT tableoid, oid FROM pg_publication WHERE pubname !~ '^tidemark_') other(class, oid)
@@ -383,7 +386,7 @@ WITH locked AS MATERIALIZED (
           rulename) END)
   FROM rel r JOIN pg_rewrite w ON ev_class = r.oid WHERE rulename <> '_RETURN'
   UNION ALL
-  SELECT 'TRIGGER', r.oid, p.oid, format('policy %I on %s', polname, name),
+  SELECT 'POLICY', r.oid, p.oid, format('policy %I on %s', polname, name),
     format(
       $$SELECT (SELECT concat(%L, ' USING (' || pg_get_expr(polqual, polrelid) || ')',
                             ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
@@ -405,11 +408,33 @@ SELECT json_build_object(
       'owner', owner::int4, 'role', pg_get_userbyid(role), 'name', name, 'owns', owns,
       'target', target, 'owning_role', owning_role::regrole::text)
     FROM author ORDER BY owner, owns DESC, role),
+  'names', ARRAY(
+    SELECT json_build_object('owner', owner::int4, 'kind', kind, 'name', name, 'role', pg_get_userbyid(role))
+    FROM (
+      SELECT oid, 'SCHEMA', quote_ident(nspname), nspowner FROM space
+      UNION ALL SELECT oid, 'RELATION', name, relowner FROM rel
+      UNION ALL SELECT oid, 'TYPE', name, typowner FROM typ
+      UNION ALL SELECT oid, 'TYPE', rngmultitypid::regtype::text, typowner FROM typ JOIN pg_range ON rngtypid = oid
+      UNION ALL SELECT oid, 'ROUTINE', bare_name, proowner FROM routine) named(owner, kind, name, role)
+    ORDER BY owner, name),
   'relations', ARRAY(
     SELECT json_build_object(
       'owner', oid::int4, 'name', name, 'unlogged', relpersistence = 'u',
       'columns', coalesce(columns, '[]'),
       'partition_key', CASE relkind WHEN 'p' THEN pg_get_partkeydef(oid) ELSE '' END,
+      -- Enums hash by OID, and so may whatever can hold one. 100 is the default collation, 950 and 951 compare bytes.
+      'key_portability', coalesce(
+        (SELECT CASE
+           WHEN bool_or(
+               c.oid >= 16384 OR collation_id NOT IN (0, 100, 950, 951)
+                 OR y.typtype = 'p' AND (y.typname <> 'anyenum' OR partstrat = 'h') OR y.typname = 'jsonb')
+             OR bool_or(partexprs::text ~ ':(op)?funcid \d{5}|:inputcollid (?!0 |100 |95[01] )') THEN 'NONE'
+           WHEN bool_or(collation_id <> 0 AND partstrat <> 'l' OR partexprs::text ~ ':inputcollid [^0]')
+             THEN 'SAME_LOCALE' END
+         FROM pg_partitioned_table, unnest(partclass::oid[], partcollation::oid[]) key(class_id, collation_id)
+         JOIN pg_opclass c ON c.oid = class_id JOIN pg_type y ON y.oid = opcintype
+         WHERE partrelid = rel.oid),
+        'ANY_SERVER'),
       'parents', ARRAY(SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = oid ORDER BY inhseqno),
       'bound', coalesce(pg_get_expr(relpartbound, 0), ''))
     FROM rel
@@ -450,6 +475,10 @@ SELECT json_build_object(
     SELECT json_build_object(
       'owner', owner::int4, 'kind', kind, 'target', target, 'name', name, 'definition', definition,
       'valid', valid, 'index', index, 'referenced', referenced::int4,
+      'portability', CASE
+        WHEN tree ~ ':inputcollid (?!0 |100 |95[01] )' THEN 'NONE'
+        WHEN tree ~ ':inputcollid [^0]|:inputcollids |:(op)?funcid \d{5}' THEN 'SAME_LOCALE'
+        ELSE 'ANY_SERVER' END,
       'calls_volatile', EXISTS (
         SELECT FROM regexp_matches(tree, ':(?:op)?funcid (\d+)', 'g') found JOIN pg_proc p ON p.oid = found[1]::oid
         WHERE provolatile = 'v'))
@@ -494,7 +523,12 @@ SELECT json_build_object(
       WHERE relkind IN ('r', 'p') GROUP BY sequence) listed USING (oid)
     ORDER BY oid),
   'statements', ARRAY(
-    SELECT json_build_object('stage', stage, 'owner', owner::int4, 'subject', subject, 'sql', sql, 'query', query)
+    SELECT json_build_object(
+      'stage', stage, 'owner', owner::int4, 'subject', subject, 'sql', sql, 'query', query,
+      'creates', CASE
+        WHEN stage IN ('FOUNDATION', 'FUNCTION', 'CODE') THEN owner::int4
+        WHEN stage = 'IDENTITY' THEN rank::int4
+        ELSE 0 END)
     FROM (
       SELECT *, NULL AS query FROM statement
       UNION ALL SELECT stage, owner, rank, subject, NULL, query FROM deferred) listed

@@ -9,6 +9,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.ConversionStep.Fact;
+import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
 import tidemark.node.command.promote.convert.Definitions.Constraint;
 import tidemark.node.command.promote.convert.Definitions.Index;
 import tidemark.node.command.promote.convert.Definitions.Relation;
@@ -31,6 +33,7 @@ public final class ConversionPlanner {
   private final OwnerRights rights;
   private final TableSteps tables;
   private final IndexSteps indexes;
+  private final RowProofs proofs;
 
   public ConversionPlanner(
       Session session,
@@ -49,7 +52,8 @@ public final class ConversionPlanner {
         role == PromotedRole.HEAD
             ? new ForeignTables(session, tableShards, rights, logins)
             : new LocalTables(session, tableShards);
-    tables = new TableSteps(promotedTables, tableConversion, rights, steps);
+    proofs = RowProofs.on(session, promotedTables);
+    tables = new TableSteps(promotedTables, tableConversion, rights, proofs, steps);
     List<Index> wanted =
         promotedTables.all(Index.class).stream().filter(i -> holds(i.owner())).toList();
     indexes = new IndexSteps(session, promotedTables, wanted, rights, steps);
@@ -75,30 +79,38 @@ public final class ConversionPlanner {
     add(Stage.OWNER);
     families.forEach(tables::forbidNulls);
     List<List<Relation>> openLast = addIndexes(families);
-    List.of(Stage.CODE, Stage.DEFAULT, Stage.IDENTITY).forEach(this::add);
+    List.of(Stage.CODE, Stage.DEFAULT, Stage.OWNED_BY, Stage.IDENTITY).forEach(this::add);
     indexes.addForMaterializedViews();
     promotedTables.all(Constraint.class).forEach(this::add);
+    List.of(Stage.PROTECTION, Stage.POLICY, Stage.RULE, Stage.TUNING, Stage.COMMENT)
+        .forEach(this::add);
     // Privileges come last: a step that runs as an owner may need one that the source has revoked.
-    List.of(Stage.TRIGGER, Stage.RULE, Stage.TUNING, Stage.COMMENT, Stage.ACCESS)
+    List.of(Stage.LATE_OWNER, Stage.REVOCATION, Stage.GRANT, Stage.SECURITY_DEFINER)
         .forEach(this::add);
     openLast.forEach(family -> tables.open(family, ConversionPhase.UNIQUE_INDEXES));
     for (Relation relation : families.stream().map(family -> family.get(0)).toList()) {
       if (relation.isPartitioned() && role != PromotedRole.HEAD) {
-        steps.add(
-            ConversionPhase.REFRESH,
-            "the statistics of " + relation.name(),
-            rights.alter(relation.owner(), "ANALYZE " + relation.name()));
+        steps
+            .add(
+                ConversionPhase.REFRESH,
+                "the statistics of " + relation.name(),
+                rights.alter(relation.owner(), "ANALYZE " + relation.name()))
+            .of(relation.owner());
       }
     }
     add(Stage.REFRESH);
-    steps.add(
-        ConversionPhase.TIDY,
-        "removing schema tidemark_data",
-        SafeDrop.of("SCHEMA", "tidemark_data"));
-    steps.add(
-        ConversionPhase.TIDY,
-        "removing Tidemark's other objects",
-        Sql.load(getClass(), "remove-objects.sql"));
+    steps
+        .add(
+            ConversionPhase.TIDY,
+            "removing schema tidemark_data",
+            SafeDrop.of("SCHEMA", "tidemark_data"))
+        .needs(Fact.MADE, TableSteps.ALL_ROWS);
+    steps
+        .add(
+            ConversionPhase.TIDY,
+            "removing Tidemark's other objects",
+            Sql.load(getClass(), "remove-objects.sql"))
+        .needs(Fact.MADE, TableSteps.ALL_ROWS);
     if (role != PromotedRole.SHARD) {
       reportWhatCannotBe();
     }
@@ -148,7 +160,8 @@ public final class ConversionPlanner {
           switch (stage) {
             case FOUNDATION, FUNCTION ->
                 role != PromotedRole.SHARD || !sequences.contains(statement.owner());
-            case OWNER, ACCESS -> role != PromotedRole.SHARD || onShard.contains(statement.owner());
+            case OWNER, LATE_OWNER, REVOCATION, GRANT, SECURITY_DEFINER ->
+                role != PromotedRole.SHARD || onShard.contains(statement.owner());
             case TUNING -> holds(statement.owner());
             default -> role != PromotedRole.SHARD;
           };
@@ -162,8 +175,33 @@ public final class ConversionPlanner {
       } else {
         ConversionPhase phase =
             stage == Stage.REFRESH ? ConversionPhase.REFRESH : ConversionPhase.CONVERT;
-        steps.add(phase, statement.subject(), withTheRightRole(statement));
+        relate(steps.add(phase, statement.subject(), withTheRightRole(statement)), statement);
       }
+    }
+  }
+
+  /** Says what the statement's step needs, and what it provides to others. */
+  private void relate(ConversionStep step, Statement statement) {
+    int object = statement.owner();
+    step.of(object).uses(statement.sql());
+    if (statement.creates() != 0) {
+      step.creates(statement.creates());
+    }
+    // Replication has made some types, and a policy may be there before its stand-in is tried.
+    if (statement.creates() == 0 || promotedTables.isReplicatedType(statement.creates())) {
+      step.onFailure(OnFailure.ACCEPT_DUPLICATE);
+    }
+    switch (statement.stage()) {
+      case OWNER, LATE_OWNER -> step.provides(Fact.OWNED, object);
+      case PROTECTION, RULE, REVOCATION -> step.provides(Fact.PROTECTED, object);
+      case GRANT -> {
+        step.needs(Fact.PROTECTED, object);
+        promotedTables
+            .partitionedAbove(object)
+            .forEach(parent -> step.needs(Fact.PROTECTED, parent.owner()));
+      }
+      case SECURITY_DEFINER -> step.needs(Fact.OWNED, object).needs(Fact.PROTECTED, object);
+      default -> {}
     }
   }
 
@@ -173,12 +211,12 @@ public final class ConversionPlanner {
     return switch (statement.stage()) {
       case FUNCTION, CODE -> rights.defineNew(object, sql);
       case RULE -> rights.define(object, sql);
-      case DEFAULT, TRIGGER, TUNING -> rights.alter(object, sql);
-      case IDENTITY -> tables.alterColumns(object, sql);
+      case DEFAULT, PROTECTION, POLICY, TUNING -> rights.alter(object, sql);
+      case OWNED_BY, IDENTITY -> tables.alterColumns(object, sql);
       case OWNER -> rights.handOver(object, sql);
       // PostgreSQL refreshes a materialized view as its owner.
       case REFRESH -> "SET LOCAL search_path TO DEFAULT; " + sql;
-      case FOUNDATION, ACCESS, COMMENT, UNSUPPORTED -> sql;
+      case FOUNDATION, LATE_OWNER, REVOCATION, GRANT, SECURITY_DEFINER, COMMENT, UNSUPPORTED -> sql;
     };
   }
 
@@ -217,7 +255,7 @@ public final class ConversionPlanner {
                 : rights.alter(check.owner(), sql);
     String add = asOwner.apply(check.addUnchecked());
     String validate = asOwner.apply(check.validate());
-    if (check.valid() && steps.constraintsAreProven()) {
+    if (check.valid() && steps.constraintsAreProven() && proofs.carryOver(check.portability())) {
       add +=
           "; SELECT tidemark.run(%s) WHERE NOT (%s)"
               .formatted(
@@ -225,9 +263,20 @@ public final class ConversionPlanner {
                   TableSteps.call(
                       "mark_check_valid", check.targetKind(), check.target(), check.name()));
     } else if (check.valid()) {
-      steps.add(ConversionPhase.VALIDATION, "validating " + check.subject(), validate);
+      steps
+          .add(ConversionPhase.VALIDATION, "validating " + check.subject(), validate)
+          .of(check.owner());
     }
-    steps.add(ConversionPhase.CONVERT, check.subject(), add);
+    addConstraint(ConversionPhase.CONVERT, check, add);
+  }
+
+  /** A partition may have the constraint already, from its parent. */
+  private void addConstraint(ConversionPhase phase, Constraint constraint, String sql) {
+    steps
+        .add(phase, constraint.subject(), sql)
+        .of(constraint.owner())
+        .uses(constraint.definition())
+        .onFailure(OnFailure.ACCEPT_DUPLICATE);
   }
 
   /** Validating a key plans a query of the table that it refers to, and so runs that one's code. */
@@ -246,22 +295,22 @@ public final class ConversionPlanner {
       steps.leaveOut(key.subject(), why);
     } else if (partitioned) {
       // A partitioned table's foreign key adopts those of its partitions, once they are valid.
-      steps.add(
-          ConversionPhase.REFRESH,
-          key.subject(),
-          rights.refer(key.owner(), key.referenced(), key.add()));
+      addConstraint(
+          ConversionPhase.REFRESH, key, rights.refer(key.owner(), key.referenced(), key.add()));
     } else {
-      steps.add(
+      addConstraint(
           indexes.isLate(key.index()) ? ConversionPhase.UNIQUE_INDEXES : ConversionPhase.CONVERT,
-          key.subject(),
+          key,
           rights.refer(key.owner(), key.referenced(), key.addUnchecked()));
       if (key.valid() && unsafe) {
         steps.leaveOut("validating " + key.subject(), why);
       } else if (key.valid()) {
-        steps.add(
-            ConversionPhase.FOREIGN_KEYS,
-            "validating " + key.subject(),
-            rights.alter(key.owner(), key.validate()));
+        steps
+            .add(
+                ConversionPhase.FOREIGN_KEYS,
+                "validating " + key.subject(),
+                rights.alter(key.owner(), key.validate()))
+            .of(key.owner());
       }
     }
   }

@@ -3,34 +3,22 @@ package tidemark.node.command.promote.convert;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.command.promote.convert.DefinitionChoice.Certainty;
 
 /** One server's steps, while they are being planned. */
 public final class ConversionSteps {
-  /**
-   * A step.
-   *
-   * @param clear if not empty, the step cannot run in a transaction, and this SQL cleans up after a
-   *     partial run
-   * @param essential whether the promotion stops if it fails, or else reports it as left out
-   */
-  private record Step(
-      int number,
-      ConversionPhase phase,
-      String subject,
-      String sql,
-      String clear,
-      boolean essential,
-      String failure) {}
-
-  private final List<Step> steps = new ArrayList<>();
+  private final List<ConversionStep> steps = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
   private final Certainty certainty;
+  private final SourceNames names;
 
-  public ConversionSteps(Certainty certainty) {
-    this.certainty = certainty;
+  public ConversionSteps(DefinitionChoice definitions) {
+    certainty = definitions.certainty();
+    names = new SourceNames(definitions.outline());
   }
 
   /** Whether the rows are known to obey the checks and NOT NULL constraints of the definitions. */
@@ -38,20 +26,25 @@ public final class ConversionSteps {
     return certainty == Certainty.EXACT;
   }
 
-  public void add(ConversionPhase phase, String subject, String sql) {
-    steps.add(new Step(steps.size(), phase, subject, sql, "", false, null));
+  /** Adds a step that is reported as left out if it fails. */
+  public ConversionStep add(ConversionPhase phase, String subject, String sql) {
+    ConversionStep step = new ConversionStep(steps.size(), phase, subject, sql);
+    steps.add(step);
+    return step;
   }
 
+  /** Adds a step that stops the promotion if it fails. It must have none of a user's text. */
   public void require(ConversionPhase phase, String subject, String sql) {
-    steps.add(new Step(steps.size(), phase, subject, sql, "", true, null));
-  }
-
-  void addConcurrent(ConversionPhase phase, String subject, String sql, String clear) {
-    steps.add(new Step(steps.size(), phase, subject, sql, clear, false, null));
+    add(phase, subject, sql).onFailure(ConversionStep.OnFailure.STOP);
   }
 
   void leaveOut(String subject, String reason) {
-    steps.add(new Step(steps.size(), ConversionPhase.NEVER, subject, "", "", false, reason));
+    add(ConversionPhase.NEVER, subject, "").leaveOut(reason);
+  }
+
+  /** The number of the step that is added next. */
+  int nextNumber() {
+    return steps.size();
   }
 
   public void note(String sentence) {
@@ -59,12 +52,15 @@ public final class ConversionSteps {
   }
 
   public void store(Session session) throws SQLException {
+    Set<Integer> planned =
+        steps.stream().flatMap(step -> step.created().stream()).collect(Collectors.toSet());
     session.call(
         """
-        INSERT INTO tidemark.promotion_step (number, phase, subject, sql, clear, essential, failure)
-        SELECT number, phase, subject, sql, clear, essential, failure FROM json_populate_recordset(NULL::tidemark.promotion_step, ?::json)
+        INSERT INTO tidemark.promotion_step (number, phase, subject, guard, sql, clear, on_failure, provides, needs, failure)
+        SELECT number, phase, subject, guard, sql, clear, on_failure, provides, needs, failure
+        FROM json_populate_recordset(NULL::tidemark.promotion_step, ?::json)
         """,
-        Json.write(steps));
+        Json.write(steps.stream().map(step -> step.row(names, planned)).toList()));
     session.call(
         "UPDATE tidemark.promotion SET notes = ?, trusted = ?, definitions_proven = ?",
         Json.write(notes),

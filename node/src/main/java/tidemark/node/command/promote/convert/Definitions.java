@@ -13,9 +13,7 @@ import tidemark.node.base.postgres.Sql;
 public record Definitions(List<Item> items) {
   /** One definition. */
   sealed interface Item {
-    /**
-     * The source's OID of the relation, function or type that it belongs to; 0 if there is none.
-     */
+    /** The source's OID of the object that it belongs to; 0 if there is none. */
     int owner();
   }
 
@@ -31,6 +29,39 @@ public record Definitions(List<Item> items) {
   record Author(int owner, String role, String name, boolean owns, String target, String owningRole)
       implements Item {}
 
+  /** What the source's server brings to the meaning of its definitions. */
+  record Server(String locale) implements Item {
+    @Override
+    public int owner() {
+      return 0;
+    }
+  }
+
+  /**
+   * The name of an object, without a function's arguments.
+   *
+   * @param role the object's owner, not quoted
+   */
+  record Name(int owner, Kind kind, String name, String role) implements Item {
+    enum Kind {
+      SCHEMA,
+      RELATION,
+      TYPE,
+      ROUTINE
+    }
+
+    Name renamed(UnaryOperator<String> tables) {
+      return kind == Kind.RELATION ? new Name(owner, kind, tables.apply(name), role) : this;
+    }
+  }
+
+  /** Where else a partition key or a check is sure to judge a row as it does on the source. */
+  enum Portability {
+    ANY_SERVER,
+    SAME_LOCALE,
+    NONE
+  }
+
   /** A plain or partitioned table. */
   record Relation(
       int owner,
@@ -38,6 +69,7 @@ public record Definitions(List<Item> items) {
       boolean unlogged,
       List<Column> columns,
       String partitionKey,
+      Portability keyPortability,
       List<Integer> parents,
       String bound)
       implements Item {
@@ -54,9 +86,7 @@ public record Definitions(List<Item> items) {
   record Column(
       int number, String name, String type, boolean notNull, String generated, boolean virtual) {
     String unquoted() {
-      return name.startsWith("\"")
-          ? name.substring(1, name.length() - 1).replace("\"\"", "\"")
-          : name;
+      return SqlText.unquoted(name);
     }
 
     String plain() {
@@ -122,6 +152,7 @@ public record Definitions(List<Item> items) {
       boolean valid,
       String index,
       int referenced,
+      Portability portability,
       boolean callsVolatile)
       implements Item {
     enum Kind {
@@ -165,6 +196,7 @@ public record Definitions(List<Item> items) {
           valid,
           index,
           referenced,
+          portability,
           callsVolatile);
     }
   }
@@ -184,10 +216,15 @@ public record Definitions(List<Item> items) {
     public record Use(int table, String column, String type) {}
   }
 
-  /** Anything that is simply run. */
-  record Statement(Stage stage, int owner, String subject, String sql) implements Item {
+  /**
+   * Anything that is simply run.
+   *
+   * @param creates the OID of the object that it creates; 0 if there is none
+   */
+  record Statement(Stage stage, int owner, int creates, String subject, String sql)
+      implements Item {
     Statement renamed(UnaryOperator<String> tables) {
-      return new Statement(stage, owner, tables.apply(subject), tables.apply(sql));
+      return new Statement(stage, owner, creates, tables.apply(subject), tables.apply(sql));
     }
   }
 
@@ -203,12 +240,18 @@ public record Definitions(List<Item> items) {
     CODE,
     DEFAULT,
     /** Which column a sequence belongs to. */
+    OWNED_BY,
+    /** Identity columns, with their sequences. */
     IDENTITY,
-    /** Triggers and row security. */
-    TRIGGER,
+    /** Triggers, that row security is on, and the stand-ins for restrictive policies. */
+    PROTECTION,
+    POLICY,
     RULE,
-    /** The other owners, and all privileges. */
-    ACCESS,
+    /** The owners of schemas, views and functions. */
+    LATE_OWNER,
+    REVOCATION,
+    GRANT,
+    SECURITY_DEFINER,
     /** What belongs where the rows are: storage options, statistics, comments on indexes. */
     TUNING,
     COMMENT,
@@ -218,7 +261,9 @@ public record Definitions(List<Item> items) {
   }
 
   private record Body(
+      Server server,
       List<Author> authors,
+      List<Name> names,
       List<Relation> relations,
       List<Index> indexes,
       List<Constraint> constraints,
@@ -229,7 +274,9 @@ public record Definitions(List<Item> items) {
     Body body = Json.read(json, Body.class);
     return new Definitions(
         Stream.<List<? extends Item>>of(
+                List.of(body.server()),
                 body.authors(),
+                body.names(),
                 body.relations(),
                 body.indexes(),
                 body.constraints(),

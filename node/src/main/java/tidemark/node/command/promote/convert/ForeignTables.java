@@ -39,12 +39,17 @@ final class ForeignTables implements TableConversion {
       if (!column.generated().isEmpty() && routesRows(column, table)) {
         steps.note(
             "An insert through the head has to give the generated column %s.%s: it picks the shard."
-                .formatted(relation.name(), column.name()));
+                .formatted(relation.name(), column.unquoted()));
       }
     }
     Optional<Integer> only = tableShards.onlyShard(table);
-    Column any =
-        relation.columns().stream().filter(c -> c.generated().isEmpty()).findFirst().orElseThrow();
+    // A table without columns has only its whole row to be partitioned by.
+    String any =
+        relation.columns().stream()
+            .filter(c -> c.generated().isEmpty())
+            .map(Column::name)
+            .findFirst()
+            .orElse(Sql.name(table.name()));
     List<String> sql = new ArrayList<>();
     sql.add(
         rights.create(
@@ -54,7 +59,7 @@ final class ForeignTables implements TableConversion {
                     relation.name(),
                     String.join(", ", columns),
                     only.isPresent()
-                        ? "LIST ((" + any.name() + " IS NULL))"
+                        ? "LIST ((" + any + " IS NULL))"
                         : "HASH (" + TableShards.hashed(table) + ")")));
     int count = tableShards.shard().count();
     for (int shard = only.orElse(0); shard <= only.orElse(count - 1); shard++) {

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.ConversionStep.Fact;
 import tidemark.node.command.promote.convert.Definitions.Index;
 import tidemark.node.command.promote.convert.Definitions.Relation;
 import tidemark.node.io.replica.layout.TableLayout;
@@ -90,10 +91,12 @@ final class IndexSteps {
       boolean builds = indexes.stream().anyMatch(index -> isLate(index.qualifiedName()));
       for (Existing index : extraIndexes.getOrDefault(relation.owner(), List.of())) {
         // Readers use the old index until its replacement exists.
-        steps.add(
-            builds ? ConversionPhase.UNIQUE_INDEXES : ConversionPhase.OTHER_INDEXES,
-            "dropping " + index.name(),
-            "DROP INDEX IF EXISTS " + index.name());
+        steps
+            .add(
+                builds ? ConversionPhase.UNIQUE_INDEXES : ConversionPhase.OTHER_INDEXES,
+                "dropping " + index.name(),
+                "DROP INDEX IF EXISTS " + index.name())
+            .of(relation.owner());
       }
       closed |= builds;
     }
@@ -122,12 +125,18 @@ final class IndexSteps {
         .collect(Collectors.toSet());
   }
 
+  private ConversionStep create(Index index, ConversionPhase phase, String sql) {
+    return steps
+        .add(phase, "index " + index.qualifiedName(), sql)
+        .of(index.owner())
+        .provides(Fact.MADE, index.qualifiedName());
+  }
+
   private void provide(Index index) {
-    String subject = "index " + index.qualifiedName();
     if (found.containsKey(index)) {
-      steps.add(
+      create(
+          index,
           ConversionPhase.CONVERT,
-          subject,
           "ALTER INDEX %s RENAME TO %s".formatted(found.get(index).name(), index.name()));
       complete(index, ConversionPhase.CONVERT);
     } else if (isLate(index.qualifiedName())) {
@@ -137,12 +146,15 @@ final class IndexSteps {
       build(index, ConversionPhase.OTHER_INDEXES);
     } else {
       // This cannot be run as another role, but PostgreSQL does all but the parsing as the owner.
-      steps.addConcurrent(
-          ConversionPhase.OTHER_INDEXES,
-          subject,
-          "CREATE INDEX CONCURRENTLY %s ON %s USING %s"
-              .formatted(index.name(), index.table(), index.method()),
-          "DROP INDEX CONCURRENTLY IF EXISTS " + index.qualifiedName());
+      create(
+              index,
+              ConversionPhase.OTHER_INDEXES,
+              "CREATE INDEX CONCURRENTLY %s ON %s USING %s"
+                  .formatted(index.name(), index.table(), index.method()))
+          .uses(index.method())
+          .outsideTransaction(
+              TableSteps.call("check_index_name", index.qualifiedName(), index.table()),
+              "DROP INDEX CONCURRENTLY IF EXISTS " + index.qualifiedName());
       complete(index, ConversionPhase.OTHER_INDEXES);
     }
   }
@@ -160,16 +172,15 @@ final class IndexSteps {
   private void build(Index index, ConversionPhase phase) {
     boolean partitioned =
         promotedTables.relation(index.owner()).filter(Relation::isPartitioned).isPresent();
-    String subject = "index " + index.qualifiedName();
     if (index.exclusion() || (partitioned && !index.constraint().isEmpty())) {
-      steps.add(phase, subject, addConstraint(index, index.constraint()));
+      create(index, phase, addConstraint(index, index.constraint())).uses(index.method());
       attach(index, phase);
     } else {
       String create =
           "CREATE %sINDEX %s ON ONLY %s USING %s"
               .formatted(
                   index.unique() ? "UNIQUE " : "", index.name(), index.table(), index.method());
-      steps.add(phase, subject, rights.alter(index.owner(), create));
+      create(index, phase, rights.alter(index.owner(), create)).uses(index.method());
       complete(index, phase);
     }
   }
@@ -180,24 +191,29 @@ final class IndexSteps {
     if (!constraint.isEmpty()) {
       String timing = constraint.replaceFirst("(?s).*?( DEFERRABLE( INITIALLY DEFERRED)?)?$", "$1");
       String kind = constraint.startsWith("PRIMARY KEY") ? "PRIMARY KEY" : "UNIQUE";
-      steps.add(
-          phase,
-          "constraint " + index.qualifiedName(),
-          addConstraint(index, kind + " USING INDEX " + index.name() + timing));
+      steps
+          .add(
+              phase,
+              "constraint " + index.qualifiedName(),
+              addConstraint(index, kind + " USING INDEX " + index.name() + timing))
+          .needs(Fact.MADE, index.qualifiedName());
     }
     attach(index, phase);
   }
 
   private void attach(Index index, ConversionPhase phase) {
     if (byName.containsKey(index.parent())) {
-      steps.add(
-          phase,
-          "attaching " + index.qualifiedName(),
-          rights.link(
-              byName.get(index.parent()).owner(),
-              index.owner(),
-              "ALTER INDEX %s ATTACH PARTITION %s"
-                  .formatted(index.parent(), index.qualifiedName())));
+      steps
+          .add(
+              phase,
+              "attaching " + index.qualifiedName(),
+              rights.link(
+                  byName.get(index.parent()).owner(),
+                  index.owner(),
+                  "ALTER INDEX %s ATTACH PARTITION %s"
+                      .formatted(index.parent(), index.qualifiedName())))
+          .needs(Fact.MADE, index.qualifiedName())
+          .needs(Fact.MADE, index.parent());
     }
   }
 

@@ -41,13 +41,13 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
         sql.add("ALTER TABLE %s ADD %s".formatted(relation.name(), column.declaration()));
       } else if (generated.isEmpty()) {
         steps.leaveOut(
-            "column " + relation.name() + "." + column.name(),
+            "column " + relation.name() + "." + column.unquoted(),
             "virtual columns need PostgreSQL 18");
       } else if (!generated.get()) {
         imitated.add(column);
         steps.note(
             "Column %s.%s is maintained by a trigger: it cannot be made a generated one without a rewrite."
-                .formatted(relation.name(), column.name()));
+                .formatted(relation.name(), column.unquoted()));
       }
     }
     if (!imitated.isEmpty()) {
@@ -67,7 +67,7 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
     if (stored.isPresent() && !isOfType(column, stored.get())) {
       steps.note(
           "Column %s.%s keeps the type %s, which it was given above the final LSN."
-              .formatted(relation.name(), column.name(), stored.get().type()));
+              .formatted(relation.name(), column.unquoted(), stored.get().type()));
     }
   }
 

@@ -190,11 +190,7 @@ final class OwnerRights {
    * table.
    */
   private Stream<Integer> partitionedAbove(int table) {
-    return promotedTables.relation(table).stream()
-        .flatMap(relation -> promotedTables.parents(relation).stream())
-        .filter(Relation::isPartitioned)
-        .flatMap(
-            parent -> Stream.concat(Stream.of(parent.owner()), partitionedAbove(parent.owner())));
+    return promotedTables.partitionedAbove(table).map(Relation::owner);
   }
 
   private String nameOf(int object) {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ParentTable;
@@ -19,6 +20,8 @@ import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.Definitions.Column;
 import tidemark.node.command.promote.convert.Definitions.Item;
+import tidemark.node.command.promote.convert.Definitions.Name;
+import tidemark.node.command.promote.convert.Definitions.Portability;
 import tidemark.node.command.promote.convert.Definitions.Relation;
 
 /**
@@ -98,7 +101,9 @@ public final class PromotedTables {
     }
     Relation defined =
         Optional.ofNullable(leftOut.remove(id))
-            .orElse(new Relation(id, name, false, List.of(), "", List.of(), ""));
+            .orElse(
+                new Relation(
+                    id, name, false, List.of(), "", Portability.ANY_SERVER, List.of(), ""));
     List<Column> merged = columns.stream().map(column -> merge(column, defined)).toList();
     List<Integer> parents = defined.parents().stream().filter(each -> !hasLeft(id, each)).toList();
     boolean sameName = bare(defined.name()).equals(bare(name));
@@ -115,6 +120,7 @@ public final class PromotedTables {
             false,
             merged,
             defined.partitionKey(),
+            defined.keyPortability(),
             parents,
             defined.bound()));
     return true;
@@ -129,7 +135,7 @@ public final class PromotedTables {
             each ->
                 new Column(
                     each.number(),
-                    each.unquoted().equals(column.unquoted()) ? each.name() : column.name(),
+                    column.name(),
                     column.type(),
                     each.notNull(),
                     column.generated().isEmpty() ? each.generated() : column.generated(),
@@ -173,6 +179,16 @@ public final class PromotedTables {
     return definitions.all(kind).stream().filter(i -> !leftOut.containsKey(i.owner())).toList();
   }
 
+  /** The names of all the source's objects, those of tables that are left out too. */
+  List<Name> names() {
+    return definitions.all(Name.class);
+  }
+
+  /** Whether replication has made this type on the replica. */
+  boolean isReplicatedType(int id) {
+    return catalog.types().stream().anyMatch(type -> type.id() == id);
+  }
+
   List<Relation> notReplicated() {
     return leftOut.values().stream().filter(each -> !catalog.isClosed(each.owner())).toList();
   }
@@ -207,6 +223,14 @@ public final class PromotedTables {
 
   List<Relation> parents(Relation relation) {
     return relation.parents().stream().flatMap(id -> relation(id).stream()).toList();
+  }
+
+  /** The partitioned ancestors, whose keys, triggers and bounds apply to the table too. */
+  Stream<Relation> partitionedAbove(int id) {
+    return relation(id).stream()
+        .flatMap(relation -> parents(relation).stream())
+        .filter(Relation::isPartitioned)
+        .flatMap(parent -> Stream.concat(Stream.of(parent), partitionedAbove(parent.owner())));
   }
 
   /** Empty unless it is a table that the promoted database gets. */

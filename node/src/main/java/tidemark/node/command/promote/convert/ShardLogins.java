@@ -81,19 +81,21 @@ public final class ShardLogins {
         (authors, tables) -> {
           Login login = login(authors, shard.number());
           String subject = "the head's login for the tables of " + String.join(", ", authors);
-          steps.add(
-              ConversionPhase.CONVERT,
-              subject,
-              "SELECT tidemark.create_head_login(%s, %s, %s, %s, ARRAY[%s]::regclass[])"
-                  .formatted(
-                      Sql.literal(login.role()),
-                      Sql.literal(login.password()),
-                      Sql.literal(GROUP),
-                      // Code of two roles must not get the rights of either.
-                      authors.size() == 1 ? Sql.literal(authors.get(0)) : "NULL",
-                      tables.stream()
-                          .map(table -> Sql.literal(Sql.name(table)))
-                          .collect(Collectors.joining(", "))));
+          ConversionStep step =
+              steps.add(
+                  ConversionPhase.CONVERT,
+                  subject,
+                  "SELECT tidemark.create_head_login(%s, %s, %s, %s, ARRAY[%s]::regclass[])"
+                      .formatted(
+                          Sql.literal(login.role()),
+                          Sql.literal(login.password()),
+                          Sql.literal(GROUP),
+                          // Code of two roles must not get the rights of either.
+                          authors.size() == 1 ? Sql.literal(authors.get(0)) : "NULL",
+                          tables.stream()
+                              .map(table -> Sql.literal(Sql.name(table)))
+                              .collect(Collectors.joining(", "))));
+          tables.forEach(table -> step.needs(ConversionStep.Fact.MADE, table.id()));
         });
   }
 

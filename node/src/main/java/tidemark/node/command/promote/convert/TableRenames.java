@@ -2,11 +2,10 @@ package tidemark.node.command.promote.convert;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import tidemark.node.command.promote.convert.Definitions.Constraint;
 import tidemark.node.command.promote.convert.Definitions.Index;
 import tidemark.node.command.promote.convert.Definitions.Item;
+import tidemark.node.command.promote.convert.Definitions.Name;
 import tidemark.node.command.promote.convert.Definitions.Relation;
 import tidemark.node.command.promote.convert.Definitions.Statement;
 
@@ -17,12 +16,6 @@ import tidemark.node.command.promote.convert.Definitions.Statement;
  * @param names from the qualified name in the definitions to that at the final LSN
  */
 record TableRenames(Map<String, String> names) {
-  private static final String IDENTIFIER = "(?:\"(?:[^\"]|\"\")++\"|[a-z_][a-z0-9_]*+)";
-
-  /** A qualified name, or text in which such a name means nothing: a literal, a function's body. */
-  private static final Pattern TOKEN =
-      Pattern.compile("(?s)'[^']*+'|(\\$[a-z]++\\$).*?\\1|%1$s(?:\\.%1$s)?".formatted(IDENTIFIER));
-
   static TableRenames between(Map<Integer, Relation> read, Map<Integer, Relation> kept) {
     Map<String, String> names = new HashMap<>();
     for (Relation now : kept.values()) {
@@ -45,14 +38,13 @@ record TableRenames(Map<String, String> names) {
       return statement.renamed(this::applyTo);
     } else if (item instanceof Constraint constraint) {
       return constraint.renamed(this::applyTo);
+    } else if (item instanceof Name name) {
+      return name.renamed(this::applyTo);
     }
     return item instanceof Index index ? index.renamed(this::applyTo) : item;
   }
 
   String applyTo(String sql) {
-    return TOKEN
-        .matcher(sql)
-        .replaceAll(
-            token -> Matcher.quoteReplacement(names.getOrDefault(token.group(), token.group())));
+    return SqlText.replaceNames(sql, name -> names.getOrDefault(name, name));
   }
 }

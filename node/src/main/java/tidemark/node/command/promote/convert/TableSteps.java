@@ -10,54 +10,116 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.ConversionStep.Fact;
 import tidemark.node.command.promote.convert.Definitions.Column;
 import tidemark.node.command.promote.convert.Definitions.Relation;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /** The steps that put tables in the place of Tidemark's views, and later let writers in. */
 record TableSteps(
-    PromotedTables outline, TableConversion home, OwnerRights rights, ConversionSteps steps) {
-  /** A family changes in one transaction, so that no reader finds a parent without a partition. */
+    PromotedTables outline,
+    TableConversion home,
+    OwnerRights rights,
+    RowProofs proofs,
+    ConversionSteps steps) {
+  /**
+   * Stands for the tables with rows, all together. Tidemark's own objects stay until they are made.
+   */
+  static final String ALL_ROWS = "rows";
+
+  private static final String CLOSE =
+      "CREATE TRIGGER _tm_closed BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s EXECUTE FUNCTION tidemark.refuse_write()";
+
+  /**
+   * A family takes two steps: one exposes the tables with rows, and one makes the others and joins
+   * them all. The first tries the second in its own transaction, so that no reader finds a parent
+   * without a partition. If the second fails, the family's rows are in plain tables.
+   */
   void convert(List<Relation> family) throws SQLException {
-    boolean hasRows = family.stream().anyMatch(each -> !outline.rowsOf(each.owner()).isEmpty());
-    List<String> sql = new ArrayList<>();
-    for (Relation relation : family) {
-      sql.add(call("move_view_aside", relation.name(), former(relation)));
+    List<Relation> withRows = family.stream().filter(this::hasRows).toList();
+    List<Relation> others = family.stream().filter(each -> !hasRows(each)).toList();
+    String join = joinAll(family, others, withRows);
+    if (!withRows.isEmpty()) {
+      expose(withRows, others, !join.isEmpty());
     }
+    if (!join.isEmpty()) {
+      String root = family.get(0).name();
+      ConversionStep step =
+          steps.add(
+              ConversionPhase.CONVERT,
+              hasRows(family.get(0)) ? "the inheritance from " + root : "table " + root,
+              join);
+      withRows.forEach(relation -> step.needs(Fact.MADE, relation.owner()));
+      for (Relation relation : others) {
+        step.creates(relation.owner()).uses(empty(relation));
+      }
+    }
+    for (Relation relation : withRows) {
+      steps
+          .add(
+              ConversionPhase.TIDY,
+              "the old versions of " + relation.name(),
+              home.clear(outline.table(relation.owner()).orElseThrow()))
+          .of(relation.owner());
+    }
+  }
+
+  private boolean hasRows(Relation relation) {
+    return outline.table(relation.owner()).isPresent();
+  }
+
+  private void expose(List<Relation> tables, List<Relation> others, boolean joinsNext)
+      throws SQLException {
+    List<String> sql = new ArrayList<>(forViews("move_view_aside", tables));
+    for (Relation relation : tables) {
+      sql.add(home.make(relation, outline.table(relation.owner()).orElseThrow(), steps));
+      sql.add(CLOSE.formatted(relation.name()));
+    }
+    if (joinsNext) {
+      String withdraw =
+          others.stream()
+              .map(relation -> call("withdraw_view", relation.name()))
+              .collect(Collectors.joining("; "));
+      sql.add(call("try_step", Integer.toString(steps.nextNumber() + 1), withdraw));
+    }
+    sql.addAll(forViews("replace_view", tables));
+    String subject =
+        tables.size() == 1
+            ? "table " + tables.get(0).name()
+            : "table %s and %d related ones".formatted(tables.get(0).name(), tables.size() - 1);
+    ConversionStep step = steps.add(ConversionPhase.CONVERT, subject, String.join(";\n", sql));
+    step.provides(Fact.MADE, ALL_ROWS);
+    for (Relation relation : tables) {
+      step.creates(relation.owner());
+      relation.columns().forEach(column -> step.mayUse(column.declaration()));
+    }
+  }
+
+  private String joinAll(List<Relation> family, List<Relation> others, List<Relation> withRows)
+      throws SQLException {
+    List<String> sql = new ArrayList<>(forViews("move_view_aside", others));
     for (Relation relation : family) {
-      Optional<Table> table = outline.table(relation.owner());
-      sql.add(
-          table.isPresent()
-              ? home.make(relation, table.get(), steps)
-              : rights.create(relation, empty(relation)));
+      if (!hasRows(relation)) {
+        sql.add(rights.create(relation, empty(relation)));
+      }
       for (Relation parent : outline.parents(relation)) {
         join(relation, parent).ifPresent(sql::add);
       }
-      if (hasRows) {
+      if (!hasRows(relation) && !withRows.isEmpty()) {
+        // A later attempt finds the family open.
         sql.add(
-            "CREATE TRIGGER _tm_closed BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s EXECUTE FUNCTION tidemark.refuse_write()"
-                .formatted(relation.name()));
+            "%s FROM pg_trigger WHERE tgrelid = %s::regclass AND tgname = '_tm_closed'"
+                .formatted(
+                    call("run", CLOSE.formatted(relation.name())),
+                    Sql.literal(withRows.get(0).name())));
       }
     }
-    for (Relation relation : family) {
-      sql.add(call("replace_view", relation.name(), former(relation)));
-    }
-    String script = String.join(";\n", sql);
-    if (!hasRows) {
-      steps.add(ConversionPhase.CONVERT, "table " + family.get(0).name(), script);
-    } else {
-      steps.require(ConversionPhase.CONVERT, "table " + family.get(0).name(), script);
-    }
-    for (Relation relation : family) {
-      outline
-          .table(relation.owner())
-          .ifPresent(
-              table ->
-                  steps.add(
-                      ConversionPhase.TIDY,
-                      "the old versions of " + relation.name(),
-                      home.clear(table)));
-    }
+    sql.addAll(forViews("replace_view", others));
+    return String.join(";\n", sql);
+  }
+
+  private static List<String> forViews(String function, List<Relation> relations) {
+    return relations.stream().map(each -> call(function, each.name(), former(each))).toList();
   }
 
   /**
@@ -93,12 +155,14 @@ record TableSteps(
   }
 
   void open(List<Relation> family, ConversionPhase phase) {
-    steps.require(
-        phase,
-        "opening " + family.get(0).name(),
-        family.stream()
-            .map(relation -> "DROP TRIGGER IF EXISTS _tm_closed ON " + relation.name())
-            .collect(Collectors.joining("; ")));
+    ConversionStep step =
+        steps.add(
+            phase,
+            "opening " + family.get(0).name(),
+            family.stream()
+                .map(relation -> "DROP TRIGGER IF EXISTS _tm_closed ON " + relation.name())
+                .collect(Collectors.joining("; ")));
+    family.stream().filter(this::hasRows).forEach(each -> step.needs(Fact.MADE, each.owner()));
   }
 
   private Optional<String> join(Relation child, Relation parent) {
@@ -107,12 +171,16 @@ record TableSteps(
       String attach =
           "ALTER TABLE %s ATTACH PARTITION %s %s"
               .formatted(parent.name(), child.name(), child.bound());
+      if (proofs.boundsHold(child)) {
+        String addCheck = call("check_bound", parent.name(), child.name(), child.bound());
+        return Optional.of(withoutScan(child, addCheck, attach, asOwner));
+      }
+      // Attaching scans a table, but takes a foreign one on trust.
       return Optional.of(
-          withoutScan(
-              child,
-              call("check_bound", parent.name(), child.name(), child.bound()),
-              attach,
-              asOwner));
+          asOwner.apply(
+              home instanceof ForeignTables && hasRows(child)
+                  ? attach + "; " + call("verify_bound", child.name())
+                  : attach));
     } else if (home instanceof ForeignTables) {
       steps.leaveOut(
           "that %s inherits from %s".formatted(child.name(), parent.name()),
@@ -189,33 +257,45 @@ record TableSteps(
     List<String> now = proven.get(true);
     if (!now.isEmpty()) {
       String check = checkNotNull(relation, "_tm_given", now);
-      steps.add(
-          ConversionPhase.CONVERT,
-          subject,
-          withoutScan(relation, check, setNotNull(relation, now), asOwner));
+      steps
+          .add(
+              ConversionPhase.CONVERT,
+              subject,
+              withoutScan(relation, check, setNotNull(relation, now), asOwner))
+          .of(relation.owner());
     }
     List<String> later = proven.get(false);
     if (later.isEmpty()) {
       return;
     }
     if (!storesRows(relation)) {
-      steps.add(ConversionPhase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later)));
+      steps
+          .add(ConversionPhase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later)))
+          .of(relation.owner());
       return;
     }
     String alter = "ALTER TABLE " + relation.name() + " ";
-    steps.add(
-        ConversionPhase.CONVERT,
-        "the check for " + subject,
-        asOwner.apply(checkNotNull(relation, "_tm_not_null", later)));
-    steps.add(
-        ConversionPhase.VALIDATION,
-        "validating " + subject,
-        asOwner.apply(alter + "VALIDATE CONSTRAINT _tm_not_null"));
-    steps.add(ConversionPhase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later)));
-    steps.add(
-        ConversionPhase.VALIDATION,
-        "dropping the check for " + subject,
-        asOwner.apply(alter + "DROP CONSTRAINT _tm_not_null"));
+    steps
+        .add(
+            ConversionPhase.CONVERT,
+            "the check for " + subject,
+            asOwner.apply(checkNotNull(relation, "_tm_not_null", later)))
+        .of(relation.owner());
+    steps
+        .add(
+            ConversionPhase.VALIDATION,
+            "validating " + subject,
+            asOwner.apply(alter + "VALIDATE CONSTRAINT _tm_not_null"))
+        .of(relation.owner());
+    steps
+        .add(ConversionPhase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later)))
+        .of(relation.owner());
+    steps
+        .add(
+            ConversionPhase.VALIDATION,
+            "dropping the check for " + subject,
+            asOwner.apply(alter + "DROP CONSTRAINT _tm_not_null"))
+        .of(relation.owner());
   }
 
   private boolean isInEveryKey(Relation relation, Column column) {

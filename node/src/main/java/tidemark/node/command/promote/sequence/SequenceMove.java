@@ -18,14 +18,12 @@ import tidemark.node.io.sequence.SequenceReading;
  * @param recorded the last reading of the sequence
  * @param unreadBytes how much WAL lies between that reading and the final LSN
  * @param used the furthest value that was found in its columns
- * @param allSeen whether it has columns, and all of them could be examined
  */
 record SequenceMove(
     Sequence sequence,
     Optional<SequenceReading.Value> recorded,
     long unreadBytes,
-    Optional<Long> used,
-    boolean allSeen) {
+    Optional<Long> used) {
   /** A margin for values that lost transactions took, and that clients may have seen. */
   private static final long MARGIN_STEPS = 1000;
 
@@ -44,7 +42,7 @@ record SequenceMove(
 
   /** The value to count as taken. */
   long last() {
-    BigInteger steps = unseenSteps().add(margin()).min(maxMargin());
+    BigInteger steps = loggedSteps().add(margin()).min(maxMargin());
     BigInteger over = steps.subtract(room());
     return (over.signum() > 0
             ? big(ascending() ? sequence.min() : sequence.max())
@@ -55,7 +53,7 @@ record SequenceMove(
 
   /** Whether no value that a row up to the final LSN took can come again, before it cycles. */
   boolean isSafe() {
-    return isProvedByRows() || (recorded.isPresent() && unseenSteps().compareTo(maxMargin()) <= 0);
+    return recorded.isPresent() && loggedSteps().compareTo(maxMargin()) <= 0;
   }
 
   /** The furthest value that is known to be taken, rounded on to one that the sequence can give. */
@@ -83,14 +81,10 @@ record SequenceMove(
         && stepsFrom(big(recorded.get().last())).divide(TEN).compareTo(loggedSteps()) > 0;
   }
 
-  private boolean isProvedByRows() {
-    return allSeen && !sequence.cycle() && !isOutlier();
-  }
-
-  private BigInteger unseenSteps() {
-    return isProvedByRows() ? ZERO : loggedSteps();
-  }
-
+  /**
+   * All that the WAL since the reading could account for. The rows prove nothing: a value may have
+   * gone to any column, or to a row that was deleted.
+   */
   private BigInteger loggedSteps() {
     return recorded.isEmpty() || unreadBytes <= 0
         ? ZERO

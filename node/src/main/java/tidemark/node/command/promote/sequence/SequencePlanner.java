@@ -48,21 +48,22 @@ public final class SequencePlanner {
     }
     for (Sequence sequence : promotedTables.all(Sequence.class)) {
       Optional<SequenceReading.Value> known = exact.of(sequence.owner());
-      steps.add(
-          ConversionPhase.CONVERT,
-          "the value of " + sequence.name(),
-          "SELECT setval(to_regclass(%s), %d, %b)"
-              .formatted(
-                  Sql.literal(sequence.name()),
-                  known.isPresent() ? known.get().last() : estimate(sequence, steps),
-                  known.map(SequenceReading.Value::called).orElse(true)));
+      steps
+          .add(
+              ConversionPhase.CONVERT,
+              "the value of " + sequence.name(),
+              "SELECT setval(to_regclass(%s), %d, %b)"
+                  .formatted(
+                      Sql.literal(sequence.name()),
+                      known.isPresent() ? known.get().last() : estimate(sequence, steps),
+                      known.map(SequenceReading.Value::called).orElse(true)))
+          .of(sequence.owner());
     }
   }
 
   private long estimate(Sequence sequence, ConversionSteps steps) throws SQLException {
     Optional<SequenceReading.Value> reading = recorded.of(sequence.owner());
     List<Long> found = new ArrayList<>();
-    boolean allSeen = !sequence.uses().isEmpty();
     for (Sequence.Use use : sequence.uses()) {
       boolean number = use.type().matches("smallint|integer|bigint|numeric(\\(.*\\))?");
       for (Table table : promotedTables.rowsOf(use.table())) {
@@ -70,8 +71,6 @@ public final class SequencePlanner {
           // With no reading to go by, a scan is better than a collision.
           if (number && (reading.isEmpty() || isQuick(shard, table, use))) {
             furthest(shard, table, use, sequence).ifPresent(found::add);
-          } else {
-            allSeen = false;
           }
         }
       }
@@ -79,9 +78,8 @@ public final class SequencePlanner {
     Comparator<Long> order =
         sequence.increment() > 0 ? Comparator.naturalOrder() : Comparator.reverseOrder();
     long unread = finalLsn.bits() - recorded.lsn().bits();
-    SequenceMove move =
-        new SequenceMove(sequence, reading, unread, found.stream().max(order), allSeen);
-    if (!move.isSafe() && !sequence.cycle()) {
+    SequenceMove move = new SequenceMove(sequence, reading, unread, found.stream().max(order));
+    if (!move.isSafe() && (reading.isEmpty() || !sequence.cycle())) {
       steps.note(
           "Check sequence %s, which is now at %d: %s."
               .formatted(

@@ -149,6 +149,8 @@ public final class ReaderViews {
                 + Sql.literal(
                     IN_PLACE_OR_ANEW.formatted(
                         Sql.literal(create), Sql.literal(String.join(";\n", anew))));
+      } else {
+        create = requireFree(view) + ";\n" + create;
       }
       scripts.put(each.getKey(), create);
     }
@@ -208,16 +210,19 @@ public final class ReaderViews {
       List<Integer> numbers = old.columns().stream().map(Shown::number).toList();
       aside.add(FormerViews.setAside(each.getKey(), old.schema(), old.name(), numbers));
     }
-    // Or else a user's own view of that name would be replaced.
     after.forEach(
         (id, view) -> {
           if (!before.containsKey(id) || !before.get(id).qualified().equals(view.qualified())) {
-            claimingNames.add(
-                "SELECT tidemark_data.require_free(" + Sql.literal(view.qualified()) + ")");
+            claimingNames.add(requireFree(view));
           }
         });
     claimingNames.addAll(inPlace);
     session.execute(String.join(";\n", aside));
+  }
+
+  /** Or else a user's own view of that name would be replaced, and keep its grants. */
+  private static String requireFree(View view) {
+    return "SELECT tidemark_data.require_free(" + Sql.literal(view.qualified()) + ")";
   }
 
   /** Follows {@link #create}: leads users' own views from the views set aside to the new ones. */

@@ -15,3 +15,4 @@ WHERE relkind = 'v' AND nspname NOT IN ('tidemark', 'tidemark_retired_views')
   AND v.oid IN (
     SELECT ev_class FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
     WHERE refobjid IN ('tidemark.guard'::regproc, 'tidemark_data.refusal'::regproc))
+  AND tidemark.is_replicated_view(v.oid)

@@ -69,7 +69,7 @@ class DefinitionChoiceTest {
   private static DefinitionReading reading(long lsn, long until, String table) {
     String body =
         """
-        {"authors": [], "indexes": [], "constraints": [], "sequences": [], "statements": [],
+        {"server": {"locale": ""}, "authors": [], "names": [], "indexes": [], "constraints": [], "sequences": [], "statements": [],
          "relations": [{"owner": 1, "name": "public.%s", "columns": [], "partition_key": "", "parents": [], "bound": ""}]}
         """;
     return new DefinitionReading(new Lsn(lsn), new Lsn(until), 0, body.formatted(table));

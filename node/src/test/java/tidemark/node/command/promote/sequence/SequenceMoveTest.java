@@ -15,16 +15,23 @@ class SequenceMoveTest {
   void itPassesBothTheRowsAndTheReadingByAMarginThatGrowsWithThePace() {
     assertThat(seen(USUAL, 50, 70).last()).isEqualTo(1070);
     assertThat(seen(USUAL, 90, 70).last()).isEqualTo(1090);
-    assertThat(new SequenceMove(USUAL, reading(90, 300), 0, Optional.of(70L), true).last())
+    assertThat(new SequenceMove(USUAL, reading(90, 300), 0, Optional.of(70L)).last())
         .isEqualTo(4090);
   }
 
   @Test
   void withoutRowsToGoByItPassesAllThatTheUnreadWalCouldHold() {
-    SequenceMove move = new SequenceMove(USUAL, reading(100, 0), 99_000, Optional.empty(), false);
+    SequenceMove move = new SequenceMove(USUAL, reading(100, 0), 99_000, Optional.empty());
 
     assertThat(move.last()).isGreaterThan(100 + 1000 * 33);
     assertThat(move.isSafe()).isTrue();
+  }
+
+  @Test
+  void itsOwnRowsDoNotProveThatNothingElseTookValues() {
+    assertThat(new SequenceMove(USUAL, reading(100, 0), 99_000, Optional.of(100L)).last())
+        .isGreaterThan(100 + 1000 * 33);
+    assertThat(new SequenceMove(USUAL, Optional.empty(), 0, Optional.of(100L)).isSafe()).isFalse();
   }
 
   @Test
@@ -45,8 +52,7 @@ class SequenceMoveTest {
   void aMarginThatHadToBeCutShortIsNotCalledSure() {
     Sequence small = sequence(1, 1, 5000, false, "bigint");
 
-    assertThat(new SequenceMove(small, reading(9, 0), 99_000, Optional.empty(), false).isSafe())
-        .isFalse();
+    assertThat(new SequenceMove(small, reading(9, 0), 99_000, Optional.empty()).isSafe()).isFalse();
   }
 
   @Test
@@ -65,7 +71,7 @@ class SequenceMoveTest {
   }
 
   private static SequenceMove seen(Sequence sequence, long recorded, long used) {
-    return new SequenceMove(sequence, reading(recorded, 0), 0, Optional.of(used), true);
+    return new SequenceMove(sequence, reading(recorded, 0), 0, Optional.of(used));
   }
 
   private static Optional<SequenceReading.Value> reading(long last, double pace) {

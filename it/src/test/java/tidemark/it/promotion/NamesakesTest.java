@@ -1,0 +1,200 @@
+package tidemark.it.promotion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.promotion.Promotions.onOneServer;
+import static tidemark.it.promotion.Promotions.promote;
+import static tidemark.it.promotion.Promotions.whatIsLeftOut;
+
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.node.command.promote.PromotionReport;
+
+/** A promotion takes no object of the replica's for the source's, and widens nobody's rights. */
+class NamesakesTest {
+  private static final String MALLORY =
+      "CREATE ROLE mallory; GRANT CREATE ON SCHEMA public TO mallory;";
+
+  @SideBySide
+  @Test
+  void aStrangersNamesakeIsRefusedBeforeTheFenceAndNeverUsedBehindIt() {
+    String schema =
+        """
+        CREATE TABLE accounts (id int PRIMARY KEY); CREATE VIEW open_accounts AS TABLE accounts;
+        CREATE FUNCTION fee(int) RETURNS int RETURN 1;
+        CREATE OPERATOR === (FUNCTION = int4eq, LEFTARG = int, RIGHTARG = int);
+        CREATE VIEW never AS SELECT 1 === 1 AS same; CREATE VIEW above AS TABLE never
+        """;
+    onOneServer(
+        schema,
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute(
+              MALLORY
+                  + """
+                  SET ROLE mallory; CREATE VIEW open_accounts AS SELECT rolname FROM pg_authid;
+                  CREATE FUNCTION fee(int) RETURNS int RETURN 0
+                  """);
+
+          assertThat(finish(replication.cluster().command("promote", "--yes"), 1))
+              .contains("view public.open_accounts on the replica", "function public.fee(integer)");
+          assertThat(finish(replication.cluster().command("promote", "--yes", "--source-lost"), 1))
+              .contains("view public.open_accounts on the replica");
+          assertThat(replica.value("SELECT to_regclass('tidemark.promotion') IS NULL"))
+              .isEqualTo("t");
+          replication.assertSameAfter("INSERT INTO accounts VALUES (1)");
+
+          replica.execute("DROP VIEW open_accounts; DROP FUNCTION fee");
+          promote(replication.cluster());
+          replica.execute(
+              """
+              SET ROLE mallory; CREATE VIEW never AS SELECT false AS same;
+              CREATE OPERATOR === (FUNCTION = int4ne, LEFTARG = int, RIGHTARG = int)
+              """);
+          PromotionReport again = promote(replication.cluster());
+
+          assertThat(whatIsLeftOut(again)).contains("view public.never", "view public.above");
+          assertThat(replica.value("SELECT viewowner FROM pg_views WHERE viewname = 'never'"))
+              .isEqualTo("mallory");
+          assertThat(refusal(replica, "TABLE above")).isEqualTo("42P01");
+        });
+  }
+
+  @SideBySide
+  @Test
+  void theReplicasOwnObjectsKeepTheirOwnersGrantsAndValues() {
+    String schema =
+        MALLORY
+            + """
+            CREATE TABLE accounts (id int PRIMARY KEY, v int); SET ROLE mallory;
+            CREATE VIEW salaries AS SELECT 0 AS amount; GRANT SELECT ON salaries TO PUBLIC;
+            CREATE DOMAIN grade AS int; CREATE SEQUENCE tickets; SELECT setval('tickets', 500); RESET ROLE;
+            CREATE VIEW shown AS TABLE salaries; GRANT SELECT ON shown TO PUBLIC;
+            CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1; CREATE INDEX by_v ON accounts (twice(v))
+            """;
+    onOneServer(
+        schema,
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute(
+              """
+              CREATE TABLE salaries AS SELECT 42 AS amount; CREATE INDEX by_v ON salaries (amount);
+              CREATE DOMAIN grade AS int; CREATE SEQUENCE tickets
+              """);
+
+          PromotionReport report = promote(replication.cluster());
+
+          SoftAssertions.assertSoftly(
+              all -> {
+                all.assertThat(refusal(replica, "SET ROLE mallory; TABLE salaries"))
+                    .isEqualTo("42501");
+                all.assertThat(refusal(replica, "TABLE shown")).isEqualTo("42P01");
+                all.assertThat(refusal(replica, "SET ROLE mallory; DROP DOMAIN grade"))
+                    .isEqualTo("42501");
+                all.assertThat(replica.value("SELECT nextval('tickets')")).isEqualTo("1");
+                all.assertThat(
+                        replica.rows("SELECT tablename FROM pg_indexes WHERE indexname = 'by_v'"))
+                    .containsExactly("salaries");
+                all.assertThat(whatIsLeftOut(report))
+                    .contains(
+                        "view public.salaries", "a grant on public.salaries", "index public.by_v");
+              });
+        });
+  }
+
+  @SideBySide
+  @Test
+  void noGrantComesWithoutItsProtection() {
+    String schema =
+        """
+        CREATE ROLE clerk; CREATE ROLE bank; CREATE SCHEMA tidemark_step AUTHORIZATION clerk;
+        CREATE TABLE accounts (id int PRIMARY KEY, branch text); INSERT INTO accounts VALUES (1, 'other');
+        ALTER TABLE accounts OWNER TO bank, ENABLE ROW LEVEL SECURITY; GRANT SELECT ON accounts TO clerk;
+        CREATE POLICY own ON accounts USING (branch = current_user);
+        CREATE OPERATOR === (FUNCTION = int4eq, LEFTARG = int, RIGHTARG = int);
+        CREATE FUNCTION forbid() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''no''; END';
+        CREATE TABLE journal (id int PRIMARY KEY); GRANT INSERT ON journal TO clerk;
+        CREATE TRIGGER no_zero BEFORE INSERT ON journal FOR EACH ROW WHEN (new.id === 0) EXECUTE FUNCTION forbid()
+        """;
+    onOneServer(
+        schema,
+        replication -> {
+          Database replica = replication.replica();
+          String insert = "SET ROLE clerk; INSERT INTO journal VALUES (0)";
+
+          PromotionReport report = promote(replication.cluster());
+
+          assertThat(seenBy("clerk", replica, "accounts")).isZero();
+          assertThat(refusal(replica, insert)).isEqualTo("42501");
+          assertThat(report.text()).contains("it needs trigger no_zero on public.journal");
+          replica.execute("CREATE OPERATOR === (FUNCTION = int4eq, LEFTARG = int, RIGHTARG = int)");
+          promote(replication.cluster());
+          assertThat(refusal(replica, insert)).isEqualTo("P0001");
+        });
+  }
+
+  @SideBySide
+  @Test
+  void aFormerViewObeysTheTablesRowSecurityAndGrants() {
+    String schema =
+        """
+        CREATE ROLE clerk; CREATE TABLE accounts (id int PRIMARY KEY, branch text);
+        INSERT INTO accounts VALUES (1, 'other'), (2, 'clerk');
+        ALTER TABLE accounts ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON accounts USING (branch = current_user)
+        """;
+    onOneServer(
+        schema,
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute(
+              """
+              GRANT ALL ON accounts TO clerk; GRANT CREATE ON SCHEMA public TO clerk;
+              SET ROLE clerk; CREATE VIEW mine AS TABLE accounts
+              """);
+
+          promote(replication.cluster());
+
+          assertThat(seenBy("clerk", replica, "mine")).isOne();
+          assertThat(refusal(replica, "SET ROLE clerk; UPDATE mine SET branch = 'clerk'"))
+              .isEqualTo("42501");
+        });
+  }
+
+  @SideBySide
+  @Test
+  void aResyncOfAllTakesOverNoViewOfAUsers() {
+    onOneServer(
+        "CREATE TABLE accounts (id int PRIMARY KEY)",
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute(
+              MALLORY
+                  + """
+                  SET ROLE mallory; CREATE VIEW salaries AS SELECT 0 AS id;
+                  CREATE VIEW bonuses AS SELECT 0 AS id WHERE tidemark.guard(); GRANT SELECT ON salaries, bonuses TO PUBLIC
+                  """);
+          replication
+              .source()
+              .execute(
+                  "CREATE TABLE salaries AS SELECT 42 AS id; CREATE TABLE bonuses AS TABLE salaries");
+          replication.catchUp();
+
+          finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+          replication.catchUp();
+
+          assertThat(replica.rows("TABLE salaries UNION ALL TABLE bonuses"))
+              .containsExactly("0", "0");
+        });
+  }
+
+  private static int seenBy(String role, Database database, String relation) {
+    database.execute(
+        "SET ROLE %s; SELECT set_config('test.seen', count(*)::text, false) FROM %s; RESET ROLE;"
+                .formatted(role, relation)
+            + " CREATE TABLE seen AS SELECT current_setting('test.seen')");
+    return Integer.parseInt(database.value("TABLE seen"));
+  }
+}

@@ -1,0 +1,88 @@
+package tidemark.node.command.promote;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.command.promote.convert.ConversionCheck;
+import tidemark.node.command.promote.convert.DefinitionChoice;
+import tidemark.node.command.promote.convert.PromotedTables;
+import tidemark.node.io.definitions.DefinitionReader;
+import tidemark.node.io.definitions.DefinitionReading;
+import tidemark.node.io.definitions.StoredDefinitions;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.sequence.SequenceReader;
+
+/** Refuses a promotion whose conversion would go wrong, while nothing has been changed. */
+record PreFenceChecks(ReachableServers.Best best) {
+  /** For a planned promotion, while the source still takes writes. It can afford to be strict. */
+  void beforeStopping(DatabaseUri uri) throws SQLException {
+    Set<Problem> problems = new LinkedHashSet<>();
+    PromotedTables tables;
+    try (Scope scope = new Scope()) {
+      Session source = Database.source(uri).open(scope, "promote");
+      Optional<DefinitionReading> reading = new DefinitionReader(source).tryRead();
+      tables = reading.isPresent() ? tablesOf(reading.get().body()) : storedTables();
+      problems.addAll(new SequenceReader(source).unreadable());
+    }
+    problems.addAll(takenNames(tables));
+    for (SiteServer shard : best.shards()) {
+      Session session = shard.session();
+      Duration usual = Duration.ofMillis(session.connection().getNetworkTimeout());
+      session.withNetworkTimeout(Duration.ZERO); // It may scan tables.
+      problems.addAll(new ConversionCheck(session, tables).misfitPartitions());
+      session.withNetworkTimeout(usual);
+    }
+    refuseFor(problems);
+  }
+
+  /** For every promotion. After a disaster, what can be left out is no reason to refuse. */
+  void beforeFencing(PromotionInputs inputs) throws SQLException {
+    refuseFor(takenNames(inputs.planned() ? tablesOf(inputs.definitions()) : storedTables()));
+  }
+
+  private Set<Problem> takenNames(PromotedTables tables) throws SQLException {
+    List<SiteServer> servers = new ArrayList<>(best.shards());
+    best.head().ifPresent(servers::add);
+    Set<Problem> problems = new LinkedHashSet<>();
+    for (SiteServer server : servers) {
+      problems.addAll(new ConversionCheck(server.session(), tables).takenNames());
+    }
+    return problems;
+  }
+
+  private PromotedTables tablesOf(String definitions) throws SQLException {
+    return DefinitionChoice.exact(catalog(), definitions).outline();
+  }
+
+  private PromotedTables storedTables() throws SQLException {
+    Lsn lsn = best.resolved().lsn();
+    List<DefinitionReading> readings = new StoredDefinitions(firstCopy()).around(lsn);
+    return DefinitionChoice.among(readings, lsn, catalog(), lsn).outline();
+  }
+
+  private Catalog catalog() throws SQLException {
+    return new CatalogVersions(firstCopy()).readableAt(best.resolved().lsn());
+  }
+
+  private Session firstCopy() {
+    return best.shards().get(0).session();
+  }
+
+  private static void refuseFor(Set<Problem> problems) {
+    if (!problems.isEmpty()) {
+      throw new ProblemException(List.copyOf(problems));
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package tidemark.node.command.promote.convert;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import tidemark.core.Problem;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.Definitions.Column;
+import tidemark.node.command.promote.convert.Definitions.Name;
+import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/** Finds what would go wrong in one server's conversion, while the promotion can still refuse. */
+public record ConversionCheck(Session session, PromotedTables promotedTables) {
+  /** The objects of the replica's users that the source's definitions would take for their own. */
+  public List<Problem> takenNames() throws SQLException {
+    SourceNames names = new SourceNames(promotedTables);
+    List<SourceNames.Claim> claims =
+        promotedTables.all(Name.class).stream()
+            .map(name -> names.claim(SqlText.parts(name.name()), name.owner(), false))
+            .distinct()
+            .toList();
+    return SourceNames.holders(session, claims).stream()
+        .filter(SourceNames.Holder::stranger)
+        .map(
+            holder ->
+                new Problem(
+                    "%s on the replica has the name of one of the source's objects"
+                        .formatted(holder.description()),
+                    "The owner is %s, who does not own it on the source. The source's definitions would use it."
+                        .formatted(holder.role()),
+                    "Rename or drop it on the replica, and promote again."))
+        .toList();
+  }
+
+  /** The partitioned tables that this copy could not have, for their key or for a row. */
+  public List<Problem> misfitPartitions() throws SQLException {
+    RowProofs proofs = RowProofs.on(session, promotedTables);
+    List<Problem> problems = new ArrayList<>();
+    for (List<Relation> family : promotedTables.families()) {
+      // An expression may call a user's function, which only that role may run.
+      if (family.stream().allMatch(proofs::boundsHold)
+          || family.stream().anyMatch(Relation::isPartitionedByExpression)) {
+        continue;
+      }
+      session.execute("BEGIN");
+      try {
+        rehearse(family);
+      } catch (SQLException e) {
+        if (Database.isUnavailable(e)) {
+          throw e;
+        }
+        problems.add(
+            new Problem(
+                "table %s cannot be partitioned on the replica as it is on the source"
+                    .formatted(family.get(0).name()),
+                Database.firstLine(e).replace("ERROR: ", "") + ".",
+                "Give the replica the source's locale and operator classes; an enum hashes alike on no two servers."
+                    + " Or partition the table in another way, or detach its partitions. Then promote again."));
+      } finally {
+        session.execute("ROLLBACK");
+      }
+    }
+    return problems;
+  }
+
+  /** Partitions empty temporary tables in the same way, and tests the real rows by their bounds. */
+  private void rehearse(List<Relation> family) throws SQLException {
+    String columns =
+        family.get(0).columns().stream().map(Column::plain).collect(Collectors.joining(", "));
+    for (Relation relation : family) {
+      String shape =
+          promotedTables.parents(relation).stream()
+              .map(parent -> "PARTITION OF %s %s".formatted(standIn(parent), relation.bound()))
+              .findAny()
+              .orElse("(" + columns + ")");
+      session.execute(
+          "CREATE TEMP TABLE %s %s%s"
+              .formatted(
+                  standIn(relation),
+                  shape,
+                  relation.isPartitioned() ? " PARTITION BY " + relation.partitionKey() : ""));
+    }
+    for (Relation relation : family) {
+      if (promotedTables.table(relation.owner()).isPresent() && hasStray(relation)) {
+        throw new SQLException(
+            "A row of %s lies outside that partition's bound here".formatted(relation.name()),
+            "23514");
+      }
+    }
+  }
+
+  private boolean hasStray(Relation partition) throws SQLException {
+    String bound =
+        session.text(
+            "SELECT coalesce(pg_get_partition_constraintdef(%s::regclass), 'true')"
+                .formatted(Sql.literal(standIn(partition))));
+    String rows = new TableLayout(promotedTables.table(partition.owner()).orElseThrow()).current();
+    return session.queryBoolean(
+        "SELECT EXISTS (SELECT FROM %s WHERE NOT (%s))".formatted(rows, bound));
+  }
+
+  private static String standIn(Relation relation) {
+    return "pg_temp.stand_in_" + Integer.toUnsignedString(relation.owner());
+  }
+}

@@ -1,0 +1,169 @@
+package tidemark.node.command.promote.convert;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import tidemark.node.Json;
+import tidemark.node.command.promote.convert.Definitions.Name;
+
+/**
+ * One step, while it is being planned.
+ *
+ * <p>A step <em>provides</em> and <em>needs</em> facts, such as that an object was made by this
+ * promotion. It is run only when all steps that provide what it needs are done. So no step takes a
+ * namesake for its object, and no grant is made without its protection.
+ */
+public final class ConversionStep {
+  /** What can be true of one of the source's objects. */
+  enum Fact {
+    MADE,
+    /** It has the source's owner. */
+    OWNED,
+    /** It has its row security, triggers, rules and revocations. */
+    PROTECTED;
+
+    String of(Object object) {
+      return name() + " " + object;
+    }
+  }
+
+  /** What a failure of the step means. */
+  public enum OnFailure {
+    /** The step is reported as left out. */
+    GO_ON,
+    /** The same, but the step counts as done if its object exists. */
+    ACCEPT_DUPLICATE,
+    STOP
+  }
+
+  /**
+   * A row of {@code tidemark.promotion_step}.
+   *
+   * @param guard SQL that fails if the step would meet an object that is not the source's
+   * @param clear if not empty, the step cannot run in a transaction, and this SQL cleans up after a
+   *     partial run
+   */
+  record Row(
+      int number,
+      ConversionPhase phase,
+      String subject,
+      String guard,
+      String sql,
+      String clear,
+      OnFailure onFailure,
+      Set<String> provides,
+      Set<String> needs,
+      String failure) {}
+
+  private final int number;
+  private final ConversionPhase phase;
+  private final String subject;
+  private final String sql;
+  private final Set<Integer> created = new LinkedHashSet<>();
+  private final Set<String> provides = new LinkedHashSet<>();
+  private final Set<String> needs = new LinkedHashSet<>();
+  private final List<String> definitions = new ArrayList<>();
+  private int object;
+  private boolean namesMayBeMissing;
+  private String guard = "";
+  private String clear = "";
+  private OnFailure onFailure = OnFailure.GO_ON;
+  private String failure;
+
+  ConversionStep(int number, ConversionPhase phase, String subject, String sql) {
+    this.number = number;
+    this.phase = phase;
+    this.subject = subject;
+    this.sql = sql;
+  }
+
+  /** The step alters this object, and so needs it. */
+  public ConversionStep of(int id) {
+    object = id;
+    return needs(Fact.MADE, id);
+  }
+
+  ConversionStep creates(int id) {
+    created.add(id);
+    return provides(Fact.MADE, id);
+  }
+
+  /** The step has this text of the source's, and so needs what that names. */
+  ConversionStep uses(String definition) {
+    definitions.add(definition);
+    return this;
+  }
+
+  /** Like {@link #uses}, for a step that may do without what the text names. */
+  ConversionStep mayUse(String definition) {
+    namesMayBeMissing = true;
+    return uses(definition);
+  }
+
+  ConversionStep provides(Fact fact, Object id) {
+    provides.add(fact.of(id));
+    return this;
+  }
+
+  ConversionStep needs(Fact fact, Object id) {
+    needs.add(fact.of(id));
+    return this;
+  }
+
+  ConversionStep onFailure(OnFailure meaning) {
+    onFailure = meaning;
+    return this;
+  }
+
+  ConversionStep outsideTransaction(String mayClear, String cleanUp) {
+    guard = mayClear + ";";
+    clear = cleanUp;
+    return this;
+  }
+
+  void leaveOut(String reason) {
+    failure = reason;
+  }
+
+  Set<Integer> created() {
+    return created;
+  }
+
+  /** {@code planned} are the objects that some step creates. */
+  Row row(SourceNames names, Set<Integer> planned) {
+    Set<String> needed = new LinkedHashSet<>(needs);
+    List<SourceNames.Claim> claims = new ArrayList<>();
+    Set<List<String>> seen = new LinkedHashSet<>();
+    for (int id : created) {
+      names.of(id).stream().filter(seen::add).forEach(n -> claims.add(names.claim(n, id, false)));
+    }
+    for (List<String> name : names.in(String.join(" ", definitions))) {
+      List<Name> relations =
+          names.objectsNamed(name).stream()
+              .filter(each -> each.kind() == Name.Kind.RELATION && planned.contains(each.owner()))
+              .toList();
+      if (!seen.add(name)) {
+        continue;
+      } else if (!namesMayBeMissing) {
+        relations.forEach(relation -> needed.add(Fact.MADE.of(relation.owner())));
+      }
+      if (relations.isEmpty() || names.objectsNamed(name).size() > 1 || namesMayBeMissing) {
+        claims.add(names.claim(name, object, !namesMayBeMissing));
+      }
+    }
+    needed.removeAll(provides);
+    String checkNames = claims.isEmpty() ? "" : TableSteps.call("check_names", Json.write(claims));
+    return new Row(
+        number,
+        phase,
+        subject,
+        guard + checkNames,
+        sql,
+        clear,
+        onFailure,
+        provides,
+        needed,
+        failure);
+  }
+}

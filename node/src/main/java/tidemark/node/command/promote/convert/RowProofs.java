@@ -1,0 +1,33 @@
+package tidemark.node.command.promote.convert;
+
+import java.sql.SQLException;
+import tidemark.node.base.postgres.DatabaseLocale;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.command.promote.convert.Definitions.Portability;
+import tidemark.node.command.promote.convert.Definitions.Relation;
+
+/**
+ * The source has checked every row against its bounds and checks. This says when that is a proof on
+ * another server too, which may compare texts or hash values in another way.
+ */
+record RowProofs(PromotedTables promotedTables, boolean sameLocale) {
+  static RowProofs on(Session session, PromotedTables promotedTables) throws SQLException {
+    String locale = session.text(DatabaseLocale.QUERY);
+    return new RowProofs(
+        promotedTables,
+        promotedTables.all(Definitions.Server.class).stream()
+            .anyMatch(source -> source.locale().equals(locale)));
+  }
+
+  boolean carryOver(Portability portability) {
+    return portability == Portability.ANY_SERVER
+        || (portability == Portability.SAME_LOCALE && sameLocale);
+  }
+
+  /** Whether a partition's rows are sure to lie within its bound and those of its ancestors. */
+  boolean boundsHold(Relation partition) {
+    return promotedTables
+        .partitionedAbove(partition.owner())
+        .allMatch(parent -> carryOver(parent.keyPortability()));
+  }
+}

@@ -1,0 +1,91 @@
+package tidemark.node.command.promote.convert;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.node.Json;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.Definitions.Name;
+
+/**
+ * The names of the source's objects, and who may hold them on the replica.
+ *
+ * <p>Definitions go by name, and the replica's users can create objects too. So a name counts only
+ * if its holder has Tidemark's rights, or belongs to the role that has it on the source. Any other
+ * owner is a <em>stranger</em>.
+ */
+public final class SourceNames {
+  /**
+   * A name to look up, as {@code name-holders.sql} takes it.
+   *
+   * @param kinds all if empty
+   * @param roles who may hold it beside Tidemark
+   * @param required whether it has to exist
+   */
+  record Claim(
+      String schema, String name, List<Name.Kind> kinds, List<String> roles, boolean required) {}
+
+  /** An object of the replica that has a claimed name. */
+  record Holder(String description, String role, boolean stranger) {}
+
+  private final Map<List<String>, List<Name>> byName;
+  private final Map<Integer, List<Name>> byObject;
+
+  public SourceNames(PromotedTables promotedTables) {
+    List<Name> names = promotedTables.names();
+    byName = names.stream().collect(Collectors.groupingBy(name -> SqlText.parts(name.name())));
+    byObject = names.stream().collect(Collectors.groupingBy(Name::owner));
+  }
+
+  /** The function by which a step checks its claims. */
+  public static String checkFunction() {
+    return Sql.template(SourceNames.class, "check-names.sql", Map.of("holders", holders("claims")));
+  }
+
+  private static String holders(String claims) {
+    return Sql.template(SourceNames.class, "name-holders.sql", Map.of("claims", claims));
+  }
+
+  static List<Holder> holders(Session session, List<Claim> claims) throws SQLException {
+    return session.list(
+        "SELECT description, role, stranger FROM (%s) holders WHERE description IS NOT NULL"
+            .formatted(holders("?::json")),
+        row -> new Holder(row.getString(1), row.getString(2), row.getBoolean(3)),
+        Json.write(claims));
+  }
+
+  List<List<String>> of(int object) {
+    return byObject.getOrDefault(object, List.of()).stream()
+        .map(name -> SqlText.parts(name.name()))
+        .toList();
+  }
+
+  /** The names in the source's schemas that a definition mentions. */
+  List<List<String>> in(String sql) {
+    return SqlText.qualifiedNames(sql).stream()
+        .filter(name -> byName.containsKey(name.subList(0, 1)))
+        .toList();
+  }
+
+  /** There are several for overloaded functions, and none for what belongs to an extension. */
+  List<Name> objectsNamed(List<String> name) {
+    return byName.getOrDefault(name, List.of());
+  }
+
+  /** An object, the {@code user}, may also use whatever its own owner has. */
+  Claim claim(List<String> name, int user, boolean required) {
+    List<Name> objects = objectsNamed(name);
+    return new Claim(
+        name.get(0),
+        name.get(name.size() - 1),
+        objects.stream().map(Name::kind).distinct().toList(),
+        Stream.concat(objects.stream(), byObject.getOrDefault(user, List.of()).stream())
+            .map(Name::role)
+            .distinct()
+            .toList(),
+        required && !objects.isEmpty());
+  }
+}

@@ -1,0 +1,17 @@
+-- What holds each of the claimed names on this server (see SourceNames). A name that is free has one row of nulls.
+SELECT claim.schema, claim.name, required, pg_describe_object(catalog, id, 0) AS description,
+  owner::regrole::text AS role,
+  NOT (
+    pg_get_userbyid(owner) = ANY (roles || ARRAY['pg_database_owner', 'tidemark_views']) OR pg_has_role(owner, current_user, 'USAGE')
+      OR pg_has_role(owner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')) AS stranger
+FROM json_to_recordset({claims}) claim(schema name, name name, kinds text[], roles text[], required bool)
+LEFT JOIN pg_namespace n ON nspname = claim.schema
+LEFT JOIN LATERAL (
+  SELECT 'SCHEMA', n.tableoid, n.oid, nspowner WHERE kinds = ARRAY['SCHEMA']
+  UNION ALL SELECT 'RELATION', tableoid, oid, relowner FROM pg_class WHERE (relname, relnamespace) = (claim.name, n.oid)
+  UNION ALL SELECT 'TYPE', tableoid, oid, typowner FROM pg_type WHERE (typname, typnamespace) = (claim.name, n.oid)
+  UNION ALL SELECT 'ROUTINE', tableoid, oid, proowner FROM pg_proc WHERE (proname, pronamespace) = (claim.name, n.oid)
+  UNION ALL SELECT '', tableoid, oid, oprowner FROM pg_operator WHERE (oprname, oprnamespace) = (claim.name, n.oid)
+  UNION ALL SELECT '', tableoid, oid, collowner FROM pg_collation WHERE (collname, collnamespace) = (claim.name, n.oid)
+  UNION ALL SELECT '', tableoid, oid, opcowner FROM pg_opclass WHERE (opcname, opcnamespace) = (claim.name, n.oid))
+  held(kind, catalog, id, owner) ON kind = ANY (kinds) OR cardinality(kinds) = 0
