@@ -64,7 +64,10 @@ class ForgedMessageTest {
 
       // Without its secret, the trigger cannot report that the table has another name.
       source.execute(
-          "REFRESH MATERIALIZED VIEW %s.signing_secret WITH NO DATA".formatted(objectsSchema),
+          """
+          ALTER EVENT TRIGGER %1$s_end DISABLE; REFRESH MATERIALIZED VIEW %1$s.signing_secret WITH NO DATA;
+          ALTER EVENT TRIGGER %1$s_end ENABLE ALWAYS"""
+              .formatted(objectsSchema),
           "ALTER TABLE own RENAME TO renamed; UPDATE renamed SET k = 3");
       replication.assertStoppedBecause("signing_secret is gone", "tidemark resync --all");
       assertThat(replication.replica().rows("TABLE own")).containsExactly("2");

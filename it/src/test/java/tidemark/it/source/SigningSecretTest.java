@@ -61,7 +61,10 @@ class SigningSecretTest {
       server.restart();
       assertThat(source.value(READ)).isEqualTo(secret);
 
-      source.execute("REFRESH MATERIALIZED VIEW " + VIEW + " WITH NO DATA");
+      source.execute(
+          "ALTER EVENT TRIGGER " + OBJECTS_SCHEMA + "_end DISABLE",
+          "REFRESH MATERIALIZED VIEW " + VIEW + " WITH NO DATA",
+          "ALTER EVENT TRIGGER " + OBJECTS_SCHEMA + "_end ENABLE ALWAYS");
       assertThat(refusal(source, "ALTER TABLE t ADD v int")).isEmpty();
     }
   }

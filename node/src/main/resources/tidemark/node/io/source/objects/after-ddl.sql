@@ -1,7 +1,7 @@
 -- The event trigger on sql_drop and ddl_command_end. It writes a SchemaChange.Ddl into the WAL, inside the user's
 -- transaction, with the state of all that the command may have changed. What that means for the replica is decided by
--- CatalogUpdater. It never makes the command fail: a relation that cannot be described is reported as invisible, and so
--- is closed.
+-- CatalogUpdater. A relation that cannot be described is reported as invisible, and so is closed. The command fails
+-- only if it could not be reported at all, or has emptied the signing secret.
 #variable_conflict use_column
 DECLARE
   _named oid[];          -- The relations that the command names. NULL if it may have reached others too.
@@ -26,6 +26,15 @@ BEGIN
   IF current_setting('{name}.own_ddl', true) <> '' THEN
     IF {name}.is_own_ddl() THEN
       RETURN;
+    END IF;
+  END IF;
+  IF tg_tag = 'REFRESH MATERIALIZED VIEW' THEN
+    IF to_regclass('{name}.signing_secret') IN ({exclusive_locks}) THEN
+      IF {name}.secret() IS NULL AND {is_installed} THEN
+        RAISE 'materialized view {name}.signing_secret must not be emptied' USING ERRCODE = '55000',
+          DETAIL = 'Tidemark signs its reports of schema changes with it, and would have to copy all tables again.',
+          HINT = 'Leave out the materialized views of schemas whose names begin with tidemark_.';
+      END IF;
     END IF;
   END IF;
 
@@ -100,7 +109,9 @@ BEGIN
             WHERE d.classid IN ('pg_type'::regclass, 'pg_collation'::regclass) AND deptype = 'e');
       END IF;
     END IF;
-  EXCEPTION WHEN OTHERS THEN
+  EXCEPTION WHEN transaction_rollback OR lock_not_available OR insufficient_resources OR program_limit_exceeded THEN
+    RAISE; -- A user can bring these about, and the locks would not show what was dropped or renamed.
+  WHEN OTHERS THEN
     _named := NULL;
   END;
   IF _named = '{}' AND num_nonnulls(_types, _schemas, _dropped, _dropped_types, _dropped_schemas) = 0
@@ -114,16 +125,12 @@ BEGIN
       WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag <> 'REFRESH MATERIALIZED VIEW' LIMIT 1;
     END IF;
     IF FOUND THEN
-      PERFORM pg_logical_emit_message(true, '{name}', 'ddl') FROM pg_get_replication_slots()
-      WHERE slot_name = '{name}' AND datoid = (SELECT oid FROM pg_database WHERE datname = current_database());
+      PERFORM pg_logical_emit_message(true, '{name}', 'ddl') WHERE {is_installed};
     END IF;
     RETURN;
   END IF;
 
-  -- A database that was restored from a dump has these triggers, but no slot. There they only keep the tables
-  -- updatable.
-  _installed := EXISTS (SELECT FROM pg_get_replication_slots() WHERE slot_name = '{name}'
-                        AND datoid = (SELECT oid FROM pg_database WHERE datname = current_database()));
+  _installed := {is_installed}; -- If not, the triggers only keep the tables updatable.
   IF _installed THEN
     -- For UnreadDdl. It also gives the savepoint a transaction id.
     PERFORM pg_logical_emit_message(true, '{name}', 'ddl');

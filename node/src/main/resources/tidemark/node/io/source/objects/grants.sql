@@ -39,9 +39,9 @@ BEGIN
     RAISE 'that is not a name of Tidemark''s' USING ERRCODE = '42501';
   END IF;
   EXECUTE replace({installation}, '@objects_schema@', objects_schema);
-  -- The installation may have put the application's schema on the search path, so these names are qualified.
-  EXECUTE pg_catalog.format('COMMENT ON SCHEMA %I IS %L', objects_schema, purpose);
-  EXECUTE pg_catalog.format('GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA %I TO %I', objects_schema, {role_name});
+  EXECUTE format('COMMENT ON SCHEMA %I IS %L', objects_schema, purpose);
+  EXECUTE format('GRANT USAGE ON SCHEMA %I TO %I', objects_schema, {role_name});
+  EXECUTE format('GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA %I TO %I', objects_schema, {role_name});
 END $delegated$;
 
 -- For "tidemark destroy", which leaves nothing behind.

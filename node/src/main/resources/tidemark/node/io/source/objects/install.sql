@@ -2,7 +2,6 @@
 
 CREATE SCHEMA {name};
 COMMENT ON SCHEMA {name} IS {purpose};
-GRANT USAGE ON SCHEMA {name} TO PUBLIC;
 
 {secret}
 

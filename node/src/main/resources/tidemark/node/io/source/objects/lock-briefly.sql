@@ -1,9 +1,10 @@
 -- Locks the table $1 in the mode $2 for Tidemark's own transaction, or raises 55P03. Users' statements queue behind a
--- wait for a lock, so waiting is the last resort and is short. The caller holds no other lock meanwhile, or a user's
+-- wait for a lock, so waiting is the last resort and is short. The caller holds no other table meanwhile, or a user's
 -- transaction could deadlock with it.
 DECLARE
   lock text := format('LOCK ONLY %s IN %s MODE', $1::regclass, $2);
 BEGIN
+  PERFORM {name}.hold_secret();
   FOR attempt IN 1..10 LOOP
     BEGIN
       EXECUTE lock || ' NOWAIT';

@@ -1,15 +1,18 @@
--- Makes everything in the schema private, whatever ALTER DEFAULT PRIVILEGES grants on new objects.
--- The search path may be the application's, so names are qualified and operators match exactly.
+-- Makes the schema and everything in it private, whatever ALTER DEFAULT PRIVILEGES grants on new objects.
 DO $revoke$
 DECLARE
   role text;
+  own_type regtype;
 BEGIN
   FOR role IN
-    SELECT DISTINCT grantee::regrole::text FROM pg_catalog.pg_default_acl, pg_catalog.aclexplode(defaclacl)
-    WHERE grantee <> 0::oid AND grantee <> defaclrole AND pg_catalog.pg_get_userbyid(defaclrole) = current_user
+    SELECT DISTINCT grantee::regrole::text FROM pg_default_acl, aclexplode(defaclacl)
+    WHERE grantee <> 0 AND grantee <> defaclrole AND pg_get_userbyid(defaclrole) = current_user
     UNION ALL SELECT 'PUBLIC'
   LOOP
-    EXECUTE pg_catalog.format('REVOKE ALL ON ALL FUNCTIONS IN SCHEMA {name} FROM %1$s;
-      REVOKE ALL ON ALL TABLES IN SCHEMA {name} FROM %1$s; REVOKE CREATE ON SCHEMA {name} FROM %1$s', role);
+    EXECUTE format('REVOKE ALL ON ALL FUNCTIONS IN SCHEMA {name} FROM %1$s;
+      REVOKE ALL ON ALL TABLES IN SCHEMA {name} FROM %1$s; REVOKE ALL ON SCHEMA {name} FROM %1$s', role);
+    FOR own_type IN SELECT reltype FROM pg_class WHERE relnamespace = '{name}'::regnamespace AND reltype <> 0 LOOP
+      EXECUTE format('REVOKE ALL ON TYPE %s FROM %s', own_type, role);
+    END LOOP;
   END LOOP;
 END $revoke$;

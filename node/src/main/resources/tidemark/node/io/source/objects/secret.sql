@@ -42,8 +42,9 @@ CREATE STATISTICS {name}.signing_secret_guard ON (place OPERATOR(pg_catalog.+) {
   FROM {name}.signing_secret;
 
 -- Returns NULL, and does not fail the caller's statement, if the view is empty or gone, as it is in a restored dump.
+-- It waits for an open REFRESH, whatever its caller's lock timeout: a command must not go on unreported.
 CREATE FUNCTION {name}.secret() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp AS $secret$
+  SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS $secret$
 DECLARE
   sizes bytea;
 BEGIN
@@ -54,4 +55,16 @@ BEGIN
   EXCEPTION WHEN SQLSTATE 'TM001' OR object_not_in_prerequisite_state OR undefined_table THEN
     RETURN left(encode(sha256(sizes), 'hex'), 32);
   END;
+END $secret$;
+
+-- Tidemark's own transaction calls this before it locks a user's table, so that it never waits for the secret while
+-- the user waits for it. It keeps the view locked until the transaction ends, or raises 55P03.
+CREATE FUNCTION {name}.hold_secret() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET lock_timeout = '200ms' AS $secret$
+BEGIN
+  PERFORM FROM {name}.signing_secret LIMIT 1;
+EXCEPTION WHEN lock_not_available THEN
+  RAISE; -- The next handler takes all of class 55.
+WHEN object_not_in_prerequisite_state OR undefined_table THEN
+  NULL;
 END $secret$;

@@ -10,6 +10,9 @@ DECLARE
   -- An old snapshot may not show which publication has it.
   guessing boolean := listed = '{}' AND current_setting('transaction_isolation') <> 'read committed';
 BEGIN
+  IF $2 THEN
+    PERFORM {name}.hold_secret();
+  END IF;
   FOREACH publication IN ARRAY CASE WHEN guessing THEN {publication_names} ELSE listed END LOOP
     statement := format('ALTER PUBLICATION %I DROP TABLE ONLY %s', publication, $1::regclass);
     BEGIN
