@@ -63,7 +63,9 @@ public final class SourceCatalog {
     values.put("is_selected", objectsSchema + ".is_selected(c.oid)");
     values.put("transaction", "pg_current_xact_id()::text::int8");
     values.put("publications", Integer.toString(SourceObjects.publications(objectsSchema).size()));
-    values.put("publication_names", array(SourceObjects.publications(objectsSchema)));
+    values.put(
+        "publication_names",
+        "'{" + String.join(",", SourceObjects.publications(objectsSchema)) + "}'::name[]");
     values.put("request_lock", Integer.toString(REQUEST_LOCK));
   }
 

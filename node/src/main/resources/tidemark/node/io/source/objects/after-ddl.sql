@@ -159,7 +159,9 @@ BEGIN
               AND NOT schema ^@ 'pg_');
       END IF;
     ELSIF current_setting('{name}.reported', true) <> '' THEN
-      PERFORM set_config('{name}.reported', (current_setting('{name}.reported')::jsonb - _named::text[])::text, true);
+      PERFORM set_config('{name}.reported', coalesce(string_agg(entry, ','), ''), true)
+      FROM string_to_table(current_setting('{name}.reported'), ',') entry
+      WHERE split_part(entry, '=', 1) <> ALL (_named::text[]);
     END IF;
     IF tg_tag = 'ALTER SCHEMA' OR _named IS NULL AND tg_tag ^@ 'ALTER' THEN
       IF NOT {name}.selects_everything() THEN

@@ -27,7 +27,7 @@ BEGIN
   removal := concat(
     format('DROP SCHEMA IF EXISTS %I CASCADE;', objects_schema),
     (SELECT string_agg(format('DROP PUBLICATION %I;', pubname), ' ') FROM pg_publication
-     WHERE pubname ~ ('^' || objects_schema || '(_[0-9]+)?$')));
+     WHERE pubname ~ ('^' || objects_schema || '(_[0-9]+)?$') AND pg_has_role(pubowner, 'USAGE')));
   {silence_triggers}
   EXECUTE removal;
 END $delegated$;

@@ -58,19 +58,20 @@ CREATE FUNCTION {name}.select_tables(text[], text[]) RETURNS boolean LANGUAGE pl
 
 -- Publishing ----------------------------------------------------------------------------------------------------------
 
--- While Tidemark's own DDL runs, a setting has this value, and Tidemark's triggers return at once. No user can compute
--- it.
-CREATE FUNCTION {name}.own_ddl_marker() RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+-- Anyone can write a setting. So what the triggers keep in one is sealed: no user can compute this function of the text
+-- $1, and it holds for the present transaction alone.
+CREATE FUNCTION {name}.seal(text) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
-  RETURN encode(sha256(convert_to(concat(pg_current_xact_id(), ' own DDL ', {name}.secret()), 'UTF8')), 'hex');
+  RETURN encode(sha256(convert_to(concat_ws(' ', pg_current_xact_id(), $1, {name}.secret()), 'UTF8')), 'hex');
 END $body$;
 
+-- While Tidemark's own DDL runs, its triggers return at once.
 CREATE FUNCTION {name}.is_own_ddl() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
   IF pg_current_xact_id_if_assigned() IS NULL THEN
     RETURN false;
   END IF;
-  RETURN coalesce(current_setting('{name}.own_ddl', true) = {name}.own_ddl_marker(), false);
+  RETURN coalesce(current_setting('{name}.own_ddl', true) = {name}.seal('own DDL'), false);
 END $body$;
 
 CREATE FUNCTION {name}.run_own_ddl(text, boolean) RETURNS void

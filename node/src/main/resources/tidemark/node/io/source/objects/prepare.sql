@@ -58,8 +58,8 @@ BEGIN
 
   IF $3 THEN
     PERFORM {name}.lock_briefly($1, 'SHARE UPDATE EXCLUSIVE');
-    IF EXISTS (
-      SELECT FROM pg_locks WHERE locktype = 'advisory' AND (classid, objid, objsubid) = ({request_lock}, $1, 2)) THEN
+    PERFORM pg_stat_clear_snapshot();
+    IF $1 IN ({requested}) THEN
       RAISE 'the table''s replica identity index is being dropped' USING ERRCODE = '55P03';
     ELSIF (
       SELECT identity.identified AND identity.publishable FROM pg_class c, LATERAL ({identity}) identity

@@ -6,8 +6,9 @@ DECLARE
   new_entry int8;
 BEGIN
   FOR id, entry, proof IN
-  SELECT matched[1], matched[2], matched[3]
-  FROM regexp_matches(current_setting('{name}.suspended'), '(\d+) (\d+) (\w*),', 'g') matched
+  SELECT matched[1], matched[2], matched[4]
+  FROM regexp_matches(current_setting('{name}.suspended'), '([0-9]+) ([0-9]+) (\w+) (\w*),', 'g') matched
+  WHERE matched[3] = {name}.seal(concat_ws(' ', 'suspended', matched[1], matched[2]))
   LOOP
     new_entry := 0;
     IF proof = ({write_proof}) THEN
@@ -18,7 +19,7 @@ BEGIN
       PERFORM {name}.announce(
         'Republished',
         json_build_object('table', id::int4, 'from', entry, 'to', new_entry, 'transaction', {transaction}));
-    ELSIF (SELECT {published_as} FROM pg_class c WHERE c.oid = id LIMIT 1) = 0 THEN -- Anyone can write the setting.
+    ELSIF (SELECT {published_as} FROM pg_class c WHERE c.oid = id LIMIT 1) = 0 THEN
       PERFORM {name}.announce(
         'Close', json_build_object('tables', ARRAY[id::int4], 'cause', 'UNPUBLISHED', 'detail', ''));
     END IF;

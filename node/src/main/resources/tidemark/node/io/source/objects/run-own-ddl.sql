@@ -35,7 +35,7 @@ BEGIN
       PERFORM set_config('search_path', {trigger_path}, true);
     END;
   END IF;
-  PERFORM set_config('{name}.own_ddl', {name}.own_ddl_marker(), true);
+  PERFORM set_config('{name}.own_ddl', {name}.seal('own DDL'), true);
   EXECUTE $1;
   PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
   PERFORM set_config('{name}.own_ddl', marker, true);

@@ -1,5 +1,2 @@
--- Unpublishes the tables whose replica identity index their owner is about to drop concurrently; see before-ddl.sql.
-SELECT {name}.hold_secret(), {name}.unpublish(c.oid)
-FROM pg_locks l JOIN pg_class c ON c.oid = l.objid JOIN pg_stat_activity a USING (pid)
-WHERE locktype = 'advisory' AND (l.classid, l.objsubid) = ({request_lock}, 2) AND a.datname = current_database()
-  AND relreplident = 'i' AND pg_has_role(a.usesysid, relowner, 'MEMBER')
+-- Unpublishes the tables of requested.sql.
+SELECT {name}.hold_secret(), {name}.unpublish(oid) FROM pg_class WHERE oid IN ({requested}) AND relreplident = 'i'

@@ -6,7 +6,7 @@ DECLARE
   statement text;
   listed name[] := ARRAY(
     SELECT pubname FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
-    WHERE prrelid = $1 AND (pubname || '_') ^@ '{name}_');
+    WHERE prrelid = $1 AND pubname = ANY ({publication_names}));
   -- An old snapshot may not show which publication has it.
   guessing boolean := listed = '{}' AND current_setting('transaction_isolation') <> 'read committed';
 BEGIN

@@ -1,7 +1,7 @@
 -- The version of each relation that is replicated or published. Under the id 0 comes one version for the names of all
 -- schemas, and for the types and collations whose OIDs are the parameter.
 SELECT c.oid::int4,
-  {version} # hashtext(
+  hashtextextended({version}, 0) # hashtext(
     concat(
       kind,
       ARRAY(

@@ -4,7 +4,7 @@ DECLARE
   watcher name;
   noted oid;
 BEGIN
-  IF EXISTS (SELECT FROM pg_publication WHERE (pubname || '_') ^@ '{name}_') THEN
+  IF EXISTS (SELECT FROM pg_publication WHERE pubname = ANY ({publication_names})) THEN
     PERFORM {name}.run_own_ddl('DROP PUBLICATION IF EXISTS ' || array_to_string({publication_names}, ', '), true);
     RETURN true;
   END IF;
