@@ -117,7 +117,9 @@ final class CatalogUpdater {
     TrackedRelation known = draft.tracked.get(state.id());
     if (known == null) {
       add(state);
-    } else if (state.kind() == Kind.INVISIBLE || ddl.snapshot().missesAny(known.changedBy())) {
+    } else if (state.kind() == Kind.INVISIBLE
+        || state.has(Flag.SUPERSEDED)
+        || ddl.snapshot().missesAny(known.changedBy())) {
       updateFromOldSnapshot(state, known);
     } else if (state.kind() == Kind.NOT_REPLICATED) {
       remove(state.id());
@@ -208,7 +210,7 @@ final class CatalogUpdater {
   private void updateFromOldSnapshot(RelationState state, TrackedRelation known) {
     if (!ddl.isFromTrigger()) {
       return;
-    } else if (isAsKnown(state, known)) {
+    } else if (!state.has(Flag.SUPERSEDED) && isAsKnown(state, known)) {
       change(state, known);
       return;
     }

@@ -59,8 +59,11 @@ public record RelationState(
   public enum Kind {
     TABLE,
     PARTITIONED,
-    /** An unlogged or foreign table below a replicated parent. The WAL does not have its rows. */
-    UNLOGGED_CHILD,
+    /**
+     * A selected table below a replicated parent that cannot be replicated itself: it is unlogged,
+     * foreign, an extension's, or in a system schema.
+     */
+    UNREPLICABLE_CHILD,
     /** It is gone, excluded, or of a kind that is not replicated. */
     NOT_REPLICATED,
     /** It exists, but is newer than the snapshot or could not be read. */
@@ -87,7 +90,12 @@ public record RelationState(
     /** It has or once had partitions or children. */
     HAS_CHILDREN,
     /** Its replica identity is {@code FULL}. */
-    IDENTITY_FULL
+    IDENTITY_FULL,
+    /**
+     * An old snapshot shows a catalog row of it that may have been replaced, and so may hide the
+     * transaction's own change.
+     */
+    SUPERSEDED
   }
 
   /** Whether the WAL carries a column's values, and otherwise when the replica computes them. */
@@ -199,10 +207,10 @@ public record RelationState(
 
   /** What rules the relation out, apart from the schemas that it and its types are in. */
   Optional<Unsupported> unsupported() {
-    if (kind == Kind.UNLOGGED_CHILD) {
+    if (kind == Kind.UNREPLICABLE_CHILD) {
       return because(
-          "The table is unlogged or foreign, so its rows would be missing from its parent on the replica.",
-          "Make it a plain, logged table");
+          "The table is unlogged or foreign, or belongs to an extension or a system schema, so its rows would be missing from its parent on the replica.",
+          "Make it a plain, logged table of your own");
     } else if (columns.stream().anyMatch(column -> column.name().startsWith(RESERVED_PREFIX))) {
       return because(
           "Column names that begin with _tm_ are reserved for Tidemark.", "Rename the column");

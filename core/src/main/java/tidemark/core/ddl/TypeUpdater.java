@@ -66,7 +66,9 @@ final class TypeUpdater {
     for (Map.Entry<Integer, String> schema : ddl.schemas().entrySet()) {
       changed |= nameSchema(schema.getKey(), schema.getValue());
     }
-    ddl.droppedTypes().forEach(draft.types::remove);
+    for (int id : ddl.droppedTypes()) {
+      changed |= draft.types.remove(id) != null;
+    }
     for (int id : ddl.alteredTypes()) {
       changed |= alter(id);
     }

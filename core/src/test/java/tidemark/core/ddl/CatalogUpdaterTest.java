@@ -188,6 +188,28 @@ class CatalogUpdaterTest {
     assertThat(joinsGroup(new Relation(ROOT).partitioned().named("renamed"))).isFalse();
   }
 
+  @Test
+  void aComparisonThatWasReadBeforeADropDoesNotBringTheTypeBack() {
+    start(new Relation(LEAF).value(MOOD));
+    TransactionSnapshot earlier = now();
+    SchemaChange drop =
+        new SchemaChange.Ddl(
+            Origin.TRIGGER,
+            "DROP TYPE",
+            now(),
+            null,
+            null,
+            null,
+            null,
+            null,
+            List.of(MOOD),
+            null,
+            null);
+    catalog = drop.applyTo(catalog).catalog();
+    apply(Origin.COMPARISON, earlier);
+    assertThat(catalog.types()).isEmpty();
+  }
+
   private boolean joinsGroup(Relation changed) {
     return new SchemaChangeGroup(catalog, 10).offer(ddl(Origin.TRIGGER, now(), changed), Lsn.ZERO);
   }

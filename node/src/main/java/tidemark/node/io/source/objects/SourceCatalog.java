@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.ddl.RelationState;
 import tidemark.core.ddl.SchemaChange;
@@ -16,6 +17,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.UserType;
 import tidemark.node.Json;
+import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.DatabaseLocale;
@@ -36,6 +38,9 @@ public final class SourceCatalog {
   private static final int REQUEST_LOCK = 0x746d;
 
   private static final int MAX_READINGS = 10;
+
+  private static final RateLimitedLog BUSY =
+      new RateLimitedLog(LoggerFactory.getLogger(SourceCatalog.class));
 
   private final Map<String, String> values =
       new HashMap<>(
@@ -172,11 +177,7 @@ public final class SourceCatalog {
 
   /** Every replicated relation. The session must be in a transaction with one snapshot. */
   public SchemaChange.Ddl describeAll(Session session) throws SQLException {
-    List<Integer> all =
-        session.list(
-            "SELECT oid::int4 FROM (%s) c ORDER BY nspname, relname"
-                .formatted(query("selected.sql")),
-            row -> row.getInt(1));
+    List<Integer> all = session.list(query("described.sql"), row -> row.getInt(1));
     return describe(session, SchemaChange.Origin.FIRST_SNAPSHOT, all, List.of());
   }
 
@@ -189,7 +190,7 @@ public final class SourceCatalog {
     Optional<List<UserType>> earlier = Optional.empty();
     for (int reading = 1; ; reading++) {
       try {
-        SchemaChange.Ddl now = describeAll(session);
+        SchemaChange.Ddl now = describeAllOnceUnlocked(session);
         if (reading == MAX_READINGS || earlier.orElse(List.of()).equals(now.types())) {
           return now;
         }
@@ -198,6 +199,27 @@ public final class SourceCatalog {
         if (reading == MAX_READINGS || Database.isUnavailable(e)) {
           throw e;
         }
+      }
+    }
+  }
+
+  /**
+   * Printing an index waits for its table's lock, and {@code CREATE INDEX CONCURRENTLY} on any
+   * table would wait for that statement's snapshot. So this waits between statements.
+   */
+  private SchemaChange.Ddl describeAllOnceUnlocked(Session session) throws SQLException {
+    session.execute("SET lock_timeout = '50ms'");
+    while (true) {
+      try {
+        SchemaChange.Ddl all = describeAll(session);
+        session.execute("SET lock_timeout = 0");
+        return all;
+      } catch (SQLException e) {
+        if (!Database.isLockWait(e)) {
+          throw e;
+        }
+        BUSY.warn("waiting for a table on the source to be unlocked, to read its definition");
+        session.execute("SELECT pg_sleep(0.2)");
       }
     }
   }

@@ -51,6 +51,8 @@ public final class SourceObjects {
   private static final List<String> FUNCTIONS =
       List.of(
           "before_ddl",
+          "before_detach",
+          "forget_identities",
           "after_ddl",
           "not_yet_reported",
           "prepare",

@@ -182,6 +182,9 @@ BEGIN
           UNION SELECT unnest(_examined));
       END IF;
     END IF;
+    IF tg_tag = 'ALTER TABLE' AND tg_event <> 'sql_drop' THEN
+      PERFORM {name}.forget_identities();
+    END IF;
     IF _examined <> '{}' THEN
       -- If a table has to be prepared, it is described again afterwards.
       FOR _round IN 1..2 LOOP
@@ -190,7 +193,10 @@ BEGIN
         END IF;
         IF NOT _fresh THEN
           _described := {name}.describe_thoroughly(_examined, _exclusive);
-          _described._unprepared := _examined;
+          -- Only DROP INDEX CONCURRENTLY can take a replica identity away under a weaker lock.
+          _described._unprepared := CASE
+            WHEN tg_tag = 'DROP INDEX' THEN _examined
+            ELSE (SELECT array_agg(id) FROM unnest(_examined) id WHERE id IN (SELECT unnest(_exclusive))) END;
         ELSIF _described._complete IS NOT TRUE THEN
           _described := {name}.describe_thoroughly(_examined, _exclusive);
         END IF;

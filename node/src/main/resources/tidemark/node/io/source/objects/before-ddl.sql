@@ -1,4 +1,4 @@
--- Runs at the start of ALTER TABLE and DROP INDEX, for the three commands that cannot wait for their end. $1 is the
+-- Runs at the start of ALTER TABLE and DROP INDEX, for the commands that need a table unpublished first. $1 is the
 -- caller's search path, $2 the command's tag, $3 the call stack, and $4 the caller's lock timeout. A trigger is not
 -- told what such a command is about, so this reads its text. That only ever closes a table: a wrong guess costs a
 -- resync, and never a wrong answer.
@@ -41,7 +41,7 @@ BEGIN
       SELECT regexp_matches(
         _text,
         '\malter\s+table\s+(?:if\s+exists\s+)?(only\M\s*\(?\s*)?((?:"[^"]*"|\s*\.\s*|[^\s"*;.()])+)[^;]*'
-        '\m(set\s+unlogged|expression(?=\s+as)|detach(?=[^;]*\mconcurrently))\M',
+        '\m(set\s+unlogged|expression(?=\s+as))\M',
         'gi')
       UNION ALL SELECT regexp_matches(
         _text, '\mdrop\s+index\s+concurrently\s+(if\s+exists\s+)?((?:"[^"]*"|\s*\.\s*|[^\s";.])+)',
@@ -74,7 +74,6 @@ BEGIN
         OR NOT _fresh AND has_table_privilege(session_user, target, 'TRUNCATE'))
     AND (action = 'drop index') = ($2 = 'DROP INDEX')
     AND CASE action
-      WHEN 'detach' THEN relkind = 'p'
       WHEN 'drop index' THEN relkind = 'r' AND {published_as} <> 0
       -- Whether it has to be unpublished is decided under the lock: another table may have the name by then.
       ELSE (relkind IN ('r', 'p') OR pg_relation_is_publishable(target))
@@ -89,18 +88,6 @@ BEGIN
       WHILE clock_timestamp() < _until AND (SELECT {published_as} <> 0 FROM pg_class c WHERE oid = _table) LOOP
         PERFORM pg_sleep(0.01);
       END LOOP;
-    ELSIF _action = 'detach' THEN
-      -- The first transaction of DETACH CONCURRENTLY hides the partition, and ends without an event.
-      -- The first message keeps a description from before that commit from opening the parent again. The second gives
-      -- the reason.
-      PERFORM {name}.announce(
-        'Ddl',
-        json_build_object(
-          'origin', 'TRIGGER', 'command', $2, 'snapshot', {snapshot},
-          'relations', json_build_array(
-            json_build_object('id', _table::int4, 'kind', 'INVISIBLE', 'parents', '{}'::int[]))));
-      PERFORM {name}.announce(
-        'Close', json_build_object('tables', ARRAY[_table::int4], 'cause', 'DETACHING', 'detail', ''));
     ELSE
       -- PostgreSQL refuses SET UNLOGGED for a published table, and SET EXPRESSION for its virtual columns.
       -- First wait as the command would: for the same lock, under the same timeout, and for whichever table then has

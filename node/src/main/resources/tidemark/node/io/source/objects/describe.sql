@@ -34,6 +34,7 @@ SELECT id,
                 JOIN pg_attribute own ON own.attrelid = id AND own.attname = plain.attname AND own.attgenerated <> ''
                 LIMIT 1)
             THEN 'ASSIGNABLE_GENERATED' END,
+        CASE WHEN c.superseded THEN 'SUPERSEDED' END,
         CASE WHEN c.relhassubclass THEN 'HAS_CHILDREN' END,
         CASE WHEN c.relreplident = 'f' THEN 'IDENTITY_FULL' END],
       NULL),
@@ -52,7 +53,8 @@ SELECT id,
 FROM unnest({among}) id
 LEFT JOIN LATERAL (
     SELECT c.xmin, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
-      {kind} AS kind, {published_as} AS published_as
+      {kind} AS kind, {published_as} AS published_as,
+      {thorough} AND {in_trigger} AND {is_superseded} AS superseded
     FROM pg_class c WHERE c.oid = id AND (NOT {thorough} OR NOT {in_trigger} OR {has_latest_name})
     ORDER BY {thorough} AND NOT {is_own_row} LIMIT 1) c ON true,
   LATERAL (
@@ -77,7 +79,7 @@ LEFT JOIN LATERAL (
                 SELECT ({own_functions})
                 FROM (
                   SELECT adbin::text FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) parsed(tree)) END,
-          CASE WHEN atthasmissing AND own THEN array_to_string(attmissingval, '') END)) AS list,
+          CASE WHEN atthasmissing AND {in_trigger} THEN array_to_string(attmissingval, '') END)) AS list,
       -- VACUUM FULL updates a column that has a missing value. Its default stays, which any change of type makes anew.
       bit_xor(
         hashint8extended(

@@ -98,6 +98,8 @@ CREATE FUNCTION {name}.set_identity(oid, text, text, boolean) RETURNS void LANGU
   SET search_path = pg_catalog, pg_temp SET lock_timeout = '5ms' AS {set_identity};
 CREATE FUNCTION {name}.restore_identity(oid) RETURNS void
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {restore_identity};
+CREATE FUNCTION {name}.forget_identities() RETURNS void
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {forget_identities};
 CREATE FUNCTION {name}.unpublish(oid, boolean DEFAULT false, boolean DEFAULT true) RETURNS void
   LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
 CREATE FUNCTION {name}.prepare(oid, boolean, boolean) RETURNS void
@@ -111,16 +113,17 @@ CREATE FUNCTION {name}.withdraw() RETURNS boolean
 
 -- Lets the calling role copy the table $1.
 CREATE FUNCTION {name}.grant_reading(oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS $body$
+DECLARE
+  namespace regnamespace := (SELECT relnamespace FROM pg_class c WHERE oid = $1 AND {kind} = 'TABLE');
 BEGIN
-  PERFORM {name}.run_own_ddl(
-    format(
-      'GRANT USAGE ON SCHEMA %1$s TO %3$I; GRANT SELECT ON %2$s TO %3$I', relnamespace::regnamespace, oid::regclass,
-      session_user),
-    true)
-  FROM pg_class c
-  WHERE oid = $1 AND {kind} = 'TABLE'
-    AND NOT (
-      has_table_privilege(session_user, oid, 'SELECT') AND has_schema_privilege(session_user, relnamespace, 'USAGE'));
+  IF namespace IS NOT NULL AND NOT has_table_privilege(session_user, $1, 'SELECT') THEN
+    -- Before PostgreSQL 18 GRANT takes no lock, and an ALTER TABLE that met it uncommitted would fail.
+    PERFORM {name}.lock_briefly($1, 'SHARE UPDATE EXCLUSIVE');
+    PERFORM {name}.run_own_ddl(format('GRANT SELECT ON %s TO %I', $1::regclass, session_user), true);
+  END IF;
+  IF NOT has_schema_privilege(session_user, namespace::oid, 'USAGE') THEN
+    PERFORM {name}.run_own_ddl(format('GRANT USAGE ON SCHEMA %s TO %I', namespace, session_user), true);
+  END IF;
 END $body$;
 
 -- The event triggers --------------------------------------------------------------------------------------------------
@@ -131,9 +134,12 @@ CREATE FUNCTION {name}.not_yet_reported(oid[]) RETURNS oid[]
 CREATE FUNCTION {name}.report_objects(text, text) RETURNS void
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {report_objects};
 
-CREATE FUNCTION {name}.describe_common(oid[], oid[], {described}) LANGUAGE plpgsql AS {describe_common};
-CREATE FUNCTION {name}.describe_thoroughly(oid[], oid[], {described}) LANGUAGE plpgsql AS {describe_thoroughly};
-CREATE FUNCTION {name}.describe_types(oid[]) RETURNS json LANGUAGE plpgsql AS {describe_types};
+CREATE FUNCTION {name}.describe_common(oid[], oid[], {described})
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {describe_common};
+CREATE FUNCTION {name}.describe_thoroughly(oid[], oid[], {described})
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {describe_thoroughly};
+CREATE FUNCTION {name}.describe_types(oid[]) RETURNS json
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {describe_types};
 
 -- Values must be formatted as in Tidemark's own sessions. Anyone can turn on debug_print_plan, and plans can have the
 -- secret in them, so no message may reach the client.
@@ -141,6 +147,7 @@ CREATE FUNCTION {name}.after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURI
   {settings} {text_format} SET client_min_messages = error AS {after_ddl};
 CREATE FUNCTION {name}.examine_command(name[], text, text, text) RETURNS void LANGUAGE plpgsql
   {settings} AS {before_ddl};
+CREATE FUNCTION {name}.before_detach(name[], text, text) RETURNS void LANGUAGE plpgsql {settings} AS {before_detach};
 -- It runs under the user's search path, so every name in it is qualified. Most commands need no closer look.
 CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger
   LANGUAGE plpgsql SECURITY DEFINER SET client_min_messages = error AS $body$
@@ -150,6 +157,7 @@ BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF pg_catalog.lower(pg_catalog.concat(context, pg_catalog.current_query()) COLLATE pg_catalog."C")
       OPERATOR(pg_catalog.~~) ANY (ARRAY['%unlogged%', '%expression%', '%concurrently%', '%sql function "%']) THEN
+    PERFORM {name}.before_detach(pg_catalog.current_schemas(true), tg_tag, context);
     PERFORM {name}.examine_command(
       pg_catalog.current_schemas(true), tg_tag, context, pg_catalog.current_setting('lock_timeout'));
   END IF;

@@ -11,21 +11,21 @@ DECLARE
 BEGIN
   SELECT c.relkind, c.relpersistence, c.relreplident, {kind} = 'TABLE' AS selected, {published_as} <> 0 AS published,
     identity.*,
-    age(c.xmin) BETWEEN -100000000 AND 0 AS own, {name}.identity_note(c.oid) AS note
+    {is_superseded} AS superseded, {name}.identity_note(c.oid) AS note
   INTO t FROM pg_class c, LATERAL ({identity}) identity WHERE c.oid = $1 ORDER BY NOT {is_own_row} LIMIT 1;
   known := FOUND;
   IF t.relkind <> 'r' OR t.relpersistence <> 'p' THEN
     RETURN;
   END IF;
-  wanted := t.selected AND t.publishable AND (t.published OR $2);
+  wanted := t.selected AND t.publishable AND (t.published OR $2 AND NOT t.superseded);
 
   IF NOT fresh AND (wanted AND NOT t.published) IS NOT TRUE THEN
     -- An old snapshot may not show whether the table is published or has a key. This function reads the latest catalog.
-    IF t.published AND NOT t.publishable THEN
+    IF t.published AND NOT t.publishable OR t.superseded AND pg_get_replica_identity_index($1) IS NULL THEN
       PERFORM {name}.unpublish($1);
     ELSIF coalesce(t.selected OR t.published, {name}.selects_everything() OR NOT known)
       AND pg_get_replica_identity_index($1) IS NULL
-      AND (t.own AND t.relreplident = 'f') IS NOT TRUE AND t.has_virtual_column IS NOT TRUE THEN
+      AND t.relreplident IS DISTINCT FROM 'f' AND t.has_virtual_column IS NOT TRUE THEN
       PERFORM {name}.set_identity($1, 'FULL', coalesce(t.note, 'DEFAULT'), false);
     END IF;
     RETURN;

@@ -1,0 +1,143 @@
+package tidemark.it.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.ddl.SourceMessage;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.WatchedSource;
+import tidemark.lab.rig.Postgres;
+
+/** What the event trigger reports is enough by itself, before any comparison of the catalogs. */
+class TriggerReportsTest {
+  private static final String OLD_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+
+  private static final String PARENTS =
+      """
+      CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1);
+      CREATE TABLE q (id int PRIMARY KEY) PARTITION BY LIST (id); INSERT INTO p VALUES (1)
+      """;
+
+  private static Postgres server;
+
+  /** Virtual columns need 18. */
+  @BeforeAll
+  static void start() {
+    server = Servers.small(Postgres.Version.V18);
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  @Test
+  void aRewriteInAnOldSnapshotAfterAColumnGrantClosesTheTable() throws SQLException {
+    try (WatchedSource source =
+            WatchedSource.on(
+                server,
+                "CREATE TABLE a (id int PRIMARY KEY, n int8); INSERT INTO a VALUES (1, 5)");
+        OpenTransaction old = OpenTransaction.on(source.database(), OLD_SNAPSHOT)) {
+      source.execute("GRANT SELECT (n) ON a TO PUBLIC");
+      old.execute("ALTER TABLE a ALTER n TYPE int8 USING n * 100; COMMIT");
+      assertThat(source.isClosed("a")).isTrue();
+    }
+  }
+
+  @Test
+  void identityFullInAnOldSnapshotAfterAGrantLeavesTheTableUpdatable() throws SQLException {
+    try (WatchedSource source =
+            WatchedSource.on(
+                server,
+                "CREATE TABLE a (id int PRIMARY KEY, n int, v int GENERATED ALWAYS AS (n + 1) VIRTUAL)",
+                "INSERT INTO a VALUES (1, 1)");
+        OpenTransaction old = OpenTransaction.on(source.database(), OLD_SNAPSHOT)) {
+      source.execute("GRANT SELECT ON a TO PUBLIC");
+      old.execute("ALTER TABLE a REPLICA IDENTITY FULL; UPDATE a SET n = 2; COMMIT");
+      assertThat(source.isClosed("a")).isTrue();
+    }
+  }
+
+  @Test
+  void aColumnThatWasAddedUnseenComesWithItsDefault() throws SQLException {
+    try (WatchedSource source =
+        WatchedSource.on(server, "CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (1)")) {
+      source.execute("SET event_triggers = off; ALTER TABLE a ADD fee int NOT NULL DEFAULT 7");
+      source.execute("ALTER TABLE a ADD note text");
+      List<SourceMessage> messages = source.messages();
+      assertThat(messages).hasSize(1);
+      assertThat(((SchemaChange) messages.get(0)).fills().get(source.oid("a")))
+          .containsEntry(2, "7");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPartitionThatBelongsToAnExtensionClosesItsParent(boolean fromTheStart) throws SQLException {
+    String joining = "ALTER EXTENSION plpgsql ADD TABLE p1";
+    try (WatchedSource source =
+        WatchedSource.on(server, PARENTS, fromTheStart ? joining : "SELECT")) {
+      source.execute(fromTheStart ? "SELECT" : joining);
+      assertThat(source.isClosed("p")).isTrue();
+      assertThat(source.isClosed("q")).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE U&\"p\" DETACH PARTITION p1 CONCURRENTLY",
+        "ALTER TABLE\"p\"DETACH PARTITION p1 CONCURRENTLY",
+        "ALTER TABLE p /* a /* nested */ comment; */ DETACH PARTITION p1 CONCURRENTLY",
+        "/*/* */ ALTER TABLE q */ ALTER TABLE p DETACH PARTITION p1 CONCURRENTLY",
+        "-- q\rALTER TABLE p DETACH PARTITION p1 CONCURRENTLY\n"
+      })
+  void aConcurrentDetachClosesTheParentHoweverItIsSpelled(String command) throws Exception {
+    try (WatchedSource source = WatchedSource.on(server, PARENTS)) {
+      whileDetaching(source, command, () -> assertThat(source.isClosed("p")).isTrue());
+    }
+  }
+
+  @Test
+  void aPlainConcurrentDetachClosesNoOtherParent() throws Exception {
+    try (WatchedSource source = WatchedSource.on(server, PARENTS)) {
+      whileDetaching(
+          source,
+          "-- Monthly.\n/* job */ alter table only public.\"p\" detach partition p1 concurrently;",
+          () -> assertThat(source.catalog().closed()).containsOnlyKeys(source.oid("p")));
+    }
+  }
+
+  @FunctionalInterface
+  private interface Check {
+    void run() throws SQLException;
+  }
+
+  /** Checks between the command's two transactions. */
+  private static void whileDetaching(WatchedSource source, String command, Check check)
+      throws Exception {
+    CompletableFuture<String> detaching;
+    try (OpenTransaction reader = OpenTransaction.on(source.database(), "BEGIN; TABLE p")) {
+      detaching =
+          CompletableFuture.supplyAsync(
+              () -> refusal(source.database(), command), task -> new Thread(task).start());
+      eventually(
+          () ->
+              assertThat(source.database().rows("SELECT FROM pg_inherits WHERE inhdetachpending"))
+                  .isNotEmpty());
+      check.run();
+    }
+    assertThat(detaching.get()).isEmpty();
+  }
+}
