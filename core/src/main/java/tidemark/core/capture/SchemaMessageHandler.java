@@ -69,7 +69,7 @@ final class SchemaMessageHandler {
     } else if (message instanceof SourceMessage.Piece piece) {
       into.atCommit(() -> load(piece, into));
     } else if (message instanceof SchemaChange.NamesChanged names) {
-      into.addChangedNames(names);
+      into.addChangedNames(savepoint, names);
     } else if (message instanceof SchemaChange.Open open) {
       into.atCommit(() -> open(open, nameOf(event), into));
     } else {

@@ -3,7 +3,9 @@ package tidemark.core.capture;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import tidemark.core.Problem;
@@ -11,6 +13,7 @@ import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Change;
 import tidemark.core.log.FrameItem;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.schema.ObjectKind;
 
 /** An open transaction: its latest changes in memory, and any earlier ones sent ahead as chunks. */
 final class Transaction {
@@ -21,6 +24,8 @@ final class Transaction {
 
   private record Obstacle(int savepoint, Problem problem) {}
 
+  private record ChangedNames(long transaction, Map<ObjectKind, Integer> oldestSavepoints) {}
+
   private final long stream;
   private final FrameSenders senders;
   private final BitSet streamedOn = new BitSet(0);
@@ -28,7 +33,7 @@ final class Transaction {
   private final UncommittedSchemaChanges schemaChanges = new UncommittedSchemaChanges();
   private final DroppedRows dropped = new DroppedRows();
   private long heldBytes;
-  private Optional<SchemaChange.NamesChanged> changedNames = Optional.empty();
+  private Optional<ChangedNames> changedNames = Optional.empty();
   private Runnable lastStep = () -> {};
   private Optional<Obstacle> obstacle = Optional.empty();
 
@@ -66,13 +71,22 @@ final class Transaction {
     lastStep = step;
   }
 
-  /** The kinds of objects that it may have renamed or dropped, even in a savepoint rolled back. */
+  /** The kinds of objects that it may have renamed or dropped. */
   Optional<SchemaChange.NamesChanged> changedNames() {
-    return changedNames;
+    return changedNames
+        .filter(names -> !names.oldestSavepoints().isEmpty())
+        .map(
+            names ->
+                new SchemaChange.NamesChanged(
+                    List.copyOf(names.oldestSavepoints().keySet()), names.transaction()));
   }
 
-  void addChangedNames(SchemaChange.NamesChanged more) {
-    changedNames = changedNames.map(more::and).or(() -> Optional.of(more));
+  void addChangedNames(int savepoint, SchemaChange.NamesChanged more) {
+    ChangedNames names =
+        changedNames.orElseGet(
+            () -> new ChangedNames(more.transaction(), new EnumMap<>(ObjectKind.class)));
+    more.kinds().forEach(kind -> names.oldestSavepoints().merge(kind, savepoint, Math::min));
+    changedNames = Optional.of(names);
   }
 
   void prepare() {
@@ -96,6 +110,8 @@ final class Transaction {
     held.removeIf(routed -> routed.change().savepoint() >= savepoint);
     schemaChanges.rollBack(savepoint);
     dropped.rollBack(savepoint);
+    changedNames.ifPresent(
+        names -> names.oldestSavepoints().values().removeIf(oldest -> oldest >= savepoint));
     obstacle = obstacle.filter(found -> found.savepoint() < savepoint);
     streamedOn.stream().forEach(c -> senders.add(c, new FrameItem.Rollback(stream, savepoint)));
   }

@@ -173,12 +173,6 @@ public sealed interface SchemaChange extends SourceMessage {
 
   /** The event trigger saw a command that may have renamed or dropped objects of these kinds. */
   record NamesChanged(List<ObjectKind> kinds, long transaction) implements SchemaChange {
-    /** Both commands of one transaction together. */
-    public NamesChanged and(NamesChanged other) {
-      return new NamesChanged(
-          Stream.concat(kinds.stream(), other.kinds.stream()).distinct().toList(), transaction);
-    }
-
     @Override
     public Outcome applyTo(Catalog catalog) {
       CatalogDraft draft = new CatalogDraft(catalog);

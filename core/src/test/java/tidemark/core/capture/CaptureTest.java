@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.core.Fixtures.at;
 import static tidemark.core.Fixtures.row;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.routing.CapturePartition;
 import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.ObjectKind;
 import tidemark.core.source.WalEvent;
 
 class CaptureTest {
@@ -78,7 +82,51 @@ class CaptureTest {
     assertThat(capture.hasItems()).isTrue();
   }
 
+  /** Sent whole after a restart, the transaction would not have the message at all. */
+  @Test
+  void namesThatARolledBackSavepointChangedMakeNoBarrier() {
+    Capture.Input usual = Fixtures.subject(2, Map.of(7, List.of(0, 1)));
+    List<SourceMessage> barriers = new ArrayList<>();
+    SourceMessage.Codec codec =
+        new SourceMessage.Codec() {
+          @Override
+          public SourceMessage read(String kind) {
+            return new SchemaChange.NamesChanged(List.of(ObjectKind.valueOf(kind)), 700);
+          }
+
+          @Override
+          public String write(SourceMessage message) {
+            barriers.add(message);
+            return "";
+          }
+        };
+    Capture capture =
+        recover(
+            EMPTY,
+            EMPTY,
+            new Capture.Input(
+                usual.catalog(), usual.plan(), codec, (commit, catalog, changes) -> {}));
+
+    for (String content : List.of("1 TYPE", "2 TYPE", "2 RELATION")) {
+      capture.accept(new WalEvent.LogicalMessage(TRANSACTION, new Lsn(150), "", content));
+    }
+    capture.accept(new WalEvent.Abort(new WalEvent.Context(TRANSACTION.xid(), 2)));
+    capture.accept(new WalEvent.Commit(TRANSACTION.xid(), at(200)));
+    assertThat(barriers).contains(new SchemaChange.NamesChanged(List.of(ObjectKind.TYPE), 700));
+
+    barriers.clear();
+    capture.accept(
+        new WalEvent.LogicalMessage(new WalEvent.Context(703, 0), new Lsn(250), "", "1 TYPE"));
+    capture.accept(new WalEvent.Abort(new WalEvent.Context(703, 1)));
+    capture.accept(new WalEvent.Commit(703, at(300)));
+    assertThat(barriers).isEmpty();
+  }
+
   private static Capture recover(QueueOffset first, QueueOffset second) {
+    return recover(first, second, Fixtures.subject(2, Map.of(7, List.of(0, 1))));
+  }
+
+  private static Capture recover(QueueOffset first, QueueOffset second, Capture.Input subject) {
     ChannelWatermarks watermarks =
         new ChannelWatermarks(
             CapturePartition.whole(2),
@@ -86,7 +134,7 @@ class CaptureTest {
             EMPTY.watermark());
     return new Capture(
         new Capture.Settings(1 << 20, 1 << 20, 1 << 20, CAP_BYTES, false),
-        Fixtures.subject(2, Map.of(7, List.of(0, 1))),
+        subject,
         new Capture.Recovered(2, List.of(first, second, EMPTY), watermarks),
         frame -> {});
   }

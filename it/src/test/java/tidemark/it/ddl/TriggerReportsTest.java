@@ -119,6 +119,17 @@ class TriggerReportsTest {
     }
   }
 
+  /** Capture could not otherwise take it back, if it was streamed before its rollback. */
+  @Test
+  void everyMessageNamesItsSavepoint() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server, "CREATE TABLE a (id int PRIMARY KEY)")) {
+      source.execute("BEGIN; SAVEPOINT step; DROP TABLE a; COMMIT");
+      assertThat(source.contents())
+          .anyMatch(content -> content.contains("NamesChanged"))
+          .noneMatch(content -> content.startsWith("0 "));
+    }
+  }
+
   @FunctionalInterface
   private interface Check {
     void run() throws SQLException;

@@ -68,8 +68,8 @@ BEGIN
     RETURN;
   END IF;
   IF kinds IS NOT NULL THEN
-    PERFORM {name}.write_message(
-      0, 'NamesChanged', json_build_object('kinds', kinds, 'transaction', pg_current_xact_id()::text::int8));
+    PERFORM {name}.announce(
+      'NamesChanged', json_build_object('kinds', kinds, 'transaction', pg_current_xact_id()::text::int8));
   END IF;
   IF computed IS NOT NULL THEN
     PERFORM {name}.announce('Close', json_build_object('tables', computed, 'cause', 'FUNCTION_CHANGED', 'detail', ''));
