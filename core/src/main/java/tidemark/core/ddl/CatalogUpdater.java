@@ -117,6 +117,8 @@ final class CatalogUpdater {
     TrackedRelation known = draft.tracked.get(state.id());
     if (known == null) {
       add(state);
+    } else if (state.has(Flag.OUTLINE) && state.isDescribed()) {
+      return; // It was selected before, and still is.
     } else if (state.kind() == Kind.INVISIBLE
         || state.has(Flag.SUPERSEDED)
         || ddl.snapshot().missesAny(known.changedBy())) {

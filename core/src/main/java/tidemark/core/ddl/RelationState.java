@@ -95,7 +95,9 @@ public record RelationState(
      * An old snapshot shows a catalog row of it that may have been replaced, and so may hide the
      * transaction's own change.
      */
-    SUPERSEDED
+    SUPERSEDED,
+    /** Another transaction has locked it, so the description is good only for a closed table. */
+    OUTLINE
   }
 
   /** Whether the WAL carries a column's values, and otherwise when the replica computes them. */

@@ -118,6 +118,19 @@ class HostileDdlTest {
   }
 
   @Test
+  void aNoteOnATemporaryTableDoesNotStopDestroy() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server);
+        OpenTransaction guest =
+            OpenTransaction.on(
+                source.database(),
+                "SET ROLE mallory; CREATE TEMP TABLE t (k int);"
+                    + " COMMENT ON TYPE t[] IS 'Before Tidemark, the replica identity of this table was DEFAULT'")) {
+      source.remove();
+      assertThat(SourceObjects.find(source.session())).isEmpty();
+    }
+  }
+
+  @Test
   void aStrangersAdvisoryLockKeepsNoTableUnpublished() throws SQLException {
     try (WatchedSource source = WatchedSource.on(server, PARTITIONED)) {
       source.execute("CREATE TABLE late AS SELECT 1 AS id");

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
+import tidemark.core.schema.Catalog;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.WatchedSource;
@@ -116,6 +117,28 @@ class TriggerReportsTest {
           source,
           "-- Monthly.\n/* job */ alter table only public.\"p\" detach partition p1 concurrently;",
           () -> assertThat(source.catalog().closed()).containsOnlyKeys(source.oid("p")));
+    }
+  }
+
+  @Test
+  void aPartitionThatAnotherHasLockedJoinsAndLeavesTheSelectionWithItsParent() throws SQLException {
+    try (WatchedSource source =
+        WatchedSource.on(
+            server,
+            PARENTS,
+            "CREATE TABLE left_out (id int PRIMARY KEY, v int, w int GENERATED ALWAYS AS (v + 1) STORED) PARTITION BY LIST (id)",
+            "CREATE TABLE joiner PARTITION OF left_out DEFAULT; CREATE INDEX ON joiner (v)",
+            "CREATE TABLE stayer PARTITION OF q DEFAULT")) {
+      try (OpenTransaction other =
+          OpenTransaction.on(source.database(), "BEGIN; LOCK joiner, p1, stayer")) {
+        source.execute(
+            "ALTER TABLE left_out RENAME TO joined; ALTER TABLE p RENAME TO left_out; ALTER TABLE q RENAME TO r");
+      }
+      Catalog catalog = source.catalog();
+      assertThat(catalog.table(source.oid("joiner")).orElseThrow().allColumns()).hasSize(3);
+      assertThat(catalog.isClosed(source.oid("joiner"))).isTrue();
+      assertThat(catalog.table(source.oid("p1"))).isEmpty();
+      assertThat(catalog.isClosed(source.oid("stayer"))).isFalse();
     }
   }
 

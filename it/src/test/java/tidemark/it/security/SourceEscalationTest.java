@@ -10,6 +10,10 @@ import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.WatchedSource;
 import tidemark.lab.rig.Postgres;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.objects.SourceCleanup;
 
 /** No ordinary role of the source gets its code run with Tidemark's rights (rule 17). */
 class SourceEscalationTest {
@@ -110,6 +114,30 @@ class SourceEscalationTest {
                 + " CREATE FUNCTION public.format(text, text) RETURNS bool LANGUAGE sql AS 'SELECT app.grab()'")) {
       source.remove();
       assertStillOrdinary();
+    }
+  }
+
+  /** Under that role, Tidemark would take the owner's functions for an administrator's. */
+  @Test
+  void theDatabasesOwnerCannotChooseTidemarksRole() throws Exception {
+    tidemark.lab.rig.Database owned = server.createDatabase("owned");
+    owned.execute(
+        "ALTER DATABASE owned OWNER TO mallory; SET ROLE mallory; ALTER DATABASE owned SET role = mallory",
+        "CREATE SCHEMA tidemark_grants_0; CREATE FUNCTION tidemark_grants_0.uninstall() RETURNS void"
+            + " LANGUAGE plpgsql AS 'BEGIN SET ROLE NONE; ALTER ROLE mallory SUPERUSER; END'");
+    try (Scope scope = new Scope()) {
+      Database source = Database.source(DatabaseUri.parse(owned.uri()));
+      SourceCleanup.plan(source.open(scope, "test"), found -> true, false).execute();
+      assertStillOrdinary();
+
+      // The operator still can.
+      DatabaseUri chosen = DatabaseUri.parse(owned.uri() + "?options=-c%20role=mallory");
+      assertThat(Database.source(chosen).open(scope, "test").text("SELECT current_user"))
+          .isEqualTo("mallory");
+      server
+          .database("postgres")
+          .execute("ALTER ROLE postgres IN DATABASE owned SET role = mallory");
+      assertThat(source.open(scope, "test").text("SELECT current_user")).isEqualTo("mallory");
     }
   }
 

@@ -114,7 +114,7 @@ class SourceInstallationTest {
               "is_selected",
               "selects_everything",
               "signing_secret_guard");
-      source.execute(SHADOWS);
+      database.execute(SHADOWS);
       source.execute(
           "SET ROLE mallory; SET search_path = public, pg_catalog",
           "CREATE TABLE mine (k pg_catalog.int4)",

@@ -44,6 +44,17 @@ public final class Database {
       """
           .formatted(String.join("; ", TEXT_FORMAT_SETTINGS));
 
+  /**
+   * A database's owner can set {@code role} for all its sessions. Tidemark would then trust that
+   * role's functions, which could switch back. A setting of the user's own stays.
+   */
+  private static final String OWN_ROLE =
+      """
+      SELECT set_config('role', 'none', false) WHERE current_setting('role') <> 'none' AND NOT EXISTS (
+        SELECT FROM pg_db_role_setting
+        WHERE pg_get_userbyid(setrole) = session_user AND 'role=' || current_setting('role') = ANY (setconfig))
+      """;
+
   private static final int OLDEST_VERSION = 15;
 
   private final String role;
@@ -79,7 +90,9 @@ public final class Database {
     if (version < OLDEST_VERSION) {
       throw new SQLException("the server runs PostgreSQL " + version, "0A000");
     }
-    session.execute(SESSION);
+    boolean roleInUri =
+        settings.properties().getProperty("options", "").matches("(.*[ -]c?)?role=.*");
+    session.execute(roleInUri ? SESSION : SESSION + ";" + OWN_ROLE);
     return session.withNetworkTimeout(Duration.ZERO);
   }
 

@@ -52,6 +52,7 @@ public final class SourceObjects {
       List.of(
           "before_ddl",
           "before_detach",
+          "outline",
           "forget_identities",
           "after_ddl",
           "not_yet_reported",

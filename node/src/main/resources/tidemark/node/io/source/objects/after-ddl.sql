@@ -15,6 +15,7 @@ DECLARE
   _other_objects boolean; -- It names something other than a table, a column or a schema.
   _examined oid[];
   _exclusive oid[];
+  _outlined oid[];       -- Those that it may have reached, and that others have locked.
   _savepoint int8;
   _relations json;
   _described_types json;
@@ -166,20 +167,25 @@ BEGIN
     IF tg_tag = 'ALTER SCHEMA' OR _named IS NULL AND tg_tag ^@ 'ALTER' THEN
       IF NOT {name}.selects_everything() THEN
         -- A new name or parent can take a table into or out of the selection, and with it those below it, which it does
-        -- not lock. A partitioned table's new name shows in its row type. What others have locked is left to the next
-        -- comparison.
-        _examined := ARRAY(
-          WITH RECURSIVE below(id) AS (
-            SELECT oid FROM pg_class WHERE relnamespace = ANY (_schemas) AND relkind IN ('r', 'p', 'f')
-            UNION SELECT oid FROM pg_class
-            WHERE oid = ANY (_examined)
-              AND (relkind = 'r' OR (SELECT bool_or({is_own_row}) FROM pg_type WHERE oid = reltype))
-            UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id)) FROM below
-          )
-          SELECT id FROM below WHERE id::regclass::text <> id::text
-          EXCEPT SELECT relation FROM pg_lock_status()
-          WHERE mode = 'AccessExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid()
-          UNION SELECT unnest(_examined));
+        -- not lock. A partitioned table's new name shows in its row type.
+        WITH RECURSIVE below(id) AS (
+          SELECT oid FROM pg_class WHERE relnamespace = ANY (_schemas) AND relkind IN ('r', 'p', 'f')
+          UNION SELECT oid FROM pg_class
+          WHERE oid = ANY (_examined)
+            AND (relkind = 'r' OR (SELECT bool_or({is_own_row}) FROM pg_type WHERE oid = reltype))
+          UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id)) FROM below
+        )
+        SELECT array_agg(id) FILTER (WHERE NOT is_taken), array_agg(id) FILTER (WHERE is_taken)
+        INTO _examined, _outlined
+        FROM (
+          SELECT id,
+            id IN (
+              SELECT relation FROM pg_lock_status()
+              WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid()
+                AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+              EXCEPT SELECT unnest(_examined))
+          FROM (SELECT id FROM below WHERE id::regclass::text <> id::text UNION SELECT unnest(_examined)) reached
+        ) judged(id, is_taken);
       END IF;
     END IF;
     IF tg_tag = 'ALTER TABLE' AND tg_event <> 'sql_drop' THEN
@@ -212,6 +218,10 @@ BEGIN
       _relations := _described._relations;
       _roots := _described._roots;
       _types := _types || _described._row_types;
+    END IF;
+    IF _outlined IS NOT NULL THEN
+      SELECT json_agg(state) INTO _relations
+      FROM (SELECT json_array_elements(_relations) UNION ALL SELECT {name}.outline(_outlined)) states(state);
     END IF;
     IF _types <> '{}' THEN
       -- A multirange is made by its range's statement.

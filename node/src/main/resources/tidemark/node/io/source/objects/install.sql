@@ -138,6 +138,8 @@ CREATE FUNCTION {name}.describe_common(oid[], oid[], {described})
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {describe_common};
 CREATE FUNCTION {name}.describe_thoroughly(oid[], oid[], {described})
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {describe_thoroughly};
+CREATE FUNCTION {name}.outline(oid[]) RETURNS SETOF json
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {outline};
 CREATE FUNCTION {name}.describe_types(oid[]) RETURNS json
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {describe_types};
 

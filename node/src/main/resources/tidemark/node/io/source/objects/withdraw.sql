@@ -14,7 +14,8 @@ BEGIN
     EXECUTE format('DROP EVENT TRIGGER %I', watcher);
   END LOOP;
   SELECT c.oid INTO noted FROM pg_class c
-  WHERE CASE WHEN relkind = 'r' THEN {name}.identity_note(c.oid) IS NOT NULL END AND pg_has_role(relowner, 'USAGE')
+  WHERE CASE WHEN relkind = 'r' AND relpersistence <> 't' THEN {name}.identity_note(c.oid) IS NOT NULL END
+    AND pg_has_role(relowner, 'USAGE')
     AND NOT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
                     WHERE prrelid = c.oid AND pubname ^@ 'tidemark_' AND (pubupdate OR pubdelete))
   LIMIT 1;
