@@ -22,6 +22,7 @@ PROMISES = {
     15: "fan_out sees one LSN", 16: "what was rolled back never shows", 17: "the physical decoder gives the same rows",
     18: "any table and value arrives as it is", 29: "a restored or other source is not followed", 34: "a cluster grows and rolls while it serves",
     40: "a change of selection touches only its tables", 41: "a user's objects on the replica stay", 66: "plain roles will do",
+    72: "resync --all checks before it discards",
     20: "everything catches up by itself", 21: "a cluster outlives any one machine", 22: "a restarted server answers within 5 s",
     23: "killed at any time, it resumes", 24: "no process ends by itself", 25: "what was lost is rebuilt", 26: "readers are answered while it is stopped",
     27: "SIGTERM ends it with 0", 28: "it goes on after a crash of the source", 30: "resync --all recovers", 31: "no user of the source holds it up",
@@ -526,6 +527,8 @@ class Judge:
                     said = status["state"] not in ("following", "degraded") and re.search(why, status["summary"])
                     self.check(29, said, f"the status did not say why ({what})", status, status["summary"])
             self.check([29, 52], note["waited"] != 0, f"wait succeeded for a source that is not followed ({what})", note)
+        for note in self.record["resync_from_stand_in"]:
+            self.check(72, note["code"] > 0, f"did not refuse ({note['what']})", note, note["errors"][-300:])
 
     def cluster_serves_while_it_changes(self):
         for line in self.lines:

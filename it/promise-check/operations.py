@@ -202,6 +202,8 @@ class Operations:
             self.ask(name, "update bank.branches set v = v + 1")
             time.sleep(0.2)
         waited = self.tidemark("wait", "--timeout", "3s", timeout=40)
+        if what != "forked":
+            self.notes.add("resync_from_stand_in", what=what, **self.tidemark("resync", "--all", "--yes", "--no-wait", timeout=60))
         self.notes.add("stand_in", what=what, start=start, waited=waited["code"])
         with machine.counted("kept_down"):
             machine.halt()

@@ -17,7 +17,7 @@ TESTED = {
     61: "no user gains Tidemark's rights", 62: "a reader reads only what it was granted", 63: "no user forges rows or a schema change",
     64: "with TLS, only certificates are served", 65: "no password shows", 67: "another release's data is never misread",
     68: "nothing is applied above the gate", 69: "a gap in a queue is never skipped", 70: "old row versions are removed", 71: "resyncs are independent",
-    72: "resync --all checks before it discards", 73: "commands ask first, and remove only their own", 74: "a promoted sequence gives no value twice",
+    73: "commands ask first, and remove only their own", 74: "a promoted sequence gives no value twice",
     75: "a promotion widens no right", 76: "the source can shut down",
 }
 
