@@ -166,8 +166,9 @@ public final class Promotion {
   public PromotionReport run(PromotionInputs inputs) throws Exception {
     long started = System.nanoTime();
     if (begun().isEmpty()) {
-      reachable.check(reachable.best(), inputs.gate());
-      new PreFenceChecks(reachable.best()).beforeFencing(inputs);
+      ReachableServers.Best best = reachable.best(inputs.gate());
+      reachable.check(best, inputs.gate());
+      new PreFenceChecks(best).beforeFencing(inputs);
     }
     fence(inputs);
     ChosenServers chosen = ChosenServers.among(reachable, decide(inputs));

@@ -102,18 +102,25 @@ final class ReachableServers {
     }
   }
 
-  /** Fails if some shard has no complete copy left, or if there are several shards and no head. */
   Best best() throws SQLException {
+    return best(Lsn.ZERO);
+  }
+
+  /**
+   * Fails if some shard has no complete copy left, or if there are several shards and no head.
+   *
+   * @param floor like what has been published, it is not given up for a table that is whole
+   */
+  Best best(Lsn floor) throws SQLException {
+    Map<SiteServer, SiteServer.Published> heads = published();
     Map<SiteServer, CopyContents> copies = contents();
     int count = copies.keySet().stream().mapToInt(c -> c.shard().count()).max().orElse(1);
-    List<SiteServer> shards =
+    List<SiteServer> furthest =
         IntStream.range(0, count).mapToObj(shard -> furthest(copies, shard, count)).toList();
-    TimedLsn resolved =
-        shards.stream()
-            .map(copy -> copies.get(copy).resolved())
-            .min(Comparator.comparing(TimedLsn::lsn))
-            .orElseThrow();
-    Map<SiteServer, SiteServer.Published> heads = published();
+    Lsn needed = heads.values().stream().map(SiteServer.Published::lsn).reduce(floor, Lsn::max);
+    CopyChoice choice = CopyChoice.among(copies, furthest, needed);
+    List<SiteServer> shards = choice.shards();
+    TimedLsn resolved = choice.resolved();
     Optional<SiteServer> head =
         heads.keySet().stream().max(Comparator.comparing(each -> heads.get(each).epoch()));
     if (count > 1 && head.isEmpty()) {
@@ -136,12 +143,27 @@ final class ReachableServers {
     return new Best(resolved, shards, count > 1 ? head : Optional.empty(), work, caveats);
   }
 
+  /** The progress of the copies that are below the gate, and have fewer closed tables than that state. */
+  List<CopyContents> behindWithMoreTables(Best best, Lsn gate) throws SQLException {
+    List<CopyContents> behind = new ArrayList<>();
+    for (Map.Entry<SiteServer, CopyContents> copy : contents().entrySet()) {
+      Lsn own = copy.getValue().resolved().lsn();
+      SiteServer chosen = best.shards().get(copy.getKey().shard().number());
+      if (!own.covers(gate)
+          && !copy.getKey().equals(chosen)
+          && copy.getKey().closed(own).size() < chosen.closed(best.resolved().lsn()).size()) {
+        behind.add(copy.getValue());
+      }
+    }
+    return behind;
+  }
+
   /** Fails if that state lies below what readers have seen, or below {@code floor}. */
   void check(Best best, Lsn floor) throws SQLException {
     Lsn needed = floor.max(lowestState(best));
     // Until it is fenced the site keeps running, and may have published more since "best" was
     // found.
-    if (!best.resolved().lsn().covers(needed) && !best().resolved().lsn().covers(needed)) {
+    if (!best.resolved().lsn().covers(needed) && !best(floor).resolved().lsn().covers(needed)) {
       throw lacking(
           "the copies that answer reach only %s, and the site has been at %s"
               .formatted(best.resolved().lsn(), needed),
@@ -190,7 +212,7 @@ final class ReachableServers {
 
   /** For servers that are fenced. */
   PromotionDecision decide(PromotionInputs inputs) throws SQLException {
-    Best best = best();
+    Best best = best(inputs.gate());
     check(best, inputs.gate());
     Map<String, PromotedRole> roles = new HashMap<>();
     for (SiteServer copy : best.shards()) {

@@ -89,7 +89,7 @@ final class ReplicationDrain {
     source.checkNoOpenWriter();
     Lsn last = source.endOfWal();
     awaitWithResyncs(last);
-    for (SiteServer shard : reachable.best().shards()) {
+    for (SiteServer shard : reachable.best(last).shards()) {
       if (!end.covers(shard.lastCommit())) {
         throw source.stillWrites();
       }
@@ -109,6 +109,7 @@ final class ReplicationDrain {
       Thread.sleep(SETTLE_MILLIS);
       status = awaitGate();
     }
+    awaitCopiesWithMoreTables(gate);
     List<String> notes = new ArrayList<>();
     Lsn highest =
         status.channels().stream().map(c -> Lsn.parse(c.watermarkLsn())).reduce(gate, Lsn::max);
@@ -126,6 +127,22 @@ final class ReplicationDrain {
               .formatted(highest));
     }
     return PromotionInputs.ofLostSource(gate, notes, seconds());
+  }
+
+  /** A copy that has more tables whole is worth waiting for, as long as it makes progress. */
+  private void awaitCopiesWithMoreTables(Lsn gate) throws SQLException, InterruptedException {
+    List<?> last = List.of();
+    for (long movedNanos = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
+      List<SiteServer.CopyContents> behind = reachable.behindWithMoreTables(reachable.best(gate), gate);
+      if (behind.isEmpty()) {
+        return;
+      } else if (!behind.equals(last)) {
+        last = behind;
+        movedNanos = System.nanoTime();
+      } else if (System.nanoTime() - movedNanos > STALL_TIMEOUT.toNanos()) {
+        return;
+      }
+    }
   }
 
   private static Lsn gate(Status status) {
@@ -178,7 +195,7 @@ final class ReplicationDrain {
     to(target);
     long sinceNanos = System.nanoTime();
     for (long reportedNanos = sinceNanos - REPORT_NANOS; ; Thread.sleep(POLL_MILLIS)) {
-      ReachableServers.Best best = reachable.best();
+      ReachableServers.Best best = reachable.best(target);
       Map<String, ClosureReason> closed = new TreeMap<>();
       for (SiteServer shard : best.shards()) {
         closed.putAll(shard.closed(best.resolved().lsn()));
@@ -218,7 +235,7 @@ final class ReplicationDrain {
     List<?> last = List.of();
     long movedNanos = System.nanoTime();
     for (long reportedNanos = movedNanos; ; Thread.sleep(POLL_MILLIS)) {
-      ReachableServers.Best best = reachable.best();
+      ReachableServers.Best best = reachable.best(target);
       Lsn resolved = best.resolved().lsn();
       long now = System.nanoTime();
       if (resolved.covers(target)) {

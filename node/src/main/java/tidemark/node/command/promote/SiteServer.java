@@ -168,6 +168,11 @@ final class SiteServer {
     return new Lsn(session.number("SELECT max(applied_lsn) FROM tidemark_data.channel"));
   }
 
+  /** Whether all that it holds is as it was at that LSN. */
+  boolean isUnchangedSince(Lsn lsn) throws SQLException {
+    return lsn.covers(lastCommit()) && lsn.covers(new CatalogVersions(session).latest().since());
+  }
+
   Published published() throws SQLException {
     return session
         .first(
