@@ -1,5 +1,7 @@
 package tidemark.it.commands;
 
+import tidemark.lab.rig.ReplicaLock;
+import tidemark.it.fixture.OpenTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static tidemark.it.commands.Tables.withTables;
@@ -133,6 +135,67 @@ class PauseAndWaitTest {
       assertThat(refusal(replica, waitFor(Lsn.ZERO, "0"))).isEqualTo("40001");
       finish(replication.cluster().command("wait", "--lsn=0/1", "--timeout=2s"), 1);
     }
+  }
+
+  @SideBySide
+  @Test
+  void aPauseFailsUntilEverySiteHasStopped() {
+    try (Postgres server = Servers.small(Postgres.Version.DEFAULT)) {
+      Database far = server.createDatabase("far");
+      try (Replication replication =
+          Replication.between(
+              withTables(Servers.newDatabase()),
+              Servers.newDatabase(),
+              cluster -> cluster.set("sites.second.replica", far.uri()))) {
+        LocalCluster cluster = replication.cluster();
+        replication.catchUp();
+        finish(cluster.command("wait", "--site=second"), 0);
+        try (ReplicaLock stall = ReplicaLock.onTable(far, "t")) {
+          replication.assertSameAfter("INSERT INTO t VALUES (1)");
+
+          String said = finish(cluster.command("pause", "--json"), 1);
+
+          assertThat(json(said).get("reached").asBoolean()).isFalse();
+          assertThat(said).contains("site second has not reached");
+        }
+        Lsn at = pause(cluster);
+        assertThat(far.consistentLsn()).contains(at);
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void wholeIsNeverAssumed() throws SQLException {
+    try (Postgres server = Servers.small(Postgres.Version.DEFAULT);
+        Replication replication =
+            Replication.between(withTables(server.createDatabase("source")), server.createDatabase("copy"))) {
+      LocalCluster cluster = replication.cluster();
+      Database replica = replication.replica();
+      replication.catchUp();
+      replica.execute("CREATE ROLE reader LOGIN; CREATE ROLE monitor LOGIN IN ROLE pg_monitor");
+      // The resync has to wait for this transaction.
+      try (OpenTransaction writer = OpenTransaction.on(replication.source(), "BEGIN; INSERT INTO t VALUES (1)")) {
+        finish(cluster.command("resync", "t", "--no-wait"), 0);
+        eventually(() -> assertThat(refusal(replica, "TABLE t")).isEqualTo("40001"));
+
+        assertThat(waitWhole(replication, "reader", "3s", 2)).contains("pg_monitor");
+        assertThat(waitWhole(replication, "monitor", "3s", 1)).contains("closed");
+        replication.run().kill();
+        assertThat(waitWhole(replication, "monitor", "3s", 1)).contains("closed");
+        replica.execute("DELETE FROM tidemark_data.posted_status");
+        assertThat(waitWhole(replication, "postgres", "3s", 1)).contains("may be closed");
+      }
+      replication.run().restart();
+      waitWhole(replication, "monitor", "3min", 0);
+      assertThat(refusal(replica, "TABLE t")).isEmpty();
+    }
+  }
+
+  private static String waitWhole(Replication replication, String role, String timeout, int exitCode) {
+    String replica = "--replica=" + replication.replica().uri().replace("postgres@", role + "@");
+    return finish(
+        replication.cluster().command("wait", "--whole", "--lsn=0/1", "--timeout=" + timeout, replica), exitCode);
   }
 
   /** As a head does by default, it reads under {@code REPEATABLE READ}. */

@@ -110,7 +110,7 @@ public final class LsnWaiter {
    * of an LSN a moment after the readers do, so it is polled until it has. Without a gate, its last
    * report to the replica is used.
    */
-  public Optional<ClosedTables> closedSince(Lsn reached) throws InterruptedException {
+  public Wholeness closedSince(Lsn reached) throws InterruptedException {
     Optional<Config> config = replicator.get();
     for (long began = System.nanoTime(); config.isPresent(); Thread.sleep(ASK_MILLIS)) {
       Optional<Status.Site> known =
@@ -120,15 +120,15 @@ public final class LsnWaiter {
           .map(Lsn::parse)
           .filter(lsn -> lsn.covers(reached))
           .isPresent()) {
-        return known.map(Status.Site::closed);
+        return Wholeness.of(known.map(Status.Site::closed));
       } else if (known.isEmpty() || System.nanoTime() - began > NETWORK_TIMEOUT.toNanos()) {
         break;
       }
     }
     try (Scope scope = new Scope()) {
-      return StatusTable.lastKnown(scope, answering.orElseThrow()).closed();
+      return StatusTable.wholeness(scope, answering.orElseThrow(), reached);
     } catch (SQLException e) {
-      return Optional.empty(); // A mere reader may not see the report.
+      return Database.isDenied(e) ? new Wholeness.Hidden() : new Wholeness.Unknown();
     }
   }
 

@@ -92,6 +92,37 @@ public final class StatusTable {
     return head ? "head" : "setup";
   }
 
+  /**
+   * Goes by the views alone, which {@code pg_monitor} may read. That no table is closed counts only
+   * from a status that covers {@code reached}, and is fresh or covers all that the server shows.
+   */
+  static Wholeness wholeness(Scope scope, DatabaseUri server, Lsn reached) throws SQLException {
+    Session session =
+        Database.replica(server).open(scope, "status").withNetworkTimeout(NETWORK_TIMEOUT);
+    if (PromotedCheck.isPromoted(session)) {
+      return new Wholeness.Whole();
+    }
+    return session
+        .first(
+            """
+            SELECT CASE WHEN closed_tables > 0 THEN json_build_object(
+                     'count', closed_tables, 'whole_lsn', whole_lsn,
+                     'tables', (SELECT coalesce(json_agg(json_build_object(
+                                  'name', name, 'cause', cause, 'reason', reason, 'fix', fix, 'since_lsn', since_lsn,
+                                  'since', to_char(since, 'YYYY-MM-DD"T"HH24:MI:SS"Z"'))), '[]')
+                                FROM tidemark.closed_tables)) END,
+                   whole_lsn >= ?::pg_lsn AND (state <> 'down' OR whole_lsn >= consistent_lsn)
+            FROM tidemark.status
+            """,
+            row ->
+                row.getString(1) != null
+                    ? new Wholeness.Closed(Json.read(row.getString(1), ClosedTables.class))
+                    : row.getBoolean(2) ? new Wholeness.Whole() : new Wholeness.Unknown(),
+            reached.toString())
+        .map(Wholeness.class::cast)
+        .orElseThrow();
+  }
+
   public static LastKnown lastKnown(Scope scope, DatabaseUri server) throws SQLException {
     Session session =
         Database.replica(server).open(scope, "status").withNetworkTimeout(NETWORK_TIMEOUT);

@@ -1,5 +1,6 @@
 package tidemark.node.command.cli;
 
+import tidemark.node.status.Wholeness;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -99,17 +100,21 @@ final class WaitCommand implements Callable<Integer> {
       // The replica may have passed the target long ago, in WAL that a restored source has lost.
       endOfWal(config.orElseThrow(), reached);
     }
-    Optional<ClosedTables> closed = waiter.closedSince(reached);
-    while (whole && closed.isPresent()) {
-      if (timeout.filter(time -> System.nanoTime() - began > time.toNanos()).isPresent()) {
-        throw new ProblemException(
-            "the replica has reached %s, but tables are still closed".formatted(target),
-            String.join("\n", closed.get().details(StatusText.USUAL_ROWS)),
-            "See \"tidemark status\".");
+    Wholeness known = waiter.closedSince(reached);
+    while (whole && !(known instanceof Wholeness.Whole)) {
+      if (known instanceof Wholeness.Hidden) {
+        throw new ConfigException(
+            "this role may not see whether tables are closed",
+            "The replica has reached %s.".formatted(target),
+            "Make the role a member of pg_monitor, or leave out --whole.");
+      } else if (timeout.filter(time -> System.nanoTime() - began > time.toNanos()).isPresent()) {
+        throw notWhole(target, known);
       }
       Thread.sleep(CLOSED_POLL_MILLIS);
-      closed = waiter.closedSince(reached);
+      known = waiter.closedSince(reached);
     }
+    Optional<ClosedTables> closed =
+        known instanceof Wholeness.Closed some ? Optional.of(some.tables()) : Optional.empty();
     if (replicator.json) {
       System.out.println(
           Json.write(new Result(target.toString(), reached.toString(), closed.orElse(null))));
@@ -119,7 +124,22 @@ final class WaitCommand implements Callable<Integer> {
       closed.ifPresent(
           tables -> tables.details(StatusText.USUAL_ROWS).forEach(System.out::println));
     }
+    if (closed.isEmpty() && !(known instanceof Wholeness.Whole)) {
+      System.err.println("Whether tables are closed there is not known.");
+    }
     return 0;
+  }
+
+  private static ProblemException notWhole(Lsn target, Wholeness known) {
+    return known instanceof Wholeness.Closed closed
+        ? new ProblemException(
+            "the replica has reached %s, but tables are still closed".formatted(target),
+            String.join("\n", closed.tables().details(StatusText.USUAL_ROWS)),
+            "See \"tidemark status\".")
+        : new ProblemException(
+            "the replica has reached %s, but tables may be closed".formatted(target),
+            "Tidemark has not reported on that LSN.",
+            "See \"tidemark status\".");
   }
 
   /** Fails if it lies below what Tidemark has read, or below {@code reached}. */
