@@ -123,6 +123,9 @@ public final class ClusterBootstrap {
     Optional<Setup> previous = resync.flatMap(FullResyncRequest::previous);
     previous.ifPresent(new FullResync(config)::closeHeads);
     Optional<Installation.Stored> earlier = earlierAttempt(scope, installation);
+    if (earlier.isEmpty()) {
+      source.checkNoneAbandoned(scope);
+    }
     String id = earlier.map(Installation.Stored::id).orElseGet(ClusterBootstrap::newId);
     int attempt =
         1

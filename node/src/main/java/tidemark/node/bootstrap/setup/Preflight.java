@@ -1,5 +1,7 @@
 package tidemark.node.bootstrap.setup;
 
+import java.util.stream.Stream;
+import tidemark.node.base.task.Retry;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ public final class Preflight {
   private final List<Problem> outages = new ArrayList<>();
   private final List<Problem> unfitTables = new ArrayList<>();
   private Optional<String> sourceEncoding = Optional.empty();
+  private boolean slotLost;
 
   private Preflight(Config config) {
     this.config = config;
@@ -52,16 +55,38 @@ public final class Preflight {
    *     as an error
    */
   public static Warnings check(Config config, boolean toleratesOutages) {
+    Preflight preflight = of(config);
+    if (!preflight.problems.isEmpty() || (!toleratesOutages && !preflight.outages.isEmpty())) {
+      throw preflight.refusal();
+    }
+    return new Warnings(preflight.outages, preflight.unfitTables);
+  }
+
+  /** For a start without queues: fails as {@link #check} does, but waits for a server that is down. */
+  public static void awaitPassing(Config config) throws InterruptedException {
+    new Retry("waiting for the databases")
+        .run(
+            scope -> {
+              Preflight preflight = of(config);
+              if (!preflight.problems.isEmpty() || preflight.slotLost) {
+                throw preflight.refusal();
+              } else if (!preflight.outages.isEmpty()) {
+                throw new ProblemException(preflight.outages);
+              }
+            });
+  }
+
+  private static Preflight of(Config config) {
     Preflight preflight = new Preflight(config);
     try (Scope scope = new Scope()) {
       preflight.checkAll(scope);
     }
-    if (!preflight.problems.isEmpty() || (!toleratesOutages && !preflight.outages.isEmpty())) {
-      preflight.outages.addAll(preflight.problems);
-      preflight.outages.addAll(preflight.unfitTables);
-      throw new ConfigException(preflight.outages);
-    }
-    return new Warnings(preflight.outages, preflight.unfitTables);
+    return preflight;
+  }
+
+  private ConfigException refusal() {
+    return new ConfigException(
+        Stream.of(outages, problems, unfitTables).flatMap(List::stream).toList());
   }
 
   /**
@@ -180,6 +205,7 @@ public final class Preflight {
     } catch (ProblemException e) {
       // The slot is lost. What the queues hold can still be applied, and the replica served.
       outages.addAll(e.problems());
+      slotLost = true;
     } catch (IOException | SQLException e) {
       failed(e, source.cannotUse(e));
     }

@@ -50,13 +50,24 @@ final class RunCommand implements Callable<Integer> {
     listen.secure(given, DataDir.member(dataDir, 0));
     boolean resuming = DataDir.wasUsed(dataDir);
     if (!resuming) {
-      Preflight.check(given, false);
+      awaitDatabases(given);
     }
     try (Scope scope = new Scope()) {
       ReplicaAdvisoryLock.take(scope, given.replica(), resuming);
       run(scope, given, resuming, address);
     }
     return 0;
+  }
+
+  /** Nothing is written meanwhile, so an address that was mistyped can simply be corrected. */
+  private static void awaitDatabases(Config given) throws InterruptedException {
+    Thread onSignal = new Thread(() -> Runtime.getRuntime().halt(0));
+    Runtime.getRuntime().addShutdownHook(onSignal);
+    try {
+      Preflight.awaitPassing(given);
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(onSignal);
+    }
   }
 
   private void run(Scope scope, Config given, boolean resuming, Optional<InetSocketAddress> address)

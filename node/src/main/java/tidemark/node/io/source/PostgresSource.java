@@ -1,5 +1,6 @@
 package tidemark.node.io.source;
 
+import tidemark.core.ProblemException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,6 +95,19 @@ final class PostgresSource implements Source {
   @Override
   public boolean hasHistory(Scope scope, String slot, Lsn snapshot) throws SQLException {
     return SourceObjects.hasSlotHistory(database.open(scope, "check"), slot, snapshot);
+  }
+
+  /** It is not dropped unasked: two replicas can have one address, such as "localhost". */
+  @Override
+  public void checkNoneAbandoned(Scope scope) throws SQLException {
+    List<Problem> abandoned =
+        SourceObjects.find(database.open(scope, "check")).stream()
+            .filter(found -> found.isFor(replica) && !found.inUse())
+            .map(found -> SlotProblems.abandoned(found.name(), database.uri(), replica))
+            .toList();
+    if (!abandoned.isEmpty()) {
+      throw new ProblemException(abandoned);
+    }
   }
 
   @Override

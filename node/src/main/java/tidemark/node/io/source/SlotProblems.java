@@ -1,6 +1,8 @@
 package tidemark.node.io.source;
 
 import java.sql.SQLException;
+import tidemark.core.Problem;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.ConfigException;
@@ -63,6 +65,14 @@ public final class SlotProblems {
       throw restored(
           "The source's WAL ends below %s, which Tidemark had already read.".formatted(read));
     }
+  }
+
+  static Problem abandoned(String slot, DatabaseUri source, DatabaseUri replica) {
+    return new Problem(
+        "the source still has slot %s, which was made for %s".formatted(slot, replica),
+        "That replica is empty now, and the slot would retain the source's WAL for ever.",
+        "Run \"tidemark destroy --source %s --slot %s --keep-grants\"; Tidemark then goes on by itself. If the slot is another machine's, name this replica by an address of its own."
+            .formatted(source, slot));
   }
 
   static ProblemException standby() {

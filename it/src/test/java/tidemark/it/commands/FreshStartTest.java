@@ -1,0 +1,70 @@
+package tidemark.it.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+
+import java.io.IOException;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
+
+/** {@code run} with a new data directory. */
+class FreshStartTest {
+  private static final String SLOTS =
+      "SELECT slot_name FROM pg_replication_slots WHERE database = current_database() AND NOT temporary";
+
+  @SideBySide
+  @Test
+  void runWaitsForADatabaseThatIsDown() {
+    try (Postgres server = Site.smallServer()) {
+      Database replica = server.createDatabase("copy");
+      server.stop();
+      try (Replication replication = Replication.between(source(), replica)) {
+        eventually(() -> assertThat(replication.run().log()).contains("cannot use the replica"));
+        assertThat(replication.run().stop()).isZero();
+        assertThat(replication.cluster().dataFolder("run")).doesNotExist();
+
+        int seen = replication.run().log().length();
+        replication.run().restart();
+        eventually(
+            () -> assertThat(replication.run().log().substring(seen)).contains("cannot use the replica"));
+        server.restart();
+        replication.assertSame();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSlotThatWasLeftForThisReplicaHasToGoFirst() throws IOException {
+    Database source = source();
+    try (Postgres server = Site.smallServer();
+        Replication replication = Replication.between(source, server.createDatabase("copy"))) {
+      replication.catchUp();
+      String slot = source.value(SLOTS);
+      replication.run().kill();
+      PathUtils.delete(replication.cluster().dataFolder("run"));
+      server.database("postgres").execute("DROP DATABASE copy WITH (FORCE)", "CREATE DATABASE copy");
+
+      replication.run().restart();
+
+      replication.assertStoppedBecause("the source still has slot " + slot, "tidemark destroy");
+      assertThat(source.rows(SLOTS)).containsExactly(slot);
+      finish(replication.cluster().command("destroy", "--yes", "--source=" + source.uri(), "--slot=" + slot), 0);
+      replication.assertSame();
+      assertThat(source.rows(SLOTS)).hasSize(1).doesNotContain(slot);
+    }
+  }
+
+  private static Database source() {
+    Database source = Servers.newDatabase();
+    source.execute("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    return source;
+  }
+}
