@@ -159,7 +159,7 @@ class PauseAndWaitTest {
           assertThat(said).contains("site second has not reached");
         }
         Lsn at = pause(cluster);
-        assertThat(far.consistentLsn()).contains(at);
+        assertThat(Lsn.parse(far.value("SELECT tidemark.consistent_lsn()"))).isEqualTo(at);
       }
     }
   }

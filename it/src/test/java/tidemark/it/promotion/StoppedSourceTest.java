@@ -110,14 +110,13 @@ class StoppedSourceTest {
 
   @SideBySide
   @Test
-  void oneThatIsInterruptedGivesTheSourceBackThoughAnEarlierOneHadStoppedIt() throws SQLException {
+  void oneThatIsInterruptedGivesTheSourceBackThoughAnEarlierOneHadStoppedIt() throws Exception {
     try (Postgres server = Site.smallServer();
         Replication replication = replicate(server)) {
       Database source = replication.source();
       List<String> access = source.rows(ACCESS);
-      ChildProcess first = heldAfterTheStop(replication);
-      first.kill();
-      assertThat(refusal(source, WRITE)).isEqualTo("25006");
+      killAfterTheStop(replication);
+      replication.run().pause();
 
       ChildProcess second = replication.cluster().command("promote", "--yes");
       eventually(() -> assertThat(second.log()).contains("catching up"));
@@ -190,19 +189,19 @@ class StoppedSourceTest {
     }
   }
 
-  /** Returns a promotion that has stopped the source, and cannot finish its drain. */
-  private static ChildProcess heldAfterTheStop(Replication replication) throws SQLException {
+  /** The command cannot get any further, since a session that it has to end is frozen. */
+  private static void killAfterTheStop(Replication replication) throws Exception {
     Database source = replication.source();
-    // The stop has to wait for this transaction, so that Tidemark can be frozen in between.
-    try (OpenTransaction holder =
-        OpenTransaction.on(
-            source, "BEGIN; ALTER DATABASE source SET default_transaction_read_only = off")) {
-      ChildProcess command = replication.cluster().command("promote", "--yes");
-      eventually(() -> assertThat(command.log()).contains("making the source read-only"));
-      replication.run().pause();
-      holder.execute("ROLLBACK");
-      eventually(() -> assertThat(refusal(source, WRITE)).isEqualTo("25006"));
-      return command;
+    try (OpenTransaction client = OpenTransaction.on(source, "SET application_name = frozen")) {
+      String pid = source.value("SELECT pid FROM pg_stat_activity WHERE application_name = 'frozen'");
+      new ProcessBuilder("sh", "-c", "kill -STOP " + pid).start().waitFor();
+      try {
+        ChildProcess command = replication.cluster().command("promote", "--yes");
+        eventually(() -> assertThat(refusal(source, WRITE)).isEqualTo("25006"));
+        command.kill();
+      } finally {
+        new ProcessBuilder("sh", "-c", "kill -CONT " + pid).start().waitFor();
+      }
     }
   }
 

@@ -206,9 +206,16 @@ final class OldSource implements AutoCloseable {
   }
 
   private void endEarlierSessions() throws SQLException {
+    long since = System.nanoTime();
     while (session.queryBoolean(
         "SELECT count(pg_terminate_backend(pid::int)) > 0 FROM (" + EARLIER + ") clients",
         stoppedAt)) {
+      if (System.nanoTime() - since > DDL_TIMEOUT.toNanos()) {
+        throw new ProblemException(
+            "sessions on the source do not end",
+            "Those are the processes " + session.texts(EARLIER, stoppedAt) + ".",
+            "Try again when they have gone.");
+      }
       session.execute("SELECT pg_sleep(0.02)");
     }
   }
