@@ -30,7 +30,7 @@ split, or fetched as keys and a hash for each column once they fit into 32 MB; e
 order differs use SHA-256 of UTF-8 instead.
 
 The source does not know which shard a row belongs to, so it is compared with a set made of one copy of each shard, and with as many such sets as it
-takes to include every copy. A row on the wrong shard would go unnoticed.
+takes to include every copy. Each copy also counts its rows that belong on another shard.
 
 `TRUNCATE` and `ALTER TABLE` are not hidden by a snapshot. Locking all tables for the whole run would block the source's DDL, and then the traffic queued behind it.
 So the table is locked for one range at a time, and afterwards its catalog rows are compared with the snapshot's, on all servers.

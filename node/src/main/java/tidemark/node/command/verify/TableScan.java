@@ -1,5 +1,6 @@
 package tidemark.node.command.verify;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -87,6 +88,13 @@ final class TableScan {
 
   Sum total() throws Exception {
     return sums(HashBuckets.ALL).values().stream().reduce(Sum.NONE, Sum::plus);
+  }
+
+  /** How many rows meet a condition on the table's columns. */
+  long count(String condition) throws Exception {
+    AtomicLong rows = new AtomicLong();
+    read("count(*)", List.of("int8"), "WHERE " + condition, row -> rows.addAndGet(row.getLong(1)));
+    return rows.get();
   }
 
   /** The rows in these buckets, and how often each is there. */
