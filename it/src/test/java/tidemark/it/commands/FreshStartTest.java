@@ -33,7 +33,9 @@ class FreshStartTest {
         int seen = replication.run().log().length();
         replication.run().restart();
         eventually(
-            () -> assertThat(replication.run().log().substring(seen)).contains("cannot use the replica"));
+            () ->
+                assertThat(replication.run().log().substring(seen))
+                    .contains("cannot use the replica"));
         server.restart();
         replication.assertSame();
       }
@@ -50,13 +52,19 @@ class FreshStartTest {
       String slot = source.value(SLOTS);
       replication.run().kill();
       PathUtils.delete(replication.cluster().dataFolder("run"));
-      server.database("postgres").execute("DROP DATABASE copy WITH (FORCE)", "CREATE DATABASE copy");
+      server
+          .database("postgres")
+          .execute("DROP DATABASE copy WITH (FORCE)", "CREATE DATABASE copy");
 
       replication.run().restart();
 
       replication.assertStoppedBecause("the source still has slot " + slot, "tidemark destroy");
       assertThat(source.rows(SLOTS)).containsExactly(slot);
-      finish(replication.cluster().command("destroy", "--yes", "--source=" + source.uri(), "--slot=" + slot), 0);
+      finish(
+          replication
+              .cluster()
+              .command("destroy", "--yes", "--source=" + source.uri(), "--slot=" + slot),
+          0);
       replication.assertSame();
       assertThat(source.rows(SLOTS)).hasSize(1).doesNotContain(slot);
     }

@@ -1,7 +1,5 @@
 package tidemark.it.commands;
 
-import tidemark.lab.rig.ReplicaLock;
-import tidemark.it.fixture.OpenTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static tidemark.it.commands.Tables.withTables;
@@ -22,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -32,6 +31,7 @@ import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.ReplicaLock;
 
 /** {@code pause}, {@code resume} and {@code wait}. */
 class PauseAndWaitTest {
@@ -169,13 +169,15 @@ class PauseAndWaitTest {
   void wholeIsNeverAssumed() throws SQLException {
     try (Postgres server = Servers.small(Postgres.Version.DEFAULT);
         Replication replication =
-            Replication.between(withTables(server.createDatabase("source")), server.createDatabase("copy"))) {
+            Replication.between(
+                withTables(server.createDatabase("source")), server.createDatabase("copy"))) {
       LocalCluster cluster = replication.cluster();
       Database replica = replication.replica();
       replication.catchUp();
       replica.execute("CREATE ROLE reader LOGIN; CREATE ROLE monitor LOGIN IN ROLE pg_monitor");
       // The resync has to wait for this transaction.
-      try (OpenTransaction writer = OpenTransaction.on(replication.source(), "BEGIN; INSERT INTO t VALUES (1)")) {
+      try (OpenTransaction writer =
+          OpenTransaction.on(replication.source(), "BEGIN; INSERT INTO t VALUES (1)")) {
         finish(cluster.command("resync", "t", "--no-wait"), 0);
         eventually(() -> assertThat(refusal(replica, "TABLE t")).isEqualTo("40001"));
 
@@ -192,10 +194,14 @@ class PauseAndWaitTest {
     }
   }
 
-  private static String waitWhole(Replication replication, String role, String timeout, int exitCode) {
+  private static String waitWhole(
+      Replication replication, String role, String timeout, int exitCode) {
     String replica = "--replica=" + replication.replica().uri().replace("postgres@", role + "@");
     return finish(
-        replication.cluster().command("wait", "--whole", "--lsn=0/1", "--timeout=" + timeout, replica), exitCode);
+        replication
+            .cluster()
+            .command("wait", "--whole", "--lsn=0/1", "--timeout=" + timeout, replica),
+        exitCode);
   }
 
   /** As a head does by default, it reads under {@code REPEATABLE READ}. */

@@ -184,7 +184,8 @@ class VerifyTest {
         "CREATE TABLE mixed (h int2, c text, u uuid, k int8, PRIMARY KEY (h, c, u, k))",
         "INSERT INTO mixed SELECT i, 'é' || i, gen_random_uuid(), i::int8 << 45 FROM generate_series(-200, 200) i");
     try (Pairing.Running running =
-        Pairing.NEW_TO_OLD_SHARDS.start(source, usual -> usual.plan(Map.of("public.mixed", "0-5")))) {
+        Pairing.NEW_TO_OLD_SHARDS.start(
+            source, usual -> usual.plan(Map.of("public.mixed", "0-5")))) {
       Replication replication = running.replication();
       replication.catchUp();
       verify(replication, 0);
@@ -195,7 +196,8 @@ class VerifyTest {
               "DELETE FROM %1$s t WHERE h = (SELECT min(h) FROM %1$s) RETURNING t::text"
                   .formatted(currentTable(right, "mixed")));
       Database wrong = running.copies().get(1);
-      wrong.execute("INSERT INTO %1$s SELECT ('%2$s'::%1$s).*".formatted(currentTable(wrong, "mixed"), row));
+      wrong.execute(
+          "INSERT INTO %1$s SELECT ('%2$s'::%1$s).*".formatted(currentTable(wrong, "mixed"), row));
 
       assertThat(verify(replication, 1).findValue("mismatches").toString())
           .contains("1 of the rows on main/1/0 belong on another shard");

@@ -47,13 +47,21 @@ class ChoiceOfCopyTest {
             FURTHER);
         if (lead.contains("unpublished")) {
           replication.replica().execute("UPDATE tidemark.consistent SET lsn = " + published);
-          damaged.execute("UPDATE tidemark_data.channel SET applied_lsn = (SELECT lsn FROM tidemark.consistent)");
+          damaged.execute(
+              "UPDATE tidemark_data.channel SET applied_lsn = (SELECT lsn FROM tidemark.consistent)");
         } else {
-          replication.replica().execute("UPDATE tidemark.consistent SET lsn = " + damaged.value("SELECT lsn FROM tidemark.consistent"));
+          replication
+              .replica()
+              .execute(
+                  "UPDATE tidemark.consistent SET lsn = "
+                      + damaged.value("SELECT lsn FROM tidemark.consistent"));
         }
 
         PromotionReport report =
-            promote(replication.cluster(), "--source-lost", "--config=" + replication.cluster().configFile());
+            promote(
+                replication.cluster(),
+                "--source-lost",
+                "--config=" + replication.cluster().configFile());
 
         assertThat(report.writeTo()).isEqualTo(whole.uri());
         assertThat(whole.rows("TABLE t")).containsExactly("1");

@@ -193,7 +193,8 @@ class StoppedSourceTest {
   private static void killAfterTheStop(Replication replication) throws Exception {
     Database source = replication.source();
     try (OpenTransaction client = OpenTransaction.on(source, "SET application_name = frozen")) {
-      String pid = source.value("SELECT pid FROM pg_stat_activity WHERE application_name = 'frozen'");
+      String pid =
+          source.value("SELECT pid FROM pg_stat_activity WHERE application_name = 'frozen'");
       new ProcessBuilder("sh", "-c", "kill -STOP " + pid).start().waitFor();
       try {
         ChildProcess command = replication.cluster().command("promote", "--yes");

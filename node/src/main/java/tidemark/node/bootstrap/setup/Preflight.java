@@ -1,12 +1,11 @@
 package tidemark.node.bootstrap.setup;
 
-import java.util.stream.Stream;
-import tidemark.node.base.task.Retry;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.node.base.config.Config;
@@ -16,6 +15,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
@@ -62,7 +62,9 @@ public final class Preflight {
     return new Warnings(preflight.outages, preflight.unfitTables);
   }
 
-  /** For a start without queues: fails as {@link #check} does, but waits for a server that is down. */
+  /**
+   * For a start without queues: fails as {@link #check} does, but waits for a server that is down.
+   */
   public static void awaitPassing(Config config) throws InterruptedException {
     new Retry("waiting for the databases")
         .run(

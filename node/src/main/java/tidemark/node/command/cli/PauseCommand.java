@@ -1,23 +1,23 @@
 package tidemark.node.command.cli;
 
-import java.util.List;
-import java.util.ArrayList;
-import tidemark.core.Problem;
-import tidemark.core.ProblemException;
-import tidemark.node.base.config.Site;
-import tidemark.node.status.Status;
-import tidemark.node.status.StatusClient;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Site;
 import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.LsnWaiter;
 import tidemark.node.status.PauseClient;
+import tidemark.node.status.Status;
+import tidemark.node.status.StatusClient;
 
 @Command(
     name = "pause",
@@ -66,7 +66,9 @@ final class PauseCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Returns the sites that may still move. One that has been promoted is no longer ours to hold. */
+  /**
+   * Returns the sites that may still move. One that has been promoted is no longer ours to hold.
+   */
   private static List<Problem> awaitSites(Config config, Lsn at) throws Exception {
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
     Optional<Status> status = StatusClient.ask(config);

@@ -1,6 +1,5 @@
 package tidemark.node.command.cli;
 
-import tidemark.node.status.Wholeness;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +22,7 @@ import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.ClosedTables;
 import tidemark.node.status.LsnWaiter;
 import tidemark.node.status.StatusText;
+import tidemark.node.status.Wholeness;
 
 @Command(
     name = "wait",

@@ -22,7 +22,8 @@ record CopyChoice(TimedLsn resolved, List<SiteServer> shards) {
   private record Candidate(CopyChoice choice, int closedTables) {}
 
   /**
-   * The choice with the fewest closed tables that reaches {@code needed}, and of those the furthest.
+   * The choice with the fewest closed tables that reaches {@code needed}, and of those the
+   * furthest.
    *
    * @param furthest the most advanced copy of each shard, which is all that is left otherwise
    */
@@ -30,7 +31,8 @@ record CopyChoice(TimedLsn resolved, List<SiteServer> shards) {
       Map<SiteServer, CopyContents> copies, List<SiteServer> furthest, Lsn needed)
       throws SQLException {
     Comparator<TimedLsn> byLsn = Comparator.comparing(TimedLsn::lsn);
-    TimedLsn top = furthest.stream().map(copy -> copies.get(copy).resolved()).min(byLsn).orElseThrow();
+    TimedLsn top =
+        furthest.stream().map(copy -> copies.get(copy).resolved()).min(byLsn).orElseThrow();
     if (copies.size() == furthest.size()) {
       return new CopyChoice(top, furthest);
     }
@@ -64,7 +66,8 @@ record CopyChoice(TimedLsn resolved, List<SiteServer> shards) {
     for (SiteServer ahead : furthest) {
       Map<SiteServer, Set<String>> able = new LinkedHashMap<>();
       for (Map.Entry<SiteServer, CopyContents> copy : copies.entrySet()) {
-        if (copy.getKey().shard().equals(ahead.shard()) && canGive(end.lsn(), copy.getValue(), ahead)) {
+        if (copy.getKey().shard().equals(ahead.shard())
+            && canGive(end.lsn(), copy.getValue(), ahead)) {
           able.put(copy.getKey(), copy.getKey().closed(end.lsn()).keySet());
         }
       }

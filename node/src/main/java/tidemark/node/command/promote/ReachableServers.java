@@ -143,7 +143,10 @@ final class ReachableServers {
     return new Best(resolved, shards, count > 1 ? head : Optional.empty(), work, caveats);
   }
 
-  /** The progress of the copies that are below the gate, and have fewer closed tables than that state. */
+  /**
+   * The progress of the copies that are below the gate, and have fewer closed tables than that
+   * state.
+   */
   List<CopyContents> behindWithMoreTables(Best best, Lsn gate) throws SQLException {
     List<CopyContents> behind = new ArrayList<>();
     for (Map.Entry<SiteServer, CopyContents> copy : contents().entrySet()) {

@@ -133,7 +133,8 @@ final class ReplicationDrain {
   private void awaitCopiesWithMoreTables(Lsn gate) throws SQLException, InterruptedException {
     List<?> last = List.of();
     for (long movedNanos = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
-      List<SiteServer.CopyContents> behind = reachable.behindWithMoreTables(reachable.best(gate), gate);
+      List<SiteServer.CopyContents> behind =
+          reachable.behindWithMoreTables(reachable.best(gate), gate);
       if (behind.isEmpty()) {
         return;
       } else if (!behind.equals(last)) {

@@ -10,8 +10,8 @@ import tidemark.core.schema.TypeOid;
 import tidemark.node.base.postgres.Sql;
 
 /**
- * Which shard a head would ask for a row, as SQL for a copy. A copy has no partitioned table to give
- * to {@code satisfies_hash_partition}, so this combines the server's own hashes as that does.
+ * Which shard a head would ask for a row, as SQL for a copy. A copy has no partitioned table to
+ * give to {@code satisfies_hash_partition}, so this combines the server's own hashes as that does.
  */
 final class ShardCondition {
   private static final long SEED = 0x7A5B22367996DCFDL;

@@ -140,7 +140,8 @@ final class VerifyPass {
         table.isPresent()
             ? compare(table.get())
             : new Result(withoutRows(name), !snapshots.isWorthRetrying());
-    boolean isAlike = stored.outcome().lsn() != null && stored.outcome().verdict() != Verdict.DIFFERENT;
+    boolean isAlike =
+        stored.outcome().lsn() != null && stored.outcome().verdict() != Verdict.DIFFERENT;
     return isAlike ? checkViews(relation, stored) : stored;
   }
 
@@ -230,20 +231,27 @@ final class VerifyPass {
   }
 
   /** The shards' sums are added up, so they are right wherever a row lies. A look-up is not. */
-  private static List<String> misplaced(Table table, Map<Frozen, TableScan> copies) throws Exception {
+  private static List<String> misplaced(Table table, Map<Frozen, TableScan> copies)
+      throws Exception {
     Map<TableScan, String> conditions = new LinkedHashMap<>();
     copies.forEach(
         (each, scan) -> {
           if (each.copy().shard().count() > 1) {
             conditions.put(
-                scan, ShardCondition.isMisplaced(table, each.plan().slicesOf(table), each.copy().shard()));
+                scan,
+                ShardCondition.isMisplaced(
+                    table, each.plan().slicesOf(table), each.copy().shard()));
           }
         });
     List<TableScan> scans = List.copyOf(conditions.keySet());
-    Map<TableScan, Long> counts = TableComparison.sideBySide(scans, scan -> scan.count(conditions.get(scan)));
+    Map<TableScan, Long> counts =
+        TableComparison.sideBySide(scans, scan -> scan.count(conditions.get(scan)));
     return scans.stream()
         .filter(scan -> counts.get(scan) > 0)
-        .map(scan -> "%d of the rows on %s belong on another shard".formatted(counts.get(scan), scan.name()))
+        .map(
+            scan ->
+                "%d of the rows on %s belong on another shard"
+                    .formatted(counts.get(scan), scan.name()))
         .toList();
   }
 

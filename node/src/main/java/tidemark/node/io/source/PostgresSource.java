@@ -1,6 +1,5 @@
 package tidemark.node.io.source;
 
-import tidemark.core.ProblemException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
+import tidemark.core.ProblemException;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;

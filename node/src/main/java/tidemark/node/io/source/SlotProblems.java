@@ -2,11 +2,11 @@ package tidemark.node.io.source;
 
 import java.sql.SQLException;
 import tidemark.core.Problem;
-import tidemark.node.base.config.DatabaseUri;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.config.DatabaseUri;
 
 /** The ways in which a source can stop being the one that we were reading. */
 public final class SlotProblems {
