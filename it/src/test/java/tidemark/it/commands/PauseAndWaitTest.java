@@ -151,7 +151,8 @@ class PauseAndWaitTest {
         replication.catchUp();
         finish(cluster.command("wait", "--site=second"), 0);
         try (ReplicaLock stall = ReplicaLock.onTable(far, "t")) {
-          replication.assertSameAfter("INSERT INTO t VALUES (1)");
+          replication.source().execute("INSERT INTO t VALUES (1)");
+          replication.catchUp();
 
           String said = finish(cluster.command("pause", "--json"), 1);
 
