@@ -5,8 +5,8 @@ import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.ConfigException;
-import tidemark.node.base.postgres.Database;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
 
 /** The ways in which a source can stop being the one that we were reading. */
 public final class SlotProblems {
