@@ -3,14 +3,16 @@
 Fixed. Harm to the source.
 
 **How it showed.** A machine with `run` and the replica came back empty. Tidemark started afresh with a second slot, and nothing
-mentioned the first, which kept the source's WAL for good.
+mentioned the first, which kept the source's WAL for good. The same happened if only the replica was lost, during the first
+initial sync.
 
-**Cause.** A first start took a new id without looking at the source.
+**Cause.** A start without a record on the replica took a new id, and did not look at the source.
 
-**Fix.** Before it takes a new id, it looks for an installation that was made for the same replica and that nothing reads. If
-there is one it waits, and the log and the status name the slot and the `destroy` command. It does not drop the slot itself, since
-two replicas can have one address.
+**Fix.** ZooKeeper remembers the id of a sync that has begun, so the next attempt removes its slot. Before Tidemark takes a new
+id, it looks for an installation that was made for the same replica and that nothing reads. If there is one it waits, and the log
+and the status name the slot and the `destroy` command. It does not drop that slot itself, since two replicas can have one
+address.
 
-**Cost.** Such a start needs an operator, and so does a replica that returns empty during its first initial sync.
+**Cost.** A start with both lost needs an operator. A new znode, `/initial-sync`.
 
-**Test.** `FreshStartTest.aSlotThatWasLeftForThisReplicaHasToGoFirst`
+**Test.** `FreshStartTest.aSlotThatWasLeftForThisReplicaHasToGoFirst`, `aReplicaThatIsLostInItsFirstSyncLeavesNoSlotBehind`

@@ -1,5 +1,7 @@
 package tidemark.it.commands;
 
+import java.sql.SQLException;
+import tidemark.it.fixture.OpenTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -67,6 +69,30 @@ class FreshStartTest {
           0);
       replication.assertSame();
       assertThat(source.rows(SLOTS)).hasSize(1).doesNotContain(slot);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aReplicaThatIsLostInItsFirstSyncLeavesNoSlotBehind() throws SQLException {
+    try (Postgres server = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)");
+      // The slot's snapshot has to wait for this transaction.
+      try (OpenTransaction open = OpenTransaction.on(source, "BEGIN; SELECT pg_current_xact_id()");
+          Replication replication = Replication.between(source, server.createDatabase("copy"))) {
+        eventually(() -> assertThat(source.rows(SLOTS)).isNotEmpty());
+        replication.run().kill();
+        server.database("postgres").execute("DROP DATABASE copy WITH (FORCE)", "CREATE DATABASE copy");
+        open.execute("COMMIT");
+
+        replication.run().restart();
+
+        replication.assertSame();
+        assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'"))
+            .hasSize(1)
+            .isEqualTo(source.rows(SLOTS));
+      }
     }
   }
 

@@ -86,13 +86,15 @@ public final class ClusterBootstrap {
       }
       QueueReset.run(zooKeeper, leadership);
       VerifiedSourceRecord.forget(leadership);
+      // Read before the replica and written after it, so an empty replica has really lost that sync.
+      Optional<BegunSync> begun = zooKeeper.read(BegunSync.PATH, BegunSync.class);
       Installation installation = new Installation(replica.open(scope, "setup"));
       Optional<Installation.Stored> whole =
           installation.stored().filter(s -> s.setup().isPresent() && resync.isEmpty());
       Setup setup =
           whole.isPresent()
               ? adopt(scope, installation, whole.get())
-              : copy(scope, installation, resync);
+              : copy(scope, installation, resync, begun, leadership);
       setup.store(leadership);
       return setup;
     }
@@ -118,11 +120,12 @@ public final class ClusterBootstrap {
     }
   }
 
-  private Setup copy(Scope scope, Installation installation, Optional<FullResyncRequest> resync)
+  private Setup copy(Scope scope, Installation installation, Optional<FullResyncRequest> resync, Optional<BegunSync> remembered, Leadership leadership)
       throws Exception {
     Optional<Setup> previous = resync.flatMap(FullResyncRequest::previous);
     previous.ifPresent(new FullResync(config)::closeHeads);
-    Optional<Installation.Stored> earlier = earlierAttempt(scope, installation);
+    Optional<Installation.Stored> earlier =
+        earlierAttempt(scope, installation).or(() -> remembered.map(BegunSync::stored));
     if (earlier.isEmpty()) {
       source.checkNoneAbandoned(scope);
     }
@@ -155,6 +158,7 @@ public final class ClusterBootstrap {
       targets.add(0, new Target(copy.shard(), target, begun));
       loaders.put(copy.shard(), new CopyLoader(scope, copy, begun.attempt()));
     }
+    leadership.write(BegunSync.PATH, new BegunSync(id, attempt));
     forgetLostPast(scope, loaders.values());
     notes.obstacle("creating the slot, which waits for the source's open transactions to end");
     LOG.info("creating a replication slot on {}", config.source());
@@ -268,6 +272,15 @@ public final class ClusterBootstrap {
           "The replica is at %s, but the source has released its WAL up to %s."
               .formatted(consistent, released),
           "Bring the queue and coordination nodes' data directories back, or run \"tidemark resync --all\".");
+    }
+  }
+
+  /** The last attempt at an initial sync. The next removes its slot, even if the replica is empty. */
+  private record BegunSync(String id, int attempt) {
+    static final String PATH = "/initial-sync";
+
+    Installation.Stored stored() {
+      return new Installation.Stored(id, attempt, Optional.empty());
     }
   }
 
