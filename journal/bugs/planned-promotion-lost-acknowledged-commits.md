@@ -13,7 +13,7 @@ were just connecting, and then ends all clients. An enabled subscription is refu
 watches the source for a second, and refuses if a transaction has written or any channel has applied a later commit. `CONNECTION
 LIMIT 0` would have locked out a Tidemark that is no superuser, and with it the next attempt and `destroy`.
 
-**Cost.** Writes stop for a second longer. Clients cannot read the old source either, nor can other consumers of its WAL
+**Cost.** Writes stop for a second longer; for five if a superuser was connected. Clients cannot read the old source either, nor can other consumers of its WAL
 reconnect, until the statements that the report prints are run. An administrator who stops the source by hand has to revoke
 `CONNECT` too.
 

@@ -1,14 +1,14 @@
 package tidemark.it.commands;
 
-import java.sql.SQLException;
-import tidemark.it.fixture.OpenTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 
 import java.io.IOException;
+import java.sql.SQLException;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -83,7 +83,9 @@ class FreshStartTest {
           Replication replication = Replication.between(source, server.createDatabase("copy"))) {
         eventually(() -> assertThat(source.rows(SLOTS)).isNotEmpty());
         replication.run().kill();
-        server.database("postgres").execute("DROP DATABASE copy WITH (FORCE)", "CREATE DATABASE copy");
+        server
+            .database("postgres")
+            .execute("DROP DATABASE copy WITH (FORCE)", "CREATE DATABASE copy");
         open.execute("COMMIT");
 
         replication.run().restart();

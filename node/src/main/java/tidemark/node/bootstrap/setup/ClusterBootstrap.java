@@ -86,7 +86,8 @@ public final class ClusterBootstrap {
       }
       QueueReset.run(zooKeeper, leadership);
       VerifiedSourceRecord.forget(leadership);
-      // Read before the replica and written after it, so an empty replica has really lost that sync.
+      // Read before the replica and written after it, so an empty replica has really lost that
+      // sync.
       Optional<BegunSync> begun = zooKeeper.read(BegunSync.PATH, BegunSync.class);
       Installation installation = new Installation(replica.open(scope, "setup"));
       Optional<Installation.Stored> whole =
@@ -120,7 +121,12 @@ public final class ClusterBootstrap {
     }
   }
 
-  private Setup copy(Scope scope, Installation installation, Optional<FullResyncRequest> resync, Optional<BegunSync> remembered, Leadership leadership)
+  private Setup copy(
+      Scope scope,
+      Installation installation,
+      Optional<FullResyncRequest> resync,
+      Optional<BegunSync> remembered,
+      Leadership leadership)
       throws Exception {
     Optional<Setup> previous = resync.flatMap(FullResyncRequest::previous);
     previous.ifPresent(new FullResync(config)::closeHeads);
@@ -275,7 +281,9 @@ public final class ClusterBootstrap {
     }
   }
 
-  /** The last attempt at an initial sync. The next removes its slot, even if the replica is empty. */
+  /**
+   * The last attempt at an initial sync. The next removes its slot, even if the replica is empty.
+   */
   private record BegunSync(String id, int attempt) {
     static final String PATH = "/initial-sync";
 

@@ -165,12 +165,19 @@ final class OldSource implements AutoCloseable {
     return session.lsn("SELECT pg_logical_emit_message(true, 'tidemark promote', '')::text");
   }
 
-  /** Keeps new clients out, and then terminates those that are there. */
-  void stopWrites() throws SQLException {
+  /**
+   * Keeps new clients out, and then terminates those that are there. Returns whether any of those
+   * could come back.
+   */
+  boolean stopWrites() throws SQLException {
     keepClientsOut();
     stoppedAt = awaitConnecting(session);
+    List<String> privileged =
+        session.texts(
+            EARLIER + " AND has_database_privilege(usesysid, datid, 'CONNECT')", stoppedAt);
     endEarlierSessions();
     checkOnlyClientsWrite();
+    return !privileged.isEmpty();
   }
 
   private synchronized void keepClientsOut() throws SQLException {

@@ -228,6 +228,13 @@ final class ReachableServers {
     List<String> notes =
         new ArrayList<>(inputs.gate().equals(Lsn.ZERO) ? best.caveats() : List.of());
     absent.forEach(problem -> notes.add("Not fenced: " + problem.message() + "."));
+    for (SiteServer copy : inputs.planned() ? best.shards() : List.<SiteServer>of()) {
+      if (!inputs.gate().covers(copy.lastCommit())) {
+        notes.add(
+            "WARNING: the source has committed again since it was stopped. What it commits above the final LSN is left out.");
+        break;
+      }
+    }
     TimedLsn end = finalLsn(best, notes);
     return new PromotionDecision(end.lsn(), finalMicros(end, best, inputs, notes), roles, notes);
   }

@@ -32,7 +32,8 @@ import tidemark.node.status.StatusSummary;
 final class ReplicationDrain {
   private static final long POLL_MILLIS = 50;
   private static final long SETTLE_MILLIS = 500;
-  private static final long WATCH_MILLIS = 1000;
+  private static final Duration WATCH = Duration.ofSeconds(1);
+  private static final Duration WATCH_FOR_RECONNECTS = Duration.ofSeconds(5);
   private static final int MAX_ROUNDS = 5;
   private static final long REPORT_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(40);
@@ -67,11 +68,11 @@ final class ReplicationDrain {
     source.checkIsRead(slot);
     new PreFenceChecks(reachable.best()).beforeStopping((DatabaseUri) config.source());
     listener.say("making the source read-only, and ending its sessions");
-    source.stopWrites();
+    Duration watch = source.stopWrites() ? WATCH_FOR_RECONNECTS : WATCH;
     Lsn end = awaitWithResyncs(source.endOfWal());
     String definitions = source.definitions();
     SequenceReading sequences = source.sequences();
-    Lsn last = proveStopped(source, end);
+    Lsn last = proveStopped(source, end, watch);
     return new PromotionInputs(
         last, definitions, sequences, List.of(source.describeStop()), seconds());
   }
@@ -84,8 +85,9 @@ final class ReplicationDrain {
    * Nothing can keep a superuser out. So this watches the source for a moment, and fails if any
    * commit above {@code end} has changed a table. Returns how far it has looked.
    */
-  private Lsn proveStopped(OldSource source, Lsn end) throws SQLException, InterruptedException {
-    Thread.sleep(WATCH_MILLIS);
+  private Lsn proveStopped(OldSource source, Lsn end, Duration watch)
+      throws SQLException, InterruptedException {
+    Thread.sleep(watch.toMillis());
     source.checkNoOpenWriter();
     Lsn last = source.endOfWal();
     awaitWithResyncs(last);
