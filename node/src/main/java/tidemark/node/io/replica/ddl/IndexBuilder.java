@@ -10,9 +10,6 @@ import java.util.Set;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.task.Scope;
-import tidemark.node.io.replica.CopyNotBuiltException;
-import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.layout.SecondaryIndexes;
 
 /**
@@ -32,8 +29,8 @@ public final class IndexBuilder {
   private Map<Integer, Table> tables = Map.of();
   private Set<String> seenIndexes = Set.of();
 
-  public IndexBuilder(Scope scope, Replica replica) throws SQLException, CopyNotBuiltException {
-    session = replica.open(scope, "index");
+  public IndexBuilder(Session session) throws SQLException {
+    this.session = session;
     session.execute("SET maintenance_work_mem = '256MB'; SET client_min_messages = error");
     catalogVersions = new CatalogVersions(session);
   }

@@ -162,7 +162,7 @@ public final class CopyConnection {
     scope.spawnAfterWithRetry(
         later,
         new Retry("building indexes on " + name),
-        inner -> new IndexBuilder(inner, replica).run());
+        inner -> new IndexBuilder(replica.open(inner, "index")).run());
   }
 
   private OldVersionCollector.Bounds horizons() {
