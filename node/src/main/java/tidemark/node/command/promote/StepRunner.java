@@ -150,7 +150,7 @@ final class StepRunner {
 
   private void commit(Step step, double seconds) throws SQLException {
     session.call(
-        "UPDATE tidemark.promotion_step SET done = true, failure = NULL, seconds = ? WHERE number = ?; COMMIT",
+        "UPDATE tidemark.promotion_step SET done = true, sql = '', failure = NULL, seconds = ? WHERE number = ?; COMMIT",
         seconds,
         step.number());
   }

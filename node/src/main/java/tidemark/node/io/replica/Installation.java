@@ -297,7 +297,9 @@ public final class Installation {
             "readable",
             ReaderSchema.functions(false),
             "status",
-            ReaderSchema.statusViews(false));
+            ReaderSchema.statusViews(false),
+            "make_private",
+            ReaderSchema.privileges());
     return Sql.template(Installation.class, "install.sql", values)
         + ReaderSchema.waiting()
         + ReaderSchema.pinSearchPath();

@@ -28,6 +28,7 @@ CREATE FUNCTION tidemark.unassumable_owners() RETURNS text LANGUAGE sql STABLE A
 -- role which the statement triggers. So this event trigger counts the DDL commands in progress and allows only two: the
 -- refresh, and the statement itself.
 CREATE TABLE tidemark.ddl_depth AS SELECT 0 AS depth;
+SELECT tidemark.make_private('tidemark.ddl_depth');
 CREATE FUNCTION tidemark.limit_ddl() RETURNS event_trigger
   LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN

@@ -351,6 +351,7 @@ BEGIN
 END $$;
 
 {status}
+{make_private}
 GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress TO PUBLIC;
 GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.lsn, tidemark.floor, tidemark.is_long_transaction,

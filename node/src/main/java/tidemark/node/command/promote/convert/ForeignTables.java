@@ -11,6 +11,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.Definitions.Column;
 import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.io.replica.layout.PrivateObjects;
 import tidemark.node.io.replica.layout.SafeDrop;
 import tidemark.node.io.replica.layout.TableLayout;
 
@@ -74,6 +75,7 @@ final class ForeignTables implements TableConversion {
                   logins.serverFor(table, shard),
                   Sql.literal(table.schema()),
                   Sql.literal(table.name())));
+      sql.add(PrivateObjects.relation("tidemark." + new TableLayout(table).name("on" + shard)));
     }
     return String.join(";\n", sql);
   }

@@ -48,6 +48,7 @@ public record TableShards(RoutingPlan plan, Shard shard) {
         : Optional.of(
             """
             CREATE TABLE tidemark.%1$s (%2$s) PARTITION BY HASH (%3$s);
+            SELECT tidemark.make_private('tidemark.%1$s');
             ALTER TABLE %4$s ADD CONSTRAINT row_belongs_on_this_shard
             CHECK (satisfies_hash_partition('tidemark.%1$s'::regclass, %5$d, %6$d, %7$s)) NO INHERIT NOT VALID"""
                 .formatted(

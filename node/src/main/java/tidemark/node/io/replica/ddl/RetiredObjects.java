@@ -18,6 +18,7 @@ import tidemark.core.schema.UserType;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.layout.PrivateObjects;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
@@ -39,7 +40,7 @@ public record RetiredObjects(Lsn since, long number) {
    */
   public void retire(String kind, int id, List<String> names, ReversibleScript steps) {
     String schema = schemaFor(id);
-    steps.add("CREATE SCHEMA IF NOT EXISTS " + schema, "DROP SCHEMA IF EXISTS " + schema);
+    steps.add(PrivateObjects.createSchema(schema), "DROP SCHEMA IF EXISTS " + schema);
     for (String name : names) {
       Matcher parts = QUALIFIED.matcher(name);
       Invariant.check(parts.matches(), "a name has a schema");
@@ -56,8 +57,7 @@ public record RetiredObjects(Lsn since, long number) {
   /** A new type is not dropped when its commit is taken back: a user's table may use it by then. */
   private String revert(UserType type) {
     String schema = schemaFor(type.id()) + "_undone";
-    return "CREATE SCHEMA IF NOT EXISTS %s; %s"
-        .formatted(schema, move(type.keyword(), type.name(), schema));
+    return PrivateObjects.createSchema(schema) + "; " + move(type.keyword(), type.name(), schema);
   }
 
   private static String move(String kind, String name, String schema) {

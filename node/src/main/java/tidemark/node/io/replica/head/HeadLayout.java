@@ -24,6 +24,7 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.ddl.ReversibleScript;
 import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.layout.PrivateObjects;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.view.ReaderSchema;
 import tidemark.node.io.replica.view.ReaderViews;
@@ -57,6 +58,8 @@ public record HeadLayout(
                 ReaderSchema.functions(true),
                 "status",
                 ReaderSchema.statusViews(true),
+                "make_private",
+                ReaderSchema.privileges(),
                 "catalog",
                 Sql.literal(Json.write(Catalog.EMPTY)))));
     script.add(ReaderSchema.waiting());
@@ -105,6 +108,7 @@ public record HeadLayout(
       if (changed.contains(table.id())) {
         TableLayout layout = new TableLayout(table);
         steps.add(table(layout), "");
+        steps.add(PrivateObjects.relations(objects(layout)), "");
         String guards = views.portionReadable(table.id(), since, guard()) + guard();
         remotes(table)
             .forEach(remote -> steps.add(new TableView(table).portion(remote, guards), ""));

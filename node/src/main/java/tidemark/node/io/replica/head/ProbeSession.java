@@ -27,7 +27,7 @@ public final class ProbeSession {
         "SET client_min_messages = error; SET statement_timeout = '5s'; BEGIN; "
             + ForeignServer.create(name, marker, false)
             + (" CREATE FOREIGN TABLE IF NOT EXISTS tidemark_data.%1$s (fence int8) SERVER %1$s"
-                    + " OPTIONS (schema_name 'tidemark_data', table_name 'shard')")
+                    + " OPTIONS (schema_name 'tidemark_data', table_name 'shard'); SELECT tidemark.make_private('tidemark_data.%1$s')")
                 .formatted(name));
     ForeignServer server = new ForeignServer(session, name);
     server.pointAt(copy);

@@ -27,6 +27,11 @@ public final class ReaderSchema {
     return Sql.template(ReaderSchema.class, "status.sql", Map.of("leased", leased));
   }
 
+  /** Takes back what default privileges have granted, and grants what copies and heads share. */
+  public static String privileges() {
+    return Sql.load(ReaderSchema.class, "make-private.sql");
+  }
+
   /** How a reader waits for an LSN. */
   public static String waiting() {
     return Sql.load(ReaderSchema.class, "wait.sql");

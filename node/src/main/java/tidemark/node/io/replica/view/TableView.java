@@ -3,6 +3,7 @@ package tidemark.node.io.replica.view;
 import java.util.Map;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.PrivateObjects;
 import tidemark.node.io.replica.layout.SafeDrop;
 import tidemark.node.io.replica.layout.TableLayout;
 
@@ -27,7 +28,8 @@ public record TableView(TableLayout layout) {
         "AND tidemark.permitted_planning(%1$s) AND (SELECT tidemark.permitted(%1$s))\n"
             .formatted(Sql.literal(Sql.name(layout.table())));
     return view(PORTIONS, name, layout.object(remote), permitted + shardGuard)
-        + "GRANT SELECT ON %s TO PUBLIC".formatted(name);
+        + PrivateObjects.relation(name)
+        + "; GRANT SELECT ON %s TO PUBLIC".formatted(name);
   }
 
   public String dropPortion(String remote) {

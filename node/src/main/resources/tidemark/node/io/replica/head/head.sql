@@ -171,5 +171,6 @@ BEGIN
 END $$;
 
 {status}
+{make_private}
 GRANT USAGE ON SCHEMA tidemark, tidemark_portions TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.fenced TO PUBLIC;

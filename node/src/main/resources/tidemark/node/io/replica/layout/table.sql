@@ -8,3 +8,4 @@ CREATE TABLE {versions} (_tm_from int8 NOT NULL DEFAULT 0, _tm_to int8 NOT NULL 
 REVOKE UPDATE ON {versions} FROM CURRENT_USER;
 CREATE TABLE {current} () INHERITS ({versions}) WITH (fillfactor = 85, vacuum_truncate = off);
 CREATE TABLE {undo} () INHERITS ({versions}) WITH (vacuum_truncate = off);
+SELECT tidemark.make_private('{versions}', '{current}', '{undo}');

@@ -9,7 +9,6 @@ CREATE UNIQUE INDEX ON tidemark_data.quarantine (relation) WHERE _tm_to = 922337
 -- Every reader may see this view, so it leaves out the error, which may quote a row.
 CREATE VIEW tidemark.quarantined AS
 SELECT relation, _tm_from AS lsn FROM tidemark_data.quarantine WHERE _tm_to = 9223372036854775807;
-GRANT SELECT ON tidemark.quarantined TO PUBLIC;
 
 -- Called in the view of each table and parent. A quarantine is committed before the first change is skipped, so a
 -- snapshot that sees a consistent LSN at or above that change sees the quarantine too.

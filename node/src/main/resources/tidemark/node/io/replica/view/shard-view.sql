@@ -9,4 +9,5 @@ SELECT {columns},
        tidemark_data.fence_planning() AS _tm_fence,
        tidemark_data.refuse_planning({name}, {relation}) AS _tm_refuse
 FROM {versions};
+SELECT tidemark.make_private('{shard}');
 SELECT tidemark_data.forbid_row_locks('{shard}');

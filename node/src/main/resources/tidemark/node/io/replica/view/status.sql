@@ -85,7 +85,3 @@ SELECT name, state, consistent_lsn, lag_ms * interval '1 ms' AS lag, read, probl
 FROM tidemark_data.fresh_status, json_to_recordset(document -> 'copies')
   AS each_one(name text, state text, consistent_lsn pg_lsn, lag_ms int8, read bool, problem text)
 ORDER BY state = 'following', problem IS NULL, name;
-
--- These views name tables, hosts and sessions, so they are for those who may see pg_stat_activity.
-GRANT SELECT ON tidemark.status, tidemark.closed_tables, tidemark.channels, tidemark.nodes, tidemark.sites,
-  tidemark.copies TO pg_monitor;

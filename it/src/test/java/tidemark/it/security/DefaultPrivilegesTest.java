@@ -1,0 +1,114 @@
+package tidemark.it.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
+
+/** {@code ALTER DEFAULT PRIVILEGES} on a copy or head opens nothing of Tidemark's own. */
+class DefaultPrivilegesTest {
+  private static final String GRANT_EVERYTHING =
+      """
+      ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO pg_checkpoint WITH GRANT OPTION;
+      ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO PUBLIC;
+      ALTER DEFAULT PRIVILEGES GRANT ALL ON SEQUENCES TO pg_checkpoint, PUBLIC;
+      ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO pg_checkpoint, PUBLIC;
+      ALTER DEFAULT PRIVILEGES GRANT ALL ON FUNCTIONS TO pg_checkpoint
+      """;
+
+  /**
+   * A function that runs with its caller's rights gives the caller none. Former views keep the
+   * grants that they had as readers' views.
+   */
+  private static final String GRANTS =
+      """
+      SELECT format('%s on %s to %s', privilege_type, name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+      FROM (SELECT oid, nspname::text, nspowner, nspacl FROM pg_namespace
+            UNION ALL SELECT relnamespace, oid::regclass::text, relowner, relacl FROM pg_class
+              WHERE relnamespace::regnamespace::text <> 'tidemark_retired_views'
+            UNION ALL SELECT pronamespace, oid::regproc::text, proowner, coalesce(proacl, acldefault('f', proowner))
+              FROM pg_proc WHERE prosecdef AND prorettype <> 'event_trigger'::regtype) o(schema, name, owner, acl),
+        aclexplode(acl)
+      WHERE schema::regnamespace::text ^@ 'tidemark' AND grantee <> owner
+      """;
+
+  private static final String INTENDED =
+      String.join(
+          "|",
+          "USAGE on tidemark(_portions)? to PUBLIC",
+          "SELECT on tidemark.(consistent|serving|progress|quarantined|fenced) to PUBLIC",
+          "SELECT on tidemark_portions.\\w+ to PUBLIC",
+          "SELECT on tidemark.(status|closed_tables|channels|nodes|sites|copies) to pg_monitor",
+          "EXECUTE on tidemark.uptime to \\w+");
+
+  @SideBySide
+  @Test
+  void onOneServer() {
+    Database replica = Servers.newDatabase();
+    replica.execute(GRANT_EVERYTHING);
+    try (Replication replication = Replication.between(source(), replica)) {
+      changeAndPromote(replication, List.of(replica));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void onShardsAndTheirHead() {
+    try (Site site =
+        Site.start(new Site.Layout(2, 1, 1, false), () -> Servers.small(Postgres.Version.V15))) {
+      List<Database> databases = site.servers().stream().map(Site.Server::database).toList();
+      databases.forEach(each -> each.execute(GRANT_EVERYTHING));
+      try (Replication replication =
+          Replication.between(source(), site, UnaryOperator.identity())) {
+        changeAndPromote(replication, databases);
+        assertThat(replication.replica().rows("SELECT sql FROM tidemark.promotion_step"))
+            .as("a finished step keeps no login to the shards")
+            .isNotEmpty()
+            .noneMatch(sql -> sql.contains("USER MAPPING"));
+      }
+    }
+  }
+
+  private static Database source() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE early (k int PRIMARY KEY, v int); INSERT INTO early VALUES (1, 1)",
+        "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE moods (m mood)");
+    return source;
+  }
+
+  private static void changeAndPromote(Replication replication, List<Database> databases) {
+    replication.catchUp();
+    databases.forEach(DefaultPrivilegesTest::assertOnlyIntendedGrants);
+
+    // The schema to which a dropped type moves stays for as long as a user's table has that type.
+    replication.replica().execute("CREATE TABLE mine (m mood)");
+    replication.assertSameAfter(
+        "CREATE TABLE later (k int PRIMARY KEY); INSERT INTO later VALUES (1)",
+        "ALTER TABLE early DROP v",
+        "DROP TABLE moods; DROP TYPE mood");
+    databases.forEach(DefaultPrivilegesTest::assertOnlyIntendedGrants);
+    assertThat(
+            replication.replica().rows("SELECT has_table_privilege('public', 'later', 'SELECT')"))
+        .as("they do apply to the readers' views")
+        .containsExactly("t");
+
+    finish(replication.cluster().command("promote", "--yes"), 0);
+    databases.forEach(DefaultPrivilegesTest::assertOnlyIntendedGrants);
+  }
+
+  private static void assertOnlyIntendedGrants(Database database) {
+    assertThat(database.rows(GRANTS))
+        .contains("USAGE on tidemark to PUBLIC")
+        .filteredOn(grant -> !grant.matches(INTENDED))
+        .isEmpty();
+  }
+}
