@@ -17,6 +17,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.GeneratedColumnCheck;
 import tidemark.node.io.replica.layout.StandInTypes;
+import tidemark.node.io.replica.layout.TrustedNames;
 
 /** Checks whether a database can become a copy or a head, without changing anything in it. */
 public record ReplicaSuitability(Session session) {
@@ -94,7 +95,10 @@ public record ReplicaSuitability(Session session) {
     return new TypeTrial(problems, warnings);
   }
 
-  /** Only {@link GeneratedColumnCheck} raises this SQLSTATE together with a hint. */
+  /**
+   * Only {@link GeneratedColumnCheck} and {@link TrustedNames} raise this SQLSTATE together with a
+   * hint.
+   */
   private static String hint(SQLException failure) {
     return Optional.of(failure)
         .filter(each -> each instanceof PSQLException && "0A000".equals(each.getSQLState()))
@@ -125,7 +129,9 @@ public record ReplicaSuitability(Session session) {
     for (Table table : catalog.tables()) {
       for (Table.Column column : table.columns()) {
         trials.putIfAbsent(
-            "CREATE TYPE pg_temp.trial AS (c %s); DROP TYPE pg_temp.trial".formatted(column.type()),
+            TrustedNames.inTypesOf(List.of(column))
+                + "CREATE TYPE pg_temp.trial AS (c %s); DROP TYPE pg_temp.trial"
+                    .formatted(column.type()),
             "column " + column.name() + " of " + table.qualifiedName());
       }
       for (Table.Computed computed : table.computed()) {

@@ -17,6 +17,7 @@ import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.GeneratedColumnCheck;
 import tidemark.node.io.replica.layout.SafeDrop;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.layout.TrustedNames;
 import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
 
@@ -170,8 +171,10 @@ final class StorageMigration {
   private void alter(Table before, Table after, Map<Integer, String> fills) {
     TableLayout old = new TableLayout(before);
     TableLayout layout = new TableLayout(after);
-    if (!after.computed().isEmpty()) {
-      steps.add(new GeneratedColumnCheck(after).ofAll(), "");
+    String checks =
+        TrustedNames.inTypesOf(after.columns()) + new GeneratedColumnCheck(after).ofAll();
+    if (!checks.isEmpty()) {
+      steps.add(checks, "");
     }
     for (String kind : List.of("versions", "current", "undo", "digest")) {
       if (!old.name(kind).equals(layout.name(kind))) {

@@ -26,6 +26,7 @@ import tidemark.node.io.replica.ddl.ReversibleScript;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.PrivateObjects;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.layout.TrustedNames;
 import tidemark.node.io.replica.view.ReaderSchema;
 import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
@@ -107,7 +108,7 @@ public record HeadLayout(
     for (Table table : diff.after().tables()) {
       if (changed.contains(table.id())) {
         TableLayout layout = new TableLayout(table);
-        steps.add(table(layout), "");
+        steps.add(TrustedNames.inTypesOf(table.allColumns()) + table(layout), "");
         steps.add(PrivateObjects.relations(objects(layout)), "");
         String guards = views.portionReadable(table.id(), since, guard()) + guard();
         remotes(table)

@@ -52,6 +52,9 @@ public record GeneratedColumnCheck(Table table) {
             DatabaseLocale.QUERY,
             "source_locale",
             Sql.literal(computed.locale()));
-    return "DO " + Sql.literal(Sql.template(getClass(), "check-generated.sql", values));
+    return TrustedNames.inTypesOf(table.allColumns())
+        + TrustedNames.in(computed.expression())
+        + "DO "
+        + Sql.literal(Sql.template(getClass(), "check-generated.sql", values));
   }
 }

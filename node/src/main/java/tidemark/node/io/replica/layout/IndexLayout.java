@@ -44,11 +44,15 @@ public record IndexLayout(TableLayout layout) {
 
   /** One of the source's indexes, on the current rows and on those in undo. */
   public String onBoth(String definition) {
-    return on("", layout.current(), definition) + "; " + on("", layout.undo(), definition);
+    return TrustedNames.in(definition)
+        + on("", layout.current(), definition)
+        + "; "
+        + on("", layout.undo(), definition);
   }
 
   /**
    * The name sets it apart from the key's indexes. {@code how} is empty or {@code CONCURRENTLY}.
+   * {@link TrustedNames} has to come first.
    */
   String on(String how, String storage, String definition) {
     return "CREATE INDEX %s %s ON %s USING %s".formatted(how, newName(), storage, definition);

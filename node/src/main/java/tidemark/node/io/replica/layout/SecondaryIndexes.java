@@ -168,6 +168,7 @@ public final class SecondaryIndexes {
   private Outcome create(String how, String storage, String definition, DefinitionCheck check)
       throws SQLException {
     try {
+      session.execute(TrustedNames.in(definition));
       session.execute(layout.indexes().on(how, storage, definition));
       return Outcome.BUILT;
     } catch (SQLException e) {

@@ -65,7 +65,8 @@ public record TableLayout(Table table) {
     Map<String, String> values = objects();
     values.put(
         "storage", Sql.list(stored(TableLayout::generated), "CHECK (_tm_to < 0) NO INHERIT"));
-    return new GeneratedColumnCheck(table).ofAll()
+    return TrustedNames.inTypesOf(table.columns())
+        + new GeneratedColumnCheck(table).ofAll()
         + Sql.template(TableLayout.class, "table.sql", values);
   }
 

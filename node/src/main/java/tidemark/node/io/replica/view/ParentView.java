@@ -10,6 +10,7 @@ import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.layout.TrustedNames;
 
 /** The SQL for a parent on the replica: one view over the versions of all its members. */
 record ParentView(ParentTable parent, Catalog catalog) {
@@ -33,20 +34,21 @@ record ParentView(ParentTable parent, Catalog catalog) {
             .map(TableLayout::new)
             .map(member -> "SELECT " + member.shown(selected) + " FROM " + member.versions())
             .collect(Collectors.joining(" UNION ALL "));
-    return Sql.template(
-        ParentView.class,
-        "view.sql",
-        Map.of(
-            "schema",
-            Sql.name(parent.schema()),
-            "view",
-            Sql.name(parent),
-            "columns",
-            names.stream().map(Sql::name).collect(Collectors.joining(", ")),
-            "versions",
-            "(" + (union.isEmpty() ? neverCurrent() : union) + ") versions",
-            "shard_guard",
-            readable + (union.isEmpty() ? "" : shardGuard)));
+    return TrustedNames.inTypesOf(parent.columns())
+        + Sql.template(
+            ParentView.class,
+            "view.sql",
+            Map.of(
+                "schema",
+                Sql.name(parent.schema()),
+                "view",
+                Sql.name(parent),
+                "columns",
+                names.stream().map(Sql::name).collect(Collectors.joining(", ")),
+                "versions",
+                "(" + (union.isEmpty() ? neverCurrent() : union) + ") versions",
+                "shard_guard",
+                readable + (union.isEmpty() ? "" : shardGuard)));
   }
 
   /** Stands in for the members of a parent that has none, so that the view's guard still runs. */

@@ -1,0 +1,67 @@
+package tidemark.node.io.replica.layout;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Sql;
+
+/**
+ * Statements that fail if a name in the source's text would lead to another role's code on this
+ * server, which Tidemark would then run with its own rights. They go by the names, since even
+ * parsing a constant can run a domain's check. Each is empty, or ends with a semicolon.
+ */
+public final class TrustedNames {
+  private static final String NAME = "(?:\"[^\"]*+\")++|[\\p{L}_][\\p{L}\\w$]*+";
+
+  /**
+   * The source prints with only {@code pg_catalog} in its path, so every other name has a schema.
+   * Strings and other names are matched only to be skipped.
+   */
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          ("'[^']*+'|(?<cast>::)?(?<schema>%1$s)\\."
+                  + "(?:(?<name>%1$s)(?<call>\\()?|(?<operator>[-+*/<>=~!@#%%^&|`?]++))|%1$s")
+              .formatted(NAME));
+
+  private TrustedNames() {}
+
+  public static String inTypesOf(List<Table.Column> columns) {
+    return in(columns.stream().map(each -> "::" + each.type()).collect(Collectors.joining(" ")));
+  }
+
+  /** {@code expression} may also be an index's definition. */
+  static String in(String expression) {
+    Set<String> names = new LinkedHashSet<>();
+    for (Matcher token = TOKEN.matcher(expression); token.find(); ) {
+      if (token.group("operator") != null) {
+        names.add(row("operator", token.group("schema"), token.group("operator")));
+      } else if (token.group("cast") != null) {
+        names.add(row("type", token.group("schema"), token.group("name")));
+      } else if (token.group("call") != null) {
+        names.add(row("function", token.group("schema"), token.group("name")));
+      }
+    }
+    if (names.isEmpty()) {
+      return "";
+    }
+    Map<String, String> values = Map.of("names", String.join(", ", names));
+    return "DO %s;\n"
+        .formatted(Sql.literal(Sql.template(TrustedNames.class, "require-trusted.sql", values)));
+  }
+
+  private static String row(String kind, String schema, String name) {
+    return "('%s', %s, %s)"
+        .formatted(kind, Sql.literal(unquoted(schema)), Sql.literal(unquoted(name)));
+  }
+
+  private static String unquoted(String name) {
+    return name.startsWith("\"")
+        ? name.substring(1, name.length() - 1).replace("\"\"", "\"")
+        : name;
+  }
+}

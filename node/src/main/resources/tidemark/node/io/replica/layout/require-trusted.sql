@@ -1,0 +1,52 @@
+-- See TrustedNames. Every object of each name, and all that it is built from, must belong to a role with our rights.
+-- So must the schema of a function or operator, whose owner could put another in its place.
+DECLARE
+  named record;
+  catalog regclass;
+  namesakes oid[];
+  foreign_object record;
+BEGIN
+  FOR named IN
+    SELECT kind, format('%I.%I', schema, name) AS shown, to_regnamespace(quote_ident(schema)) AS schema, name::name
+    FROM (VALUES {names}) names(kind, schema, name)
+  LOOP
+    catalog := CASE named.kind WHEN 'function' THEN 'pg_proc' WHEN 'operator' THEN 'pg_operator' ELSE 'pg_type' END;
+    namesakes := CASE named.kind
+      WHEN 'function' THEN ARRAY(SELECT oid FROM pg_proc WHERE (proname, pronamespace) = (named.name, named.schema))
+      WHEN 'operator' THEN ARRAY(SELECT oid FROM pg_operator WHERE (oprname, oprnamespace) = (named.name, named.schema))
+      ELSE ARRAY(SELECT oid FROM pg_type WHERE (typname, typnamespace) = (named.name, named.schema)) END;
+    -- Or else anyone could create it before the statement that follows.
+    IF cardinality(namesakes) = 0 THEN
+      RAISE '% % does not exist', named.kind, named.shown USING ERRCODE = '42704';
+    END IF;
+
+    WITH RECURSIVE used(class, id) AS (
+      SELECT catalog::oid, unnest(namesakes)
+      UNION
+      SELECT part.* FROM used,
+        LATERAL (
+          SELECT refclassid, refobjid FROM pg_depend WHERE (classid, objid) = (class, id) AND deptype IN ('n', 'i')
+          UNION ALL
+          SELECT 'pg_class'::regclass, typrelid FROM pg_type
+          WHERE class = 'pg_type'::regclass AND oid = id AND typrelid <> 0 OFFSET 0) part
+    )
+    SELECT pg_describe_object(class, id, 0) AS name, owner::regrole INTO foreign_object
+    FROM used,
+      LATERAL (
+        SELECT CASE class
+          WHEN 'pg_proc'::regclass THEN (SELECT proowner FROM pg_proc WHERE oid = id)
+          WHEN 'pg_operator'::regclass THEN (SELECT oprowner FROM pg_operator WHERE oid = id)
+          WHEN 'pg_type'::regclass THEN (SELECT typowner FROM pg_type WHERE oid = id)
+          WHEN 'pg_namespace'::regclass THEN (SELECT nspowner FROM pg_namespace WHERE oid = id AND named.kind <> 'type')
+          END OFFSET 0) owned(recorded),
+      LATERAL (
+        SELECT CASE recorded WHEN 'pg_database_owner'::regrole THEN datdba ELSE recorded END FROM pg_database
+        WHERE datname = current_database()) acting(owner)
+    WHERE NOT pg_has_role(owner, current_user, 'USAGE') LIMIT 1;
+    IF FOUND THEN
+      RAISE '% belongs to %, whose code Tidemark does not run', foreign_object.name, foreign_object.owner
+        USING ERRCODE = '0A000',
+          HINT = format('On the replica, drop it, or review it and make %I its owner.', current_user);
+    END IF;
+  END LOOP;
+END
