@@ -1,6 +1,9 @@
 # Generated columns
 
 ## Stored values before PostgreSQL 18
+Users' functions, which this section lets the replica compute, [are now refused](bugs/a-function-changed-under-a-new-generated-column.md),
+and built-in ones [must be listed](bugs/a-generated-column-differed-for-good.md).
+
 `pgoutput` sends no generated values, so the replica computes them. Three things made its values differ from the source's, unnoticed:
 a replaced function, a function that is declared `IMMUTABLE` but is not, and `ALTER COLUMN ... TYPE`, which converts the stored values
 (`0.3` becomes `0.300`, where the expression gives `0.333`).

@@ -111,9 +111,9 @@ public record RelationState(
    * A column.
    *
    * @param expression how it is computed; null if the WAL carries it
-   * @param locale as in {@link Table.Computed}; null likewise
-   * @param functions as in {@link Table.Computed}, or "?" and the name of one whose result its
-   *     definition does not decide; null likewise
+   * @param basis as in {@link Table.Computed}; null likewise
+   * @param ownFunction a function or operator in the expression that is not built in; null if there
+   *     is none
    * @param missingValue the value of rows that are older than the column; null for SQL's null
    */
   public record ColumnState(
@@ -125,8 +125,8 @@ public record RelationState(
       int collationOid,
       Origin origin,
       String expression,
-      String locale,
-      String functions,
+      String basis,
+      String ownFunction,
       String missingValue) {
     Table.Column column() {
       return new Table.Column(number, name, typeOid, typeModifier, type, collationOid);
@@ -175,8 +175,7 @@ public record RelationState(
                 each.expression(),
                 each.origin() == Origin.STORED,
                 each.collationOid(),
-                each.locale(),
-                each.functions()));
+                each.basis()));
       }
     }
     List<Integer> numbers = carried.stream().map(Table.Column::number).toList();
@@ -236,18 +235,16 @@ public record RelationState(
           "Give it a primary key and REPLICA IDENTITY DEFAULT");
     }
     return columns.stream()
-        .filter(column -> kind == Kind.TABLE && column.origin() == Origin.STORED)
-        .filter(column -> column.functions() != null && column.functions().startsWith("?"))
+        .filter(column -> kind == Kind.TABLE && column.ownFunction() != null)
         .findFirst()
         .map(RelationState::unprovable);
   }
 
   private static Unsupported unprovable(ColumnState column) {
     return new Unsupported(
-        "Before PostgreSQL 18 the replica has to compute the generated column %s. That uses %s, which is not proven to give the same result there."
-            .formatted(column.name(), column.functions().substring(1).replaceFirst("(?s); .*", "")),
-        "Use only functions whose body is one expression that calls immutable functions of PostgreSQL or of extensions,"
-            + " or make it an ordinary column that a trigger fills");
+        "The replica has to compute the generated column %s. That uses %s, which is not proven to give the same result there, since it is not built in."
+            .formatted(column.name(), column.ownFunction()),
+        "Write the expression with built-in functions, or make it an ordinary column that a trigger fills");
   }
 
   private boolean hasUndecodableText() {

@@ -64,8 +64,7 @@ final class UnchangedRows {
         .filter(Table.Computed::stored)
         .map(
             computed ->
-                List.of(
-                    computed.name(), computed.type(), computed.expression(), computed.functions()))
+                List.of(computed.name(), computed.type(), computed.expression(), computed.basis()))
         .toList();
   }
 }

@@ -20,10 +20,7 @@ public record ClosureReason(Cause cause, String detail, TimedLsn since, long tok
         "DDL on the source changed the table's rows in a way that the WAL does not show.", WAIT),
     TYPE_CHANGED("A type that the table uses was altered or renamed on the source.", WAIT),
     NAMES_CHANGED(
-        "A column of regclass or a similar type may name an object that was renamed or dropped.",
-        WAIT),
-    FUNCTION_CHANGED(
-        "A function that one of the table's generated columns uses was altered or overloaded on the source.",
+        "A column of regclass or a similar type may name an object that was renamed or dropped, or text search was altered under a generated column.",
         WAIT),
     CONCURRENT_DDL(
         "The table was altered by a transaction whose snapshot had missed other DDL.", WAIT),

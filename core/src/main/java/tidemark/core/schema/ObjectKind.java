@@ -30,10 +30,13 @@ public enum ObjectKind {
         .collect(Collectors.toCollection(() -> EnumSet.noneOf(ObjectKind.class)));
   }
 
-  /** The kinds whose names some column of the table can print. */
+  /** The kinds whose names some column of the table can print, or that a generated column names. */
   public static Set<ObjectKind> printedBy(Table table, NestedTypes types) {
     Set<ObjectKind> kinds = EnumSet.noneOf(ObjectKind.class);
     table.allColumns().forEach(column -> kinds.addAll(printedBy(column.typeOid(), types)));
+    if (table.computed().stream().anyMatch(column -> column.expression().contains("::regconfig"))) {
+      kinds.add(TEXT_SEARCH);
+    }
     return kinds;
   }
 

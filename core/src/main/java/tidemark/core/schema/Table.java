@@ -80,8 +80,8 @@ public record Table(
    * @param place its index among all the columns that a reader sees
    * @param stored whether it is worked out when a row is written, or else when it is read
    * @param collationOid as for a {@link Column}
-   * @param locale the encoding and default locale under which the source works it out
-   * @param functions the definitions of the users' functions that the expression calls
+   * @param basis what the result may depend on at the source, such as its release and locale, as
+   *     JSON
    */
   public record Computed(
       int number,
@@ -92,8 +92,7 @@ public record Table(
       String expression,
       boolean stored,
       int collationOid,
-      String locale,
-      String functions) {
+      String basis) {
     /** As a column whose values are given. */
     public Column asColumn() {
       return new Column(number, name, typeOid, -1, type, collationOid);

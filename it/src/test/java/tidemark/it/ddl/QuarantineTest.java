@@ -48,13 +48,22 @@ class QuarantineTest {
       CREATE TABLE postings PARTITION OF ledger FOR VALUES FROM (0) TO (MAXVALUE);
       ALTER TABLE postings ALTER note SET STORAGE EXTERNAL;
       INSERT INTO ledger SELECT k, 0, repeat('x', 3000) FROM generate_series(1, 40) k;
-      CREATE FUNCTION twice(v int) RETURNS int IMMUTABLE LANGUAGE sql RETURN 2 * v;
-      CREATE TABLE early (k int PRIMARY KEY, d int GENERATED ALWAYS AS (twice(k)) STORED);
+      CREATE TABLE early (k int PRIMARY KEY, d int GENERATED ALWAYS AS (2 * k) STORED);
       INSERT INTO early SELECT generate_series(1, 10);
       CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE moods (k int PRIMARY KEY, m mood);
       CREATE TABLE indexed (k int PRIMARY KEY, v int);
       CREATE TABLE orders (k int PRIMARY KEY);
       CREATE TABLE names (t regclass PRIMARY KEY); INSERT INTO names VALUES ('orders')
+      """;
+
+  private static final String FORBID_GENERATED_COLUMNS =
+      """
+      CREATE FUNCTION forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+        IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_attribute ON attrelid = objid WHERE attgenerated <> '') THEN
+          RAISE 'no generated columns here';
+        END IF;
+      END $$;
+      CREATE EVENT TRIGGER forbid ON ddl_command_end WHEN TAG IN ('CREATE TABLE') EXECUTE FUNCTION forbid()
       """;
 
   /** Each transaction keeps the sum of the ledger equal to the number of witnesses. */
@@ -67,7 +76,9 @@ class QuarantineTest {
     Database source = source();
     source.execute(
         "CREATE TABLE full_page (" + FULL_ROW + "); INSERT INTO full_page DEFAULT VALUES");
-    try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+    Database replica = Servers.newDatabase();
+    replica.execute(FORBID_GENERATED_COLUMNS);
+    try (Replication replication = Replication.between(source, replica)) {
       Scenario scenario = new Scenario(replication, List.of(replication.replica()));
       scenario.aRowThatDoesNotFit();
       scenario.run();
@@ -78,7 +89,8 @@ class QuarantineTest {
   @Test
   void onShards() {
     try (Site site = Site.start(new Site.Layout(2, 2, 1, false), Site::smallServer);
-        Replication replication = Replication.between(source(), site, UnaryOperator.identity())) {
+        Replication replication =
+            Replication.between(source(), forbidding(site), UnaryOperator.identity())) {
       replication.catchUp();
       Copies.awaitFollowing(replication.cluster());
       List<Database> copies = site.copies().stream().map(Site.Server::database).toList();
@@ -163,6 +175,11 @@ class QuarantineTest {
     eventually(() -> assertThat(site.rows("TABLE witness")).hasSize(count));
   }
 
+  private static Site forbidding(Site site) {
+    site.copies().forEach(copy -> copy.database().execute(FORBID_GENERATED_COLUMNS));
+    return site;
+  }
+
   /** The oldest release leaves generated columns to the replica. */
   private static Database source() {
     Database source = Servers.newDatabase(Postgres.Version.V15);
@@ -173,7 +190,7 @@ class QuarantineTest {
   /** {@code copies} hold the rows; the replication's replica is the server that readers use. */
   private record Scenario(Replication replication, List<Database> copies) {
     void run() {
-      assertClosed("twice(integer) does not exist", "early");
+      assertClosed("no generated columns here", "early");
       AtomicBoolean done = new AtomicBoolean();
       CompletableFuture<Void> auditor =
           CompletableFuture.runAsync(() -> audit(done), task -> new Thread(task).start());
@@ -250,7 +267,6 @@ class QuarantineTest {
     }
 
     private void whatCannotBeCreated() {
-      String twice = "CREATE FUNCTION twice(v int) RETURNS int IMMUTABLE LANGUAGE sql RETURN 2 * v";
       Database readerEndpoint = replication.replica();
       // On shards the name is taken on the head, and the type's name on the copies.
       readerEndpoint.execute("CREATE VIEW taken AS SELECT 7 AS k");
@@ -260,7 +276,7 @@ class QuarantineTest {
           .execute(
               """
               CREATE TABLE innocent (k int PRIMARY KEY); INSERT INTO innocent VALUES (1);
-              CREATE TABLE generated (k int PRIMARY KEY, d int GENERATED ALWAYS AS (twice(k)) STORED);
+              CREATE TABLE generated (k int PRIMARY KEY, d int GENERATED ALWAYS AS (2 * k) STORED);
               CREATE TABLE taken (k int PRIMARY KEY);
               CREATE TYPE colour AS ENUM ('blue', 'red');
               CREATE TABLE colours (k int PRIMARY KEY, c colour) PARTITION BY HASH (k);
@@ -268,7 +284,7 @@ class QuarantineTest {
               INSERT INTO generated VALUES (1), (2), (3); INSERT INTO taken VALUES (1);
               INSERT INTO colours VALUES (1, 'red'), (2, 'blue')
               """);
-      assertClosed("twice(integer) does not exist", "generated");
+      assertClosed("no generated columns here", "generated");
       assertClosed("\"colour\" already exists", "all_colours", "colours WHERE k = 1");
       awaitLogged("closed public.taken");
       assertThat(readerEndpoint.rows("TABLE taken")).as("the user's own view").containsExactly("7");
@@ -277,13 +293,13 @@ class QuarantineTest {
       replication
           .source()
           .execute("ALTER TABLE generated ADD extra int", "UPDATE generated SET extra = k");
-      assertClosed("twice(integer) does not exist", "generated WHERE extra = 1");
+      assertClosed("no generated columns here", "generated WHERE extra = 1");
       assertThat(replication.run().log())
           .as("no copy is made while the table cannot be created")
           .doesNotContain("resyncing table public.generated");
 
       readerEndpoint.execute("DROP VIEW taken");
-      onCopies(copy -> twice);
+      onCopies(copy -> "DROP EVENT TRIGGER forbid");
       onCopies(copy -> "DROP TYPE IF EXISTS colour");
       awaitViewOf("taken");
       awaitOpen("early", "generated", "taken WHERE k = 1", "colours");

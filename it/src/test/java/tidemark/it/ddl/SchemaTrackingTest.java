@@ -208,108 +208,37 @@ class SchemaTrackingTest {
 
   @Test
   void aStoredValueThatDiffersFromItsExpressionClosesItsTable() {
-    String rate =
-        "CREATE OR REPLACE FUNCTION rate(v int) RETURNS int IMMUTABLE LANGUAGE sql RETURN v * ";
-    replication.replica().execute(rate + 2);
     source.execute(
-        rate + 2,
-        "CREATE TABLE rated (k int PRIMARY KEY, g int GENERATED ALWAYS AS (rate(k)) STORED); INSERT INTO rated VALUES (1)",
         "CREATE TABLE thirds (k int PRIMARY KEY, g numeric(8, 1) GENERATED ALWAYS AS (k / 3.0) STORED); INSERT INTO thirds VALUES (1)");
-    assertFollowed("TABLE rated");
+    assertFollowed("TABLE thirds");
 
-    source.execute(
-        rate + "3; INSERT INTO rated VALUES (2)",
-        "ALTER TABLE thirds ALTER g TYPE numeric(8, 3)",
-        "CREATE FUNCTION dice(v int) RETURNS int IMMUTABLE LANGUAGE sql RETURN v + random() * 1e9",
-        "CREATE TABLE thrown (k int PRIMARY KEY, g int GENERATED ALWAYS AS (dice(k)) STORED); INSERT INTO thrown VALUES (1)");
+    source.execute("ALTER TABLE thirds ALTER g TYPE numeric(8, 3)");
     if (!hasGeneratedValuesInWal()) {
-      assertClosedBecause("thrown", "public.dice(integer), which is not proven");
+      assertClosedBecause("thirds", "gives another value than is stored");
       assertClosedBecause("thirds", "UPDATE t SET a = a");
-      assertClosedBecause("rated", "gives another value than is stored");
-      source.execute(
-          "UPDATE thirds SET k = k; UPDATE rated SET k = k; ALTER TABLE thrown ALTER g DROP EXPRESSION");
-      assertClosedBecause("rated", "defined differently on the replica");
-      replication.replica().execute(rate + 3);
+      source.execute("UPDATE thirds SET k = k");
     }
-    List.of("rated", "thirds", "thrown")
-        .forEach(table -> assertNeverWrong("TABLE " + table + " ORDER BY k"));
+    assertNeverWrong("TABLE thirds");
   }
 
   @Test
-  void aGeneratedColumnMayCallAFunctionThatIsOneExpressionInAnyForm() {
+  void aUsersFunctionInAGeneratedColumnClosesItsTableUnlessTheWalHasTheValues() {
     Map<String, String> bodies =
         Map.of(
-            "joined", "sql AS $$ SELECT array_to_string($2, '; ') -- It's stable.\n; $$",
-            "returned", "plpgsql AS $$ BEGIN RETURN concat_ws('-', k, tags); END; $$",
-            "parsed", "sql RETURN array_to_string(tags, '\\')",
-            "atomic", "sql BEGIN ATOMIC SELECT k + 1; END");
+            "joined", "sql AS $$ SELECT array_to_string($2, '; ') $$",
+            "atomic", "sql BEGIN ATOMIC SELECT k + 1; END",
+            "zoned", "sql RETURN to_timestamp(k)",
+            "drawn", "plpgsql AS 'BEGIN RETURN random(); END'",
+            "counted", "sql AS 'SELECT relname FROM pg_class LIMIT 1'");
     bodies.forEach(this::createTableThatCalls);
     for (String table : bodies.keySet()) {
-      assertNeverWrong("SELECT g FROM " + table);
-      source.execute("INSERT INTO " + table + " VALUES (2, '{c}')");
-      assertFollowed("SELECT g FROM " + table + " ORDER BY k");
-    }
-
-    // For a session that has it in its search path, this is a better match than PostgreSQL's own.
-    source.execute("CREATE FUNCTION array_to_string(text[], text) RETURNS text RETURN 'mine'");
-    source.execute("INSERT INTO joined VALUES (3, '{d}')");
-    if (!hasGeneratedValuesInWal()) {
-      eventually(() -> assertThat(answer("TABLE joined")).containsExactly("40001"));
-    }
-    source.execute(
-        "DROP FUNCTION public.array_to_string; DROP TABLE " + String.join(", ", bodies.keySet()));
-  }
-
-  /** Each overload is gone by its commit, so no catalog comparison could see it. */
-  @Test
-  void overloadingANameInAGeneratedColumnsFunctionClosesItsTableWithThatCommit() {
-    createTableThatCalls("listed", "sql AS $$ SELECT Array_To_String (tags, ',') $$");
-    createTableThatCalls("summed", "sql AS $$ SELECT k + 1 $$");
-    List<String> tables = List.of("listed", "summed");
-    tables.forEach(table -> assertNeverWrong("TABLE " + table));
-
-    source.execute(
-        """
-        CREATE FUNCTION array_to_string(text[], text) RETURNS text RETURN 'mine';
-        INSERT INTO listed VALUES (2, '{c}'); DROP FUNCTION public.array_to_string
-        """,
-        """
-        SET LOCAL search_path = public, pg_catalog;
-        CREATE OPERATOR + (LEFTARG = int, RIGHTARG = int, FUNCTION = int4mi);
-        INSERT INTO summed VALUES (2, '{c}'); DROP OPERATOR public.+ (int, int)
-        """);
-    replication.catchUp();
-    for (String table : tables) {
-      if (hasGeneratedValuesInWal()) {
-        assertFollowed("TABLE " + table + " ORDER BY k");
-      } else {
-        assertThat(answer("TABLE " + table)).containsExactly("40001");
+      if (!hasGeneratedValuesInWal()) {
+        assertClosedBecause(table, "which is not proven");
+        source.execute("ALTER TABLE " + table + " ALTER g DROP EXPRESSION");
       }
+      assertNeverWrong("SELECT g FROM " + table);
     }
-    source.execute("DROP TABLE listed, summed");
-  }
-
-  @Test
-  void aFunctionThatMayGiveAnotherResultOnTheReplicaClosesItsTable() {
-    Map<String, String> bodies =
-        Map.of(
-            "zoned", "sql RETURN to_timestamp(k)",
-            "printed", "sql AS 'SELECT concat(to_timestamp(k))'",
-            "drawn", "plpgsql AS 'BEGIN RETURN random(); END'",
-            "counted", "sql AS 'SELECT relname FROM pg_class LIMIT 1'",
-            "twofold", "sql AS 'SELECT 1; SELECT random()'");
-    bodies.forEach(this::createTableThatCalls);
-    String scaled =
-        "CREATE FUNCTION scale_by(k int, factor int = %d) RETURNS int IMMUTABLE RETURN k * factor";
-    replication.replica().execute(scaled.formatted(2));
-    source.execute(
-        scaled.formatted(3),
-        "CREATE TABLE scaled (k int PRIMARY KEY, g int GENERATED ALWAYS AS (scale_by(k)) STORED); INSERT INTO scaled VALUES (1)");
-    if (!hasGeneratedValuesInWal()) {
-      bodies.keySet().forEach(table -> assertClosedBecause(table, "which is not proven"));
-      assertClosedBecause("scaled", "defined differently on the replica");
-    }
-    source.execute("DROP TABLE scaled, " + String.join(", ", bodies.keySet()));
+    source.execute("DROP TABLE " + String.join(", ", bodies.keySet()));
   }
 
   /** A sync computes the column on the source, before any replica has checked its function. */

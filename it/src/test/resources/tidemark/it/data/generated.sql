@@ -1,5 +1,5 @@
 CREATE TABLE docs (
-  words tsvector GENERATED ALWAYS AS (to_tsvector('english', body)) STORED,
+  words tsvector GENERATED ALWAYS AS (array_to_tsvector(array_remove(string_to_array(body, ' '), ''))) STORED,
   id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
   size numeric(8, 1) GENERATED ALWAYS AS (length(body) / 3.0) STORED,
   body text,

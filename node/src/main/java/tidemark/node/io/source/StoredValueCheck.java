@@ -12,8 +12,8 @@ import tidemark.node.base.postgres.Sql;
 
 /**
  * Proves, while a table is copied, that its stored generated values equal their expressions. Before
- * PostgreSQL 18 the replica computes them, but the source keeps the old values when a function is
- * replaced, and only converts them when the column gets another type.
+ * PostgreSQL 18 the replica computes them, but the source keeps the old values when text search is
+ * altered, and only converts them when the column gets another type.
  */
 public final class StoredValueCheck {
   /** The replica would not compute what the source has stored. */

@@ -4,8 +4,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.schema.Table;
-import tidemark.node.base.postgres.DatabaseLocale;
-import tidemark.node.base.postgres.OwnFunctions;
+import tidemark.node.base.postgres.ExpressionBasis;
 import tidemark.node.base.postgres.Sql;
 
 /**
@@ -42,16 +41,12 @@ public record GeneratedColumnCheck(Table table) {
             Boolean.toString(computed.asColumn().isKeptAsText()),
             "stand_ins",
             StandInTypes.QUERY,
-            "own_functions",
-            OwnFunctions.QUERY,
-            "string_expression",
-            OwnFunctions.STRING_EXPRESSION,
-            "source_functions",
-            Sql.literal(computed.functions()),
-            "own_locale",
-            DatabaseLocale.QUERY,
-            "source_locale",
-            Sql.literal(computed.locale()));
+            "proven_functions",
+            Sql.load(getClass(), "proven-functions.sql"),
+            "own_basis",
+            ExpressionBasis.QUERY,
+            "source_basis",
+            Sql.literal(computed.basis()));
     return TrustedNames.inTypesOf(table.allColumns())
         + TrustedNames.in(computed.expression())
         + "DO "

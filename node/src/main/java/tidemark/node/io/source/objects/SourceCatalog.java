@@ -20,8 +20,7 @@ import tidemark.node.Json;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.postgres.Database;
-import tidemark.node.base.postgres.DatabaseLocale;
-import tidemark.node.base.postgres.OwnFunctions;
+import tidemark.node.base.postgres.ExpressionBasis;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.postgres.UnconvertedText;
@@ -43,14 +42,7 @@ public final class SourceCatalog {
       new RateLimitedLog(LoggerFactory.getLogger(SourceCatalog.class));
 
   private final Map<String, String> values =
-      new HashMap<>(
-          Map.of(
-              "locale",
-              DatabaseLocale.QUERY,
-              "own_functions",
-              OwnFunctions.QUERY,
-              "thorough",
-              "true"));
+      new HashMap<>(Map.of("basis", ExpressionBasis.QUERY, "thorough", "true"));
 
   /** For a source on which nothing is installed yet. Every table counts as published. */
   public SourceCatalog(TableSelection selection) {
@@ -114,7 +106,7 @@ public final class SourceCatalog {
             "locked_exclusively", "$2",
             "thorough", Boolean.toString(thorough),
             // Even unused, that query would be parsed by each session's first DDL.
-            "own_functions", thorough ? OwnFunctions.QUERY : "NULL",
+            "basis", thorough ? ExpressionBasis.QUERY : "NULL",
             "in_trigger", "true",
             "if_absent", "'INVISIBLE'",
             "writes", "0"));

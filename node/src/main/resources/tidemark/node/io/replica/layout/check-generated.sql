@@ -1,20 +1,31 @@
--- Fails unless this server computes a generated column as the source does. It parses the expression in a
--- temporary table, and judges the parse tree. A function of text counts as depending on the locale unless it is listed.
+-- Fails unless this server is proven to compute a generated column as the source does. It parses the expression in a
+-- temporary table, and judges the parse tree from its leaves up. What is not listed is not proven.
 DECLARE
-  source_locale text := {source_locale};
-  own_locale text := ({own_locale});
+  source jsonb := {source_basis};
+  own jsonb;
   tree text;
-  own_path text := current_setting('search_path');
-  trial record;
-  trials text[];
-  unproven text;
-  failure text;
-  uses_locale bool;
-  uses_encoding bool;
+  expression text;
+  node text;
+  kind text;
+  function oid;
+  arguments oid[];
+  result oid;
+  collations oid[];
+  subject text;
+  needs text;
+  differing text;
+  -- No setting changes how these are printed or read: booleans, integers, numeric, text, JSON, uuid, addresses, bits,
+  -- times of day and tsvector. Those of "readable" are printed by extra_float_digits or bytea_output.
+  printable oid[] := ARRAY[
+    16, 18, 19, 20, 21, 23, 25, 26, 114, 650, 774, 829, 869, 1042, 1043, 1083, 1266, 1560, 1562, 1700, 2950, 3220, 3614,
+    3802];
+  readable oid[] := printable || ARRAY[17, 600, 700, 701]::oid[];
+  fix text := 'Make it an ordinary column that a trigger fills, or exclude the table.';
 BEGIN
   BEGIN
     EXECUTE {create};
-    SELECT adbin INTO STRICT tree FROM pg_attrdef WHERE adrelid = 'pg_temp.trial'::regclass;
+    SELECT adbin, pg_get_expr(adbin, adrelid) INTO STRICT tree, expression
+    FROM pg_attrdef WHERE adrelid = 'pg_temp.trial'::regclass;
     DROP TABLE pg_temp.trial;
   EXCEPTION WHEN undefined_table THEN
     NULL; -- Only a constant of regclass can name a table.
@@ -23,7 +34,7 @@ BEGIN
   -- The constants are those of regclass and similar types, except regconfig and regdictionary.
   IF tree IS NULL OR tree ~ ':varattno -6 |:consttype (24|220[2-6]|4089|4096|4191) ' THEN
     RAISE 'generated column % is computed from tableoid or another OID, which differs on the replica', {name}
-      USING ERRCODE = '0A000', HINT = 'Make it an ordinary column, or exclude the table.';
+      USING ERRCODE = '0A000', HINT = fix;
   END IF;
 
   IF {is_kept_as_text}
@@ -33,84 +44,107 @@ BEGIN
       SELECT FROM regexp_matches(tree, ':[a-z]*type (\d+)', 'g') type
       WHERE type[1]::oid::regtype::text IN (SELECT name FROM ({stand_ins}) s)) THEN
     RAISE 'generated column % is computed from a value that the replica keeps as text', {name} USING ERRCODE = '0A000',
-      HINT = 'Make it an ordinary column, or exclude the table.';
+      HINT = fix;
   END IF;
 
-  IF ({own_functions}) <> {source_functions} THEN
-    RAISE 'generated column % calls a function that is defined differently on the replica', {name}
-      USING ERRCODE = '0A000',
-        DETAIL = format('The source has %s.', {source_functions}),
-        HINT = 'Define the function on the replica as on the source.';
-  END IF;
-
-  -- Each function is parsed again, with the cast to its result type. PostgreSQL keeps no tree of that cast, or of a
-  -- string.
-  FOR trial IN
-  SELECT p.oid::regprocedure AS function,
-    format('pg_temp.%I(%s)', proname, pg_get_function_identity_arguments(p.oid)) AS name, prorettype::regtype AS type,
-    CASE WHEN prosqlbody IS NULL THEN substr(proconfig[1], length('search_path=') + 1) END AS path,
-    coalesce(
-      substring(pg_get_function_sqlbody(p.oid) FROM '^BEGIN ATOMIC\s*(?:SELECT|RETURN) (.*);\s*END$'),
-      substring(pg_get_function_sqlbody(p.oid) FROM '^RETURN (.*)'), ({string_expression})) AS expression
-  FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-  WHERE p.oid = ANY (ARRAY(SELECT matched[1]::oid FROM regexp_matches(tree, 'funcid (\d+)', 'g') matched))
-    AND p.oid >= 16384
-    AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')
+  own := ({own_basis});
+  tree := regexp_replace(tree, '\\.', '', 'g'); -- A name may have an escaped brace.
+  -- Each innermost node is judged, and then replaced by its type, as in <25>.
   LOOP
-    BEGIN
-      EXECUTE format(
-        'SELECT pg_catalog.set_config(''search_path'', %L, true); '
-        'CREATE FUNCTION %s RETURNS %s RETURN CAST((SELECT %s) AS %3$s);'
-        'SELECT pg_catalog.set_config(''search_path'', %5$L, true)',
-        coalesce(trial.path, own_path), trial.name, trial.type, coalesce(trial.expression, ','), own_path);
-      trials := trials || trial.name;
-    EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR feature_not_supported
-      OR data_exception THEN
-      unproven := trial.function;
-      failure := SQLERRM;
-    END;
+    node := substring(tree FROM '[{][^{}]*[}]');
+    EXIT WHEN node IS NULL;
+    kind := substring(node FROM '^.(\w+)');
+    function := substring(node FROM 'funcid (\d+)');
+    arguments := ARRAY(SELECT matched[1]::oid FROM regexp_matches(node, '<(\d+)', 'g') matched);
+    collations := string_to_array(substring(node FROM ':inputcollids? (?:\(o )?([0-9 ]*[0-9])'), ' ');
+    result := coalesce(
+      substring(
+        node FROM ':(?:(?:var|const|(?:func|op)?result|case|coalesce|minmax|refres)type|typeId|(?:array|row)_typeid) (\d+)')::oid,
+      CASE WHEN kind ~ '^(COLLATE|NAMEDARG)' THEN arguments[1] ELSE 16 END);
+    WHILE (SELECT typtype = 'd' FROM pg_type WHERE oid = result) LOOP
+      result := (SELECT typbasetype FROM pg_type WHERE oid = result);
+    END LOOP;
+    tree := replace(
+      tree, node,
+      concat('<', result, CASE WHEN node ~ ':consttype 25 .* 7 \[ 28 0 0 0 (85 84 67|117 116 99) \]' THEN ' UTC' END, '>'));
+    -- These only pass values on.
+    CONTINUE WHEN kind ~ ('^(VAR|CONST|NULLTEST|BOOLEANTEST|COERCETODOMAIN|FIELDSELECT|JSON(FORMAT|RETURNING|BEHAVIOR)'
+      '|(BOOL|COLLATE|CASE|CASETEST|ARRAY|ARRAYCOERCE|ROW|COALESCE|NAMEDARG)(EXPR)?|(CASE)?WHEN)$');
+
+    needs := NULL;
+    IF function IS NOT NULL THEN
+      SELECT format('%s(%s)', proname, oidvectortypes(proargtypes)) INTO subject FROM pg_proc WHERE oid = function;
+      SELECT listed.needs INTO needs FROM ({proven_functions}) listed(place, needs, pattern), pg_proc
+      WHERE oid = function AND oid < 10000 AND (provolatile = 'i' OR proname ~ '^(textanycat|anytextcat)$')
+        AND (proname !~ '^(textanycat|anytextcat)$' OR arguments <@ printable)
+        AND (subject ~ ('^(' || pattern || ')$') OR node ~ ' UTC>' AND subject || ' in UTC' ~ ('^(' || pattern || ')$'))
+      ORDER BY place LIMIT 1;
+      needs := needs || CASE WHEN subject ~ 'anynonarray' AND arguments && '{3614,3802}' THEN ', encoding' ELSE '' END;
+    ELSIF kind IN ('COERCEVIAIO', 'RELABELTYPE') THEN
+      subject := format('the cast from %s to %s', arguments[1]::regtype, result::regtype);
+      needs := CASE
+        WHEN kind = 'RELABELTYPE' THEN ''
+        WHEN arguments <@ printable AND result = ANY (readable)
+          THEN CASE WHEN result = 17 OR arguments && '{3614,3802}' THEN 'encoding' ELSE '' END END;
+    ELSIF kind ~ '^MINMAX' THEN
+      subject := 'GREATEST or LEAST';
+      needs := CASE
+        WHEN result = 3802 OR (SELECT typelem = 3802 FROM pg_type WHERE oid = result) THEN 'encoding, default locale'
+        WHEN collations <> '{0}' THEN 'encoding, locale' ELSE '' END;
+    ELSIF kind = 'SUBSCRIPTINGREF' THEN
+      subject := 'a subscript';
+      needs := '';
+    ELSE
+      subject := CASE WHEN kind ^@ 'JSON' THEN 'an SQL/JSON function' ELSE 'an expression of kind ' || kind END;
+      needs := CASE
+        WHEN kind ^@ 'JSON' AND arguments <@ (printable || 4072::oid) THEN 'release, encoding, default locale' END;
+    END IF;
+
+    -- The stored form of xml is not what it prints, and regconfig is an OID. An extension's type or a row brings
+    -- functions of its own, which the tree does not show. A binary-compatible cast calls none.
+    IF arguments && '{142,3769}' OR 3734 = ANY (arguments) AND needs <> 'text search'
+      OR kind <> 'RELABELTYPE' AND EXISTS (
+        SELECT FROM pg_type given JOIN pg_type element ON element.oid IN (given.oid, given.typelem)
+        WHERE given.oid = ANY (arguments) AND (element.oid = given.typelem OR given.typelem = 0)
+          AND (element.oid >= 16384 AND element.typtype <> 'e' OR element.typtype = 'c' OR element.oid = 2249)) THEN
+      needs := NULL;
+    END IF;
+    IF needs IS NULL THEN
+      RAISE 'generated column % uses %, which is not proven to give the same result on the replica', {name}, subject
+        USING ERRCODE = '0A000', HINT = fix,
+          DETAIL = 'Its result may depend on a setting of the writer''s session, or on the source''s system.';
+    END IF;
+
+    IF EXISTS (SELECT FROM pg_collation WHERE oid = ANY (collations) AND NOT collisdeterministic) THEN
+      needs := needs || ', release, encoding, locale';
+    END IF;
+    IF needs ~ 'default locale|text search' THEN
+      collations := collations || 100::oid;
+    END IF;
+    IF needs ~ 'release' AND own -> 'release' <> source -> 'release' THEN
+      RAISE 'generated column % uses %, which is not proven to give the same result on PostgreSQL % as on %', {name},
+          subject, own -> 'release', source -> 'release'
+        USING ERRCODE = '0A000', HINT = 'Give the replica the source''s release. Or: ' || fix;
+    END IF;
+    SELECT name INTO differing FROM unnest(collations) id, LATERAL (SELECT id::regcollation::text) named(name)
+    WHERE needs ~ 'locale|text search' AND own -> 'collations' -> name IS DISTINCT FROM source -> 'collations' -> name;
+    IF differing IS NOT NULL OR needs ~ 'encoding' AND own -> 'encoding' <> source -> 'encoding' THEN
+      RAISE 'generated column % depends on the locale or encoding, and the replica''s differs from the source''s', {name}
+        USING ERRCODE = '0A000',
+          DETAIL = format(
+            'It uses %s. The source has %s, and the replica %s.', subject,
+            coalesce(source -> 'collations' ->> differing, source ->> 'locale'),
+            coalesce(own -> 'collations' ->> differing, own ->> 'locale')),
+          HINT = format(
+            'Name a collation in its expression, exclude the table, or give the replica a new database, with the '
+            'source''s version of the collation: CREATE DATABASE replica TEMPLATE template0 %s;', source ->> 'locale');
+    END IF;
+    IF needs ~ 'text search' AND (own -> 'text_search' <> source -> 'text_search' OR own ->> 'text_search' = 'own') THEN
+      RAISE 'generated column % uses text search, which is not proven to find the same words on the replica', {name}
+        USING ERRCODE = '0A000', HINT = 'Give the replica the source''s release and configuration. Or: ' || fix,
+          DETAIL = format(
+            'The source has PostgreSQL %s, and the replica %s. Stemmers change between releases. A configuration '
+            'must be built in, and be defined alike on both.', source -> 'release', own -> 'release');
+    END IF;
   END LOOP;
-  IF trials IS NOT NULL THEN
-    unproven := coalesce(unproven, substring(({own_functions}) FROM '^[?]([^;]*)'));
-  END IF;
-  IF unproven IS NOT NULL THEN
-    RAISE 'generated column % uses %, which is not proven to give the same result on the replica', {name},
-        unproven || coalesce(' (' || failure || ')', '')
-      USING ERRCODE = '0A000',
-        HINT = 'Let the function be one expression that names the schema of each extension''s function and depends on '
-            'no setting,'
-          ' or make it an ordinary column that a trigger fills.';
-  ELSIF trials IS NOT NULL THEN
-    tree := tree || (SELECT string_agg(prosqlbody::text, '') FROM pg_proc WHERE pronamespace = pg_my_temp_schema());
-    EXECUTE 'DROP FUNCTION ' || array_to_string(trials, ', ');
-  END IF;
-
-  SELECT bool_or(
-      100 = ANY (collations) AND proname !~ '^(md5|octet_length|bit_length|ascii|hashtext.*|convert.*)$'
-        OR collations <> '{0}' AND function >= 16384
-        OR proname ~ 'ts(vector|query)|^ts_|^jsonb_(lt|le|gt|ge|cmp|path.*)$|^record_'),
-    bool_or(collations <> '{0}' OR proname = 'chr')
-  INTO uses_locale, uses_encoding
-  FROM string_to_table(tree, '{') node,
-    LATERAL (
-      SELECT substring(node FROM 'funcid (\d+)')::oid AS function,
-        string_to_array(substring(node FROM ':inputcollids? (?:\(o )?([0-9 ]*[0-9])'), ' ')::oid[] AS collations) call,
-    LATERAL (
-      SELECT coalesce(
-        (SELECT p.proname FROM pg_proc p WHERE p.oid = function AND function < 16384), '') AS proname) named
-  WHERE proname !~ (
-    '^(textcat|(text|bpchar)(eq|ne|like|nlike)|(char_|character_)?length|substr(ing)?|left|right|[blr]trim|[lr]pad'
-    '|replace|translate|repeat|reverse|overlay|split_part|strpos|position|starts_with|text|varchar|bpchar|encode|decode'
-    '|array_(length|append|prepend|cat)|cardinality|string_to_array|extract|date_part|date_trunc|timezone'
-    '|jsonb?_(object_field|extract_path|exists).*)$');
-
-  -- A cast to bytea gives the text's bytes.
-  IF uses_locale AND own_locale <> source_locale
-    OR (uses_encoding OR tree ~ ':resulttype 17 ')
-      AND split_part(own_locale, ' ', 2) <> split_part(source_locale, ' ', 2) THEN
-    RAISE 'generated column % depends on the locale or encoding, and the replica''s differs from the source''s', {name}
-      USING ERRCODE = '0A000', DETAIL = format('The source has %s, and the replica %s.', source_locale, own_locale),
-      HINT = format('Name a collation in its expression, exclude the table, or give the replica a new database: '
-                    'CREATE DATABASE replica TEMPLATE template0 %s;', source_locale);
-  END IF;
 END

@@ -90,8 +90,7 @@ BEGIN
         WHERE classid = 'pg_class'::regclass
           AND oid = coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = objid LIMIT 1), objid) LIMIT 1) c ON true
       WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag NOT IN ('COMMENT', 'SECURITY LABEL');
-      IF _other_objects AND tg_tag ^@ 'ALTER'
-        OR tg_tag IN ('CREATE FUNCTION', 'CREATE AGGREGATE', 'CREATE OPERATOR') THEN
+      IF _other_objects AND tg_tag ^@ 'ALTER' THEN
         PERFORM {name}.report_objects(tg_event, tg_tag);
       END IF;
       IF _row_types IS NOT NULL THEN

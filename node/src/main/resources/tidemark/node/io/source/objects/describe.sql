@@ -72,13 +72,19 @@ LEFT JOIN LATERAL (
             WHEN {thorough}
               AND NOT carried THEN (
                 SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) END,
-          CASE WHEN {thorough} AND NOT carried THEN ({locale}) END,
           CASE
             WHEN {thorough}
               AND NOT carried THEN (
-                SELECT ({own_functions})
+                SELECT ({basis})
                 FROM (
-                  SELECT adbin::text FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) parsed(tree)) END,
+                  SELECT adbin::text, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = id AND adnum = attnum
+                  LIMIT 1) parsed(tree, expression)) END,
+          CASE
+            WHEN {thorough}
+              AND NOT carried THEN (
+                SELECT CASE used[1] WHEN 'opno' THEN used[2]::oid::regoperator::text ELSE used[2]::oid::regprocedure::text END
+                FROM pg_attrdef, regexp_matches(adbin::text, '(funcid|opno) (\d+)', 'g') used
+                WHERE adrelid = id AND adnum = attnum AND used[2]::int8 >= 16384 LIMIT 1) END,
           CASE WHEN atthasmissing AND {in_trigger} THEN array_to_string(attmissingval, '') END)) AS list,
       -- VACUUM FULL updates a column that has a missing value. Its default stays, which any change of type makes anew.
       bit_xor(

@@ -1,0 +1,204 @@
+package tidemark.it.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Commands;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
+
+/** The replica computes a generated column only if the result is proven to be the source's. */
+class GeneratedColumnsTest {
+  private static final String TYPES =
+      "CREATE DOMAIN ratio AS float8; CREATE TYPE mood AS ENUM ('calm', 'wild'); CREATE TYPE pair AS (a int, f float8)";
+
+  private static final String INPUTS =
+      "k int PRIMARY KEY, n numeric, f float8, r ratio, t text, b bytea, j jsonb, d date, at timestamptz, tags text[], m mood, p pair";
+
+  /** By a writer whose settings are not the replica's. */
+  private static final String INSERT =
+      """
+      SET LOCAL extra_float_digits = 0; SET LOCAL bytea_output = escape; SET LOCAL TimeZone = 'Asia/Tokyo';
+      SET LOCAL quote_all_identifiers = on; SET LOCAL DateStyle = German;
+      INSERT INTO %s SELECT i, 1 + i / 700.0, 0.1::float8 * i, 0.1::float8 * i, 'added University É' || i, 'abc',
+        '{"a": {"b": 1.5}, "c": [1, 2]}', date '2024-02-27' + i, timestamptz '2024-03-30 22:00Z' + i * interval '1 h',
+        '{x,y}', 'wild', ROW(i, 0.1::float8 * i)::pair FROM generate_series(1, 30) i
+      """;
+
+  /** Each is a type and an expression. */
+  private static final List<String> ON_ANY_RELEASE =
+      List.of(
+          "numeric(9, 2): round(n * k / 3 - abs(-n) % 0.3, 4) + sqrt(n)",
+          "float8: f * k / 7 + r - greatest(f, 1) + (p).f",
+          "text: '#' || k || ' ' || lpad(n::text, 30, '0') || left(t, 3) || md5(b) || md5(t)",
+          "varchar(99): upper(t) || regexp_replace(t, '\\D', '', 'g') || coalesce(nullif(tags[1], 'y'), '')",
+          "float8: (j #>> '{a,b}')::float8 + jsonb_array_length(j -> 'c') + (j['c'][0])::int",
+          "text: CASE WHEN j ? 'a' AND k IN (1, 2) OR m = 'calm' THEN j ->> 'a' WHEN t LIKE 'a%' THEN encode(b, 'hex') END",
+          "int: extract(year FROM d + k) + (d - date '2000-01-01') + cardinality(tags || t)",
+          "date: (at AT TIME ZONE 'UTC')::date",
+          "daterange: daterange(d, d + 1)",
+          "pair: ROW(k, f)");
+
+  private static final List<String> ON_THE_SAME_RELEASE =
+      List.of(
+          "numeric: n ^ 360",
+          "tsvector: to_tsvector('english', t)",
+          "tsvector: setweight(to_tsvector('english', t), 'A') || to_tsvector('simple', j)",
+          "jsonb: jsonb_path_query_first(j, '$.a.b')");
+
+  private static final List<String> NEVER =
+      List.of(
+          "text: f::text",
+          "text: md5(b::text)",
+          "text: 'x' || r",
+          "text: (p).f",
+          "text[]: ARRAY[f]::text[]",
+          "text: point(f, f)::text",
+          "text: quote_ident(left(t, 5))",
+          "float8: exp(f)",
+          "timestamp: at AT TIME ZONE 'Europe/Berlin'");
+
+  @SideBySide
+  @Test
+  void onTheSameRelease() {
+    try (Replication replication = between(Postgres.Version.V15, Postgres.Version.V15)) {
+      assertComputed(replication, "any", ON_ANY_RELEASE, "STORED");
+      assertComputed(replication, "same", ON_THE_SAME_RELEASE, "STORED");
+      assertClosed(replication, "never", NEVER, "STORED");
+
+      replication
+          .source()
+          .execute(
+              "ALTER TEXT SEARCH CONFIGURATION english ALTER MAPPING FOR asciiword WITH simple");
+      replication.source().execute("UPDATE same SET t = t || ' rivers'");
+      replication.catchUp();
+      assertThat(refusal(replication.replica(), "TABLE same")).isEqualTo("40001");
+      assertReason(replication, "same", "uses text search");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void onANewerRelease() {
+    try (Replication replication = between(Postgres.Version.OLDEST, Postgres.Version.NEWEST)) {
+      assertComputed(replication, "any", ON_ANY_RELEASE, "STORED");
+      assertClosed(replication, "same", ON_THE_SAME_RELEASE, "STORED");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void inTheViewOfAnOlderRelease() {
+    try (Replication replication = between(Postgres.Version.NEWEST, Postgres.Version.OLDEST)) {
+      // A virtual column may use no type of the user's.
+      List<String> builtIn =
+          ON_ANY_RELEASE.stream().filter(each -> !each.matches("pair.*|.*\\b[rm] .*")).toList();
+      assertComputed(replication, "any", builtIn, "VIRTUAL");
+      assertClosed(replication, "same", ON_THE_SAME_RELEASE, "VIRTUAL");
+    }
+  }
+
+  /** The trigger cannot see the column while a name in its function's body is overloaded. */
+  @SideBySide
+  @Test
+  void aUsersFunctionClosesItsTableThoughTheReplicaHasTheSame() {
+    String fold =
+        "CREATE FUNCTION fold(v varchar) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)'";
+    try (Replication replication = between(Postgres.Version.V15, Postgres.Version.V15)) {
+      replication.replica().execute(fold);
+      replication
+          .source()
+          .execute(
+              fold,
+              "CREATE TABLE folded (k int PRIMARY KEY, v varchar, g text GENERATED ALWAYS AS (fold(v)) STORED)");
+      replication.catchUp();
+      assertThat(refusal(replication.replica(), "TABLE folded")).isEqualTo("40001");
+      assertReason(replication, "folded", "public.fold(character varying), which is not proven");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void checkSaysSoBeforehand() {
+    Database source = Servers.newDatabase(Postgres.Version.OLDEST);
+    source.execute(
+        TYPES,
+        table("fine", ON_ANY_RELEASE, "STORED"),
+        table("loans", List.of("numeric: n ^ 360", "text: f::text"), "STORED"));
+    String replica = Servers.newDatabase(Postgres.Version.NEWEST).uri();
+    try (Scratch scratch = Scratch.create("generated")) {
+      List<String> arguments = List.of("check", "--source", source.uri(), "--replica", replica);
+      assertThat(finish(Commands.start(scratch, "check", arguments), 2))
+          .contains(
+              "g0 of public.loans uses numeric_power",
+              "g1 of public.loans uses the cast from double precision")
+          .doesNotContain("public.fine");
+    }
+  }
+
+  private static Replication between(Postgres.Version from, Postgres.Version to) {
+    Database source = Servers.newDatabase(from);
+    source.execute(TYPES);
+    Replication replication = Replication.between(source, Servers.newDatabase(to));
+    replication.catchUp();
+    return replication;
+  }
+
+  private static String table(String name, List<String> columns, String kind) {
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            i ->
+                "g"
+                    + i
+                    + " "
+                    + columns.get(i).replaceFirst(": ", " GENERATED ALWAYS AS (")
+                    + ") "
+                    + kind)
+        .collect(Collectors.joining(", ", "CREATE TABLE \"" + name + "\" (" + INPUTS + ", ", ")"));
+  }
+
+  private static void assertComputed(
+      Replication replication, String name, List<String> columns, String kind) {
+    replication.source().execute(table(name, columns, kind), INSERT.formatted('"' + name + '"'));
+    replication.catchUp();
+    String query = "SELECT whole::text FROM \"" + name + "\" whole ORDER BY k";
+    assertThat(refusal(replication.replica(), query)).as(replication.cluster()::logTails).isEmpty();
+    assertThat(replication.replica().rows(query))
+        .hasSize(30)
+        .isEqualTo(replication.source().rows(query));
+  }
+
+  private static void assertClosed(
+      Replication replication, String prefix, List<String> columns, String kind) {
+    for (int i = 0; i < columns.size(); i++) {
+      replication
+          .source()
+          .execute(table(prefix + i, List.of(columns.get(i)), kind), INSERT.formatted(prefix + i));
+    }
+    replication.catchUp();
+    for (int i = 0; i < columns.size(); i++) {
+      assertThat(refusal(replication.replica(), "TABLE " + prefix + i))
+          .as(columns.get(i))
+          .isEqualTo("40001");
+      assertReason(replication, prefix + i, "which is not proven");
+    }
+  }
+
+  private static void assertReason(Replication replication, String table, String words) {
+    String query = "SELECT reason FROM tidemark.closed_tables WHERE name = 'public." + table + "'";
+    eventually(
+        () ->
+            assertThat(replication.replica().rows(query))
+                .anyMatch(reason -> reason.contains(words)));
+  }
+}
