@@ -18,7 +18,7 @@ so other sources get no barrier. For tables and schemas, Tidemark's catalog know
 new object does not change it. A change that the trigger saw discards the hash, or the table would be resynced twice, and the start of the resync records a new one.
 After the OID counter has wrapped around, a `CREATE` does change the hash, and costs a resync.
 
-That left one likely case: a role that is created, written into a row and renamed between two comparisons. Closing at every `CREATE ROLE` would
+Columns that name roles [are now unsupported](bugs/a-value-showed-a-roles-old-name.md). Before, that left one likely case: a role that is created, written into a row and renamed between two comparisons. Closing at every `CREATE ROLE` would
 cover it, but some sites create roles all day. So the comparison searches the role columns for the new roles' names.
 
 **`regconfig` and `regdictionary` keep their types,** although a value that names a user's own configuration then closes its table. As text they would open

@@ -3,10 +3,10 @@ CREATE SCHEMA other;
 CREATE COLLATION other.caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 CREATE COLLATION bytewise FROM "C";
 CREATE DOMAIN mail AS text COLLATE other.caseless;
-CREATE TYPE person AS (name text COLLATE other.caseless, role regrole);
+CREATE TYPE person AS (name text COLLATE other.caseless, home regnamespace);
 CREATE TYPE words AS RANGE (subtype = text, collation = bytewise, subtype_opclass = text_pattern_ops);
 CREATE TABLE people (k int PRIMARY KEY, name text COLLATE other.caseless, m mail, p person, w words);
-INSERT INTO people VALUES (1, 'Ann', 'Ann@Example', ('Ann', 'pg_monitor'), '[A,b)');
+INSERT INTO people VALUES (1, 'Ann', 'Ann@Example', ('Ann', 'other'), '[A,b)');
 
 CREATE TYPE amount;
 CREATE FUNCTION amount_in(cstring) RETURNS amount LANGUAGE internal IMMUTABLE STRICT AS 'int4in';
@@ -33,9 +33,9 @@ CREATE TABLE shape (a int, b text);
 CREATE VIEW seen AS SELECT 1 AS one;
 CREATE TYPE wrapped AS (s shape);
 CREATE TABLE rows (k int PRIMARY KEY, s shape, many shape[], w wrapped, v seen, c countdown, d relation[], r relations,
-  n pg_namespace, i information_schema.sql_identifier, f information_schema.sql_parts);
+  n regtype, i information_schema.sql_identifier);
 INSERT INTO rows VALUES (1, (1, 'a b'), ARRAY[(2, '"')::shape], ROW((3, NULL)), ROW(1), '[1,2)', '{shape}', '[pg_type,pg_class)',
-  (SELECT n FROM pg_namespace n WHERE nspname = 'pg_catalog'), 'i', (SELECT p FROM information_schema.sql_parts p LIMIT 1));
+  'shape', 'i');
 
 -- An extension that PostgreSQL 15 does not have, and types that are made part of it.
 CREATE EXTENSION pg_logicalinspect;

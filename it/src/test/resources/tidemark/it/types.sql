@@ -115,7 +115,6 @@ CALL add_column('regclass[]', '{"\"A sequence\"",everything}');
 CALL add_column('regcollation', '"POSIX"');
 DO $$ BEGIN
   IF current_setting('server_version_num')::int >= 190000 THEN
-    CALL add_column('regdatabase', 'template1');
     CALL add_column('oid8', '18446744073709551615');
   END IF;
 END $$;
@@ -124,9 +123,7 @@ CALL add_column('regoper', '||/');
 CALL add_column('regoperator', '=(citext,citext)');
 CALL add_column('regproc', 'add_column');
 CALL add_column('regprocedure', 'add_column(text,text[])');
-CALL add_column('regrole', 'postgres');
 CALL add_column('regtype', 'everything');
-CALL add_column('aclitem', 'postgres=r/postgres');
 -- The other extensions' types.
 CALL add_column('cube', '(0.1,2),(3,4)');
 CALL add_column('earth', '(6378168,0,0)');

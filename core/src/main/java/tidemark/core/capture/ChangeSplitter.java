@@ -104,7 +104,9 @@ final class ChangeSplitter {
   }
 
   private void change(WalEvent.Row event, Transaction into) {
-    if (event instanceof WalEvent.Update update) {
+    if (UnreportedNames.mayBeIn(event.row(), route(event, into))) {
+      drop(event.table(), event, ClosureReason.Cause.UNREPORTED_NAME, into);
+    } else if (event instanceof WalEvent.Update update) {
       update(update, into);
     } else if (event instanceof WalEvent.Insert) {
       add(Change.Kind.INSERT, event, 0, event.row(), into);

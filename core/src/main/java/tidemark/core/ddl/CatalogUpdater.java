@@ -78,7 +78,7 @@ final class CatalogUpdater {
                     .schemas
                     .getOrDefault(schema.getKey(), schema.getValue())
                     .equals(schema.getValue()))) {
-      return EnumSet.complementOf(EnumSet.of(ObjectKind.ROLE, ObjectKind.DATABASE));
+      return EnumSet.allOf(ObjectKind.class);
     }
     return ddl.isFromTrigger()
             && ddl.command().startsWith("ALTER")

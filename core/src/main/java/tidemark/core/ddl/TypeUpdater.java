@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import tidemark.core.schema.ObjectKind;
 import tidemark.core.ddl.RelationState.Unsupported;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason.Cause;
@@ -183,7 +184,21 @@ final class TypeUpdater {
               "A column's type is temporary, in pg_catalog, or in a schema whose name is reserved for Tidemark.",
               "Move the type to another schema"));
     }
-    return state.unsupported();
+    return state.unsupported().or(() -> state.columns().stream()
+        .filter(column -> state.kind() == RelationState.Kind.TABLE && printsRoleOrDatabase(column.typeOid(), column.column().isKeptAsText()))
+        .findFirst()
+        .map(column -> new Unsupported(
+            "The column %s can name a role or a database. Renaming those fires no event trigger, so the replica would show the old name.".formatted(column.name()),
+            "Store the name as text, or the OID as oid")));
+  }
+
+  private boolean printsRoleOrDatabase(int id, boolean isKeptAsText) {
+    UserType type = described.getOrDefault(id, draft.types.get(id));
+    if (type == null) {
+      return isKeptAsText && ObjectKind.printsRoleOrDatabase(id);
+    }
+    return Stream.concat(type.builtInParts().stream(), type.parts().stream())
+        .anyMatch(part -> printsRoleOrDatabase(part, !type.keptAsText().isEmpty()));
   }
 
   /**

@@ -43,6 +43,9 @@ public record ClosureReason(Cause cause, String detail, TimedLsn since, long tok
         "A stored generated value differs from its expression, from which the replica computes it.",
         "Have the source compute it again by updating a column that it is computed from, as in UPDATE t SET a = a,"
             + " or keep the values with ALTER COLUMN ... DROP EXPRESSION. The table then reopens automatically."),
+    UNREPORTED_NAME(
+        "A value of regclass or a similar type names a temporary object or a TOAST table, which can go without notice.",
+        "The table reopens automatically once that object is gone, or the value is changed. A column of text or oid avoids this."),
     UNDECODABLE_VALUE(
         "A value in the table has bytes that cannot be converted to UTF-8.",
         "Correct or delete that value on the source. The table then reopens automatically."),

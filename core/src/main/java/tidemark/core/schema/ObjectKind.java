@@ -16,9 +16,13 @@ public enum ObjectKind {
   OPERATOR,
   COLLATION,
   TEXT_SEARCH,
-  SCHEMA,
-  ROLE,
-  DATABASE;
+  SCHEMA;
+
+  /**
+   * A regular expression, for Java and PostgreSQL alike, that finds the name of a temporary object
+   * or a TOAST table. Those come and go without an event trigger.
+   */
+  public static final String UNREPORTED_NAME = "(^|[^a-z0-9_])pg_(temp_[0-9]+|toast|toast_temp_[0-9]+)[.]";
 
   /** From here on, the built-in types are nearly all row types of system catalogs and views. */
   private static final int FIRST_SYSTEM_ROW_TYPE = 10000;
@@ -30,6 +34,12 @@ public enum ObjectKind {
         .collect(Collectors.toCollection(() -> EnumSet.noneOf(ObjectKind.class)));
   }
 
+  /** Whether a value of this type holds one of the OID alias types. */
+  public static boolean canNameAnObject(int type, NestedTypes types) {
+    return types.builtInsOf(type).stream()
+        .anyMatch(builtIn -> !mayBeSystemRow(builtIn) && !printedByBuiltIn(builtIn).isEmpty());
+  }
+
   /** The kinds whose names some column of the table can print, or that a generated column names. */
   public static Set<ObjectKind> printedBy(Table table, NestedTypes types) {
     Set<ObjectKind> kinds = EnumSet.noneOf(ObjectKind.class);
@@ -38,6 +48,24 @@ public enum ObjectKind {
       kinds.add(TEXT_SEARCH);
     }
     return kinds;
+  }
+
+  /**
+   * Whether a built-in type that the replica keeps as text can print the name of a role or a
+   * database. Those fire no event trigger, so nothing could vouch for such a value.
+   */
+  public static boolean printsRoleOrDatabase(int type) {
+    return switch (type) {
+      case 4096, 4097, 1033, 1034, 6490, 6491 -> true; // regrole, aclitem, regdatabase
+      default -> mayBeSystemRow(type);
+    };
+  }
+
+  private static boolean mayBeSystemRow(int type) {
+    return switch (type) {
+      case 71, 210, 75, 270, 81, 272, 83, 273, 1248, 6101 -> true;
+      default -> type >= FIRST_SYSTEM_ROW_TYPE && TypeOid.isBuiltIn(type);
+    };
   }
 
   /** Each type is followed by its array. */
@@ -52,11 +80,8 @@ public enum ObjectKind {
       case 4191, 4192 -> Set.of(COLLATION); // regcollation
       case 3734, 3735, 3769, 3770 -> Set.of(TEXT_SEARCH); // regconfig, regdictionary
       case 4089, 4090 -> Set.of(SCHEMA); // regnamespace
-      case 4096, 4097, 1033, 1034 -> Set.of(ROLE); // regrole, aclitem
-      case 6490, 6491 -> Set.of(DATABASE); // regdatabase
-      // The row types of system catalogs have fields of aclitem and regproc.
-      case 71, 210, 75, 270, 81, 272, 83, 273, 1248, 6101 -> Set.of(ROLE, FUNCTION);
-      default -> type >= FIRST_SYSTEM_ROW_TYPE ? Set.of(ROLE, FUNCTION) : Set.of();
+      // The row types of system catalogs have fields of regproc.
+      default -> mayBeSystemRow(type) ? Set.of(FUNCTION) : Set.of();
     };
   }
 }

@@ -24,7 +24,7 @@ class OwnTypesTest {
           "type public.countdown is kept as text: the type is a range",
           "type public.relations is kept as text: the range's bounds",
           "type public.shape is kept as text: the type is the row type",
-          "type public.person is kept as text: the type holds values of type regrole",
+          "type public.person is kept as text: the type holds values of type regnamespace",
           "type public.level is kept as text: the extension pg_logicalinspect cannot be installed",
           "public.rows.n");
 

@@ -324,17 +324,42 @@ class SchemaTrackingTest {
 
   /** No event trigger fires for a role. */
   @Test
-  void theComparisonFindsARoleThatWasRenamed() {
+  void aColumnThatNamesARoleIsUnsupported() {
     source.execute(
-        "CREATE TABLE owners (r regrole, a aclitem[]); INSERT INTO owners VALUES ('postgres')");
-    for (String change :
-        List.of(
-            "CREATE ROLE ann; INSERT INTO owners VALUES ('ann', '{ann=r/ann}'); ALTER ROLE ann RENAME TO bea",
-            "ALTER ROLE bea RENAME TO cleo")) {
-      source.execute(change);
-      eventually(() -> assertThat(answer("TABLE owners")).isEqualTo(source.rows("TABLE owners")));
+        "CREATE ROLE ann; CREATE TABLE owners (r regrole); INSERT INTO owners VALUES ('ann')",
+        "CREATE TYPE rights AS (a aclitem[]); CREATE TABLE granted (r rights[]); CREATE TABLE spaces (n pg_namespace)",
+        "CREATE TYPE note AS (t text); CREATE TABLE notes (n note); ALTER TYPE note ADD ATTRIBUTE r regrole",
+        "CREATE TABLE listed AS SELECT table_name FROM information_schema.tables",
+        "ALTER ROLE ann RENAME TO bea");
+    for (String table : List.of("owners", "granted", "spaces", "notes")) {
+      assertClosedBecause(table, "can name a role");
     }
-    source.execute("DROP TABLE owners");
+    assertNeverWrong("SELECT count(*) FROM listed");
+    source.execute("ALTER TABLE owners ALTER r TYPE text");
+    assertNeverWrong("TABLE owners");
+    source.execute("DROP TABLE owners, granted, spaces, notes, listed");
+  }
+
+  /** A session drops its temporary tables without an event trigger. */
+  @Test
+  void aValueThatNamesATemporaryTableClosesItsTableUntilThatIsGone() throws SQLException {
+    source.execute(
+        "CREATE TYPE target AS (t regclass); CREATE TABLE audit (k int PRIMARY KEY, t regclass)",
+        "CREATE TABLE audits (k int PRIMARY KEY, t target[])");
+    List<String> tables = List.of("audit", "audits");
+    tables.forEach(table -> assertNeverWrong("TABLE " + table));
+    try (Connection connection = source.connect()) {
+      new Session(connection)
+          .execute(
+              "CREATE TEMP TABLE staging (); INSERT INTO audit VALUES (1, 'staging'); INSERT INTO audits VALUES (1, '{(staging)}')");
+      replication.catchUp();
+      for (String table : tables) {
+        assertThat(answer("TABLE " + table)).containsExactly("40001");
+        assertClosedBecause(table, "See the values of t");
+      }
+    }
+    tables.forEach(table -> assertNeverWrong("TABLE " + table));
+    source.execute("DROP TABLE audit, audits");
   }
 
   @Test

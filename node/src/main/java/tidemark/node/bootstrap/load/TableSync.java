@@ -153,7 +153,7 @@ final class TableSync {
         leaveOut(
             ClosureReason.Cause.NOT_COPIED, "The table was altered while it was being copied.");
       } catch (StoredValueCheck.MismatchException e) {
-        leaveOut(ClosureReason.Cause.STALE_GENERATED_VALUE, e.getMessage());
+        leaveOut(e.closure(), e.getMessage());
       } catch (CopyDataReader.RowTooLargeException e) {
         leaveOut(ClosureReason.Cause.ROW_TOO_LARGE, e.getMessage());
       } catch (SQLException e) {

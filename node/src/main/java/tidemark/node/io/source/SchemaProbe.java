@@ -35,7 +35,6 @@ public final class SchemaProbe {
   private static final String END_BLOCKING_DECODER =
       Sql.load(SchemaProbe.class, "end-blocking-decoder.sql");
 
-  private final Database database;
   private final Session session;
   private final String objectsSchema;
   private final SourceCatalog catalog;
@@ -46,7 +45,6 @@ public final class SchemaProbe {
     // Printing an index's expression locks its table, behind which others would queue.
     session.execute(
         "SET lock_timeout = '50ms'; SET plan_cache_mode = force_generic_plan; SET synchronous_commit = local");
-    this.database = database;
     objectsSchema = slot.name();
     catalog = new SourceCatalog(objectsSchema);
   }
@@ -70,18 +68,7 @@ public final class SchemaProbe {
   /** What has to be announced about the names that the catalog's tables print; mostly nothing. */
   public List<SchemaChange> compareNames(Catalog known) throws SQLException {
     SchemaChange.NamesCompared names = ObjectNames.compare(session, known);
-    List<SchemaChange> news = new ArrayList<>();
-    if (!Objects.equals(names.present().get(ObjectKind.ROLE), names.earlier().get(ObjectKind.ROLE))
-        && !names.changed().contains(ObjectKind.ROLE)) {
-      List<Integer> tables = ObjectNames.tablesWithNewRoles(database, session, known);
-      if (!tables.isEmpty()) {
-        news.add(new SchemaChange.Close(tables, ClosureReason.Cause.NAMES_CHANGED, ""));
-      }
-    }
-    if (!names.present().equals(names.earlier())) {
-      news.add(names);
-    }
-    return news;
+    return names.present().equals(names.earlier()) ? List.of() : List.of(names);
   }
 
   /**

@@ -281,8 +281,7 @@ final class TableResync {
             .isPresent();
     if (news) {
       ClosureReason.Cause why =
-          cause instanceof StoredValueCheck.MismatchException
-              ? ClosureReason.Cause.STALE_GENERATED_VALUE
+          cause instanceof StoredValueCheck.MismatchException mismatch ? mismatch.closure()
               : ClosureReason.Cause.COPY_FAILED;
       context.source().announce(new SchemaChange.Close(List.of(relation), why, reason));
     }
