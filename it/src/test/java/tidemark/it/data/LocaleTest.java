@@ -100,6 +100,33 @@ class LocaleTest {
     }
   }
 
+  /** The replica's locale would put the two ranges in the other order. */
+  @SideBySide
+  @Test
+  void aMultirangeOfTextClosesItsTableIfItsBoundsWouldSortDifferently() {
+    String table =
+        "CREATE TYPE %1$s_range AS RANGE (subtype = %2$s); CREATE TABLE %1$s (k int PRIMARY KEY, v %1$s_multirange);"
+            + " INSERT INTO %1$s VALUES (1, '%3$s')";
+    String letters = "{[a,b),[C,D)}";
+    try (Replication replication = Replication.between(Servers.newDatabase(), newIcuDatabase())) {
+      replication.assertSameAfter(
+          table.formatted("bytewise", "text, collation = \"C\"", letters),
+          table.formatted("numbers", "float8", "{[1,2)}"),
+          "CREATE TYPE names AS RANGE (subtype = text); CREATE TABLE single AS SELECT names('a', 'b')");
+      replication.source().execute(
+          table.formatted("words", "text", letters),
+          "CREATE TYPE person AS (name text)",
+          table.formatted("people", "person", "{}"));
+      replication.catchUp();
+      for (String closed : List.of("words", "people")) {
+        assertThat(refusal(replication.replica(), "TABLE " + closed)).isEqualTo("40001");
+      }
+      assertThat(replication.replica().rows("TABLE bytewise")).hasSize(1);
+      eventually(() -> assertThat(replication.cluster().status().path("closed").toString())
+          .contains("multirange public.words_multirange sorts its bounds by a locale"));
+    }
+  }
+
   private static Database newIcuDatabase() {
     Database beside = Servers.newDatabase();
     String name = beside.name() + "_icu";

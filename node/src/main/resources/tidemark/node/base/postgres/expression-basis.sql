@@ -2,20 +2,8 @@
 -- may depend on in this database. check-generated.sql decides which of that has to be the same on a replica.
 SELECT jsonb_build_object(
   'release', release, 'encoding', current_setting('server_encoding'), 'locale', locale,
-  -- PostgreSQL's own collations give no version of Unicode, which changes with the release.
   'collations', (
-    SELECT jsonb_object_agg(
-      id::regcollation::text,
-      CASE id
-        WHEN 100 THEN concat(
-          locale, ' COLLATION_VERSION ' || quote_literal(
-            (SELECT pg_database_collation_actual_version(oid) FROM pg_database WHERE datname = current_database()
-             LIMIT 1)),
-          CASE WHEN locale ~ 'BUILTIN_LOCALE ''(?!C'')' THEN ' of PostgreSQL ' || release END)
-        ELSE concat(
-          'collation ', id::regcollation, ' of version ' || pg_collation_actual_version(id),
-          (SELECT ' of PostgreSQL ' || release FROM pg_collation
-           WHERE oid = id AND collprovider = 'b' AND collname <> 'ucs_basic' LIMIT 1)) END)
+    SELECT jsonb_object_agg(id::regcollation::text, ({collation}))
     FROM (
       SELECT 100::oid UNION
       SELECT string_to_table(ids[1], ' ')::oid FROM regexp_matches(tree, ':inputcollids? (?:\(o )?([0-9 ]*[0-9])', 'g') ids

@@ -68,7 +68,8 @@ entries AS (SELECT oid, max(depth) AS depth FROM used GROUP BY oid), types AS MA
   UNION
   SELECT whole FROM with_text JOIN used USING (oid)
 ), described(oid, name, is_collation, schema, own, kept_as_text, definition, labels, statement) AS (
-  SELECT y.oid, name, false, coalesce(extnamespace, typnamespace), extname IS NULL AND statement IS NOT NULL,
+  SELECT y.oid, name, false, coalesce(extnamespace, typnamespace),
+    extname IS NULL AND statement IS NOT NULL AND typtype <> 'm',
     coalesce(reason, CASE WHEN extname IS NULL THEN 'the type holds values of type ' || field_as_text END),
     CASE WHEN typtype = 'c' THEN field_types END,
     ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = y.oid AND extname IS NULL ORDER BY enumsortorder), statement
@@ -138,6 +139,7 @@ entries AS (SELECT oid, max(depth) AS depth FROM used GROUP BY oid), types AS MA
           'CREATE TYPE %s AS ENUM (%s)', name,
           (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum
            WHERE enumtypid = y.oid))
+        WHEN typtype = 'm' THEN ({check_multirange})
         WHEN typtype = 'd' THEN format('CREATE DOMAIN %s AS %s', name, fields)
         WHEN typtype = 'c' THEN format('CREATE TYPE %s AS (%s)', name, fields)
         WHEN typtype = 'r' THEN (
