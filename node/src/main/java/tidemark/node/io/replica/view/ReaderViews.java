@@ -143,7 +143,7 @@ public final class ReaderViews {
                 List.of(
                     FormerViews.setAside(each.getKey(), old.schema(), old.name(), columns),
                     create));
-        anew.addAll(privileges(session, old.view(), view));
+        anew.addAll(privileges(session, old.view(), view.columns(), view));
         create =
             "DO "
                 + Sql.literal(
@@ -177,13 +177,20 @@ public final class ReaderViews {
         (Object) after.values().stream().map(View::qualified).toArray(String[]::new));
   }
 
-  /** Statements that give the next view the privileges that the old one has now. */
-  private static List<String> privileges(Session session, String old, View next)
+  /**
+   * Statements that give the next view the privileges that the old one has now.
+   *
+   * @param columns those of the old view. A column's privileges follow its number, not its name.
+   */
+  private static List<String> privileges(Session session, String old, List<Shown> columns, View next)
       throws SQLException {
+    Map<Integer, String> names = next.columns().stream().collect(Collectors.toMap(Shown::number, Shown::name));
+    List<Shown> kept = columns.stream().filter(column -> names.containsKey(column.number())).toList();
     return session.texts(
         Sql.load(ReaderViews.class, "privileges.sql"),
         next.qualified(),
-        next.columns().stream().map(Shown::name).toArray(String[]::new),
+        kept.stream().map(Shown::name).toArray(String[]::new),
+        kept.stream().map(column -> names.get(column.number())).toArray(String[]::new),
         old);
   }
 
@@ -205,7 +212,7 @@ public final class ReaderViews {
         continue;
       }
       if (next.isPresent()) {
-        grants.addAll(privileges(session, old.qualified(), next.get()));
+        grants.addAll(privileges(session, old.qualified(), old.columns(), next.get()));
       }
       List<Integer> numbers = old.columns().stream().map(Shown::number).toList();
       aside.add(FormerViews.setAside(each.getKey(), old.schema(), old.name(), numbers));

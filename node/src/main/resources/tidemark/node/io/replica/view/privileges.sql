@@ -1,12 +1,13 @@
--- Statements that give a new view, with these columns, the privileges that have been granted on an old one.
+-- Statements that give a new view the privileges that have been granted on an old one. The two arrays give the columns
+-- that both have, by their old and their new names.
 SELECT format(
   'GRANT %s%s ON %s TO %s%s', privilege_type, ' (' || quote_ident(attname) || ')', new_view,
   CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
   CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
-FROM (SELECT ?::text, ?::text[], to_regclass(?)) given(new_view, new_columns, old_view),
+FROM (SELECT ?::text, ?::text[], ?::text[], to_regclass(?)) given(new_view, old_names, new_names, old_view),
   LATERAL (
-    SELECT NULL::name, relacl FROM pg_class WHERE oid = old_view
+    SELECT NULL::text, relacl FROM pg_class WHERE oid = old_view
     UNION ALL
-    SELECT attname, attacl FROM pg_attribute
-    WHERE attrelid = old_view AND attname = ANY (new_columns)) lists(attname, list),
+    SELECT new_name, attacl FROM unnest(old_names, new_names) columns(old_name, new_name)
+    JOIN pg_attribute ON attrelid = old_view AND attname = old_name::name) lists(attname, list),
   aclexplode(list)

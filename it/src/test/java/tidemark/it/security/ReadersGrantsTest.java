@@ -1,0 +1,33 @@
+package tidemark.it.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.SideBySide;
+
+/** A reader's grant stays with its table and column, and does not pass to one that takes the name. */
+class ReadersGrantsTest {
+  private static final String CLIENTS =
+      "CREATE TABLE clients (id int PRIMARY KEY, contact text, card text, town text); INSERT INTO clients VALUES (1)";
+
+  @SideBySide
+  @Test
+  void whenAColumnTakesTheNameOfADroppedOne() {
+    try (Replication replication = Replication.of(CLIENTS)) {
+      replication.catchUp();
+      replication.replica().execute("GRANT SELECT (id, contact, town) ON clients TO pg_checkpoint");
+      replication.assertSameAfter(
+          "ALTER TABLE clients DROP contact; ALTER TABLE clients RENAME card TO contact; ALTER TABLE clients RENAME town TO city");
+      assertThat(asReader(replication, "SELECT contact FROM clients")).isEqualTo("42501");
+      assertThat(asReader(replication, "SELECT id, city FROM clients")).isEmpty();
+    }
+  }
+
+  private static String asReader(Replication replication, String query) {
+    return refusal(replication.replica(), "SET ROLE pg_checkpoint; " + query);
+  }
+}
