@@ -25,7 +25,7 @@ record DefinerFunctionReader(Session session, String relation, Map<String, Strin
   private static final String FUNCTION =
       """
       CREATE FUNCTION pg_temp.tidemark_read(query text) RETURNS SETOF record LANGUAGE plpgsql STABLE SECURITY DEFINER
-        SET work_mem = '64MB' AS 'BEGIN RETURN QUERY EXECUTE query; END';
+        SET work_mem = '64MB' AS %s;
       ALTER FUNCTION pg_temp.tidemark_read OWNER TO %s;
       """;
 
@@ -51,14 +51,15 @@ record DefinerFunctionReader(Session session, String relation, Map<String, Strin
     if (!access.readsAllRows()) {
       script.append(VIEW.formatted(access.table(), role));
     }
-    session.execute(script + FUNCTION.formatted(role) + "SET TRANSACTION READ ONLY");
+    String relation = access.readsAllRows() ? access.table() : "pg_temp.tidemark_rows";
+    String body = Sql.template(DefinerFunctionReader.class, "read-in-sandbox.sql", Map.of("relation", Sql.literal(relation)));
+    session.execute(script + FUNCTION.formatted(Sql.literal(body), role) + "SET TRANSACTION READ ONLY");
     Map<String, String> types = new HashMap<>();
     session.list(
         "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = ?::regclass",
         row -> types.put(row.getString(1), row.getString(2)),
         access.table());
-    return new DefinerFunctionReader(
-        session, access.readsAllRows() ? access.table() : "pg_temp.tidemark_rows", types);
+    return new DefinerFunctionReader(session, relation, types);
   }
 
   @Override

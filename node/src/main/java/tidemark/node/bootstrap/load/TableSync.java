@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.node.io.source.UnreadableTableException;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
@@ -156,11 +157,8 @@ final class TableSync {
         leaveOut(e.closure(), e.getMessage());
       } catch (CopyDataReader.RowTooLargeException e) {
         leaveOut(ClosureReason.Cause.ROW_TOO_LARGE, e.getMessage());
-      } catch (SQLException e) {
-        if (!Database.isUndecodable(e)) {
-          throw e;
-        }
-        leaveOut(ClosureReason.Cause.UNDECODABLE_VALUE, Database.firstLine(e) + ".");
+      } catch (UnreadableTableException e) {
+        leaveOut(Database.isUndecodable(e) ? ClosureReason.Cause.UNDECODABLE_VALUE : ClosureReason.Cause.COPY_FAILED, Database.firstLine(e) + ".");
       }
     };
   }

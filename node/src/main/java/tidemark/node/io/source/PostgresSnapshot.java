@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import org.postgresql.util.PSQLException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
@@ -293,7 +294,11 @@ final class PostgresSnapshot implements Source.Snapshot {
       session.execute(export.begin() + "; LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
       checkUnaltered(table); // Another user's table may have taken the name.
       RestrictedTableReader tableReader = RestrictedTableReader.enter(session, access(table));
-      reading.from(session, tableReader, range.condition());
+      try {
+        reading.from(session, tableReader, range.condition());
+      } catch (PSQLException e) {
+        throw Database.isRejection(e) ? new UnreadableTableException(e) : e;
+      }
       checkUnaltered(table);
       tableReader.endTransaction();
       idle.add(session);

@@ -1,20 +1,28 @@
 -- The fields of a TableAccess. Besides the table's owner, others can get code into a query of it: the owner of a
 -- partitioned table above it, by the partition key; the owner of its schema, who can put another table in its place;
 -- and the owner of a function that a partition key, an index, a check or a statistics object calls, or a generated
--- column that a sync has to check.
-SELECT author::regrole::text, pg_has_role(author, current_user, 'USAGE'), reader::regrole::text,
+-- column that a sync has to check. PostgreSQL does not record what such a function calls in turn. So even if its owner
+-- has our rights, it may run anyone's code, unless it is written in C or belongs to an extension. That author is 0.
+SELECT CASE author WHEN 0 THEN 'any role' ELSE author::regrole::text END, trusted, reader::regrole::text,
   reader = relowner AND NOT relforcerowsecurity
     AND has_schema_privilege(relowner, relnamespace, 'USAGE') AND has_table_privilege(relowner, c.oid, 'SELECT'),
   (SELECT rolcreaterole FROM pg_roles WHERE rolname = current_user) AND has_database_privilege('public', d.oid, 'TEMP')
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 JOIN pg_database d ON datname = current_database(),
   LATERAL (
-    SELECT author
+    SELECT author, author <> 0 AND pg_has_role(author, current_user, 'USAGE') AS trusted
     FROM (
       SELECT relowner, 1
       UNION ALL SELECT above.relowner, 2 FROM pg_partition_ancestors(c.oid) JOIN pg_class above ON above.oid = relid
       UNION ALL SELECT CASE nspowner WHEN 'pg_database_owner'::regrole THEN datdba ELSE nspowner END, 3
-      UNION ALL SELECT (SELECT proowner FROM pg_proc WHERE oid = called.refobjid), 4
+      UNION ALL SELECT (
+          SELECT CASE
+            WHEN NOT pg_has_role(proowner, current_user, 'USAGE')
+              OR (SELECT lanname IN ('c', 'internal') FROM pg_language WHERE oid = prolang)
+              OR EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))
+              THEN proowner
+            ELSE 0 END
+          FROM pg_proc p WHERE oid = called.refobjid), 4
       FROM (SELECT c.oid UNION SELECT relid FROM pg_partition_ancestors(c.oid)) tables(id),
         LATERAL (
           SELECT c.tableoid, id
@@ -27,7 +35,7 @@ JOIN pg_database d ON datname = current_database(),
         LATERAL (
           SELECT refobjid FROM pg_depend WHERE (classid, objid, refclassid) = (catalog, part, 'pg_proc'::regclass)
           OFFSET 0) called) candidates(author, rank)
-    ORDER BY pg_has_role(author, current_user, 'USAGE'), rank LIMIT 1) authors
+    ORDER BY trusted, author = 0, rank LIMIT 1) authors
 LEFT JOIN LATERAL (
   SELECT r.oid AS reader FROM pg_roles r
   WHERE (r.oid = author OR rolname = (current_user || '_sandbox')::name) AND rolname <> current_user
