@@ -8,10 +8,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import tidemark.core.schema.ObjectKind;
 import tidemark.core.ddl.RelationState.Unsupported;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason.Cause;
+import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
 import tidemark.core.schema.UserType;
@@ -184,12 +184,23 @@ final class TypeUpdater {
               "A column's type is temporary, in pg_catalog, or in a schema whose name is reserved for Tidemark.",
               "Move the type to another schema"));
     }
-    return state.unsupported().or(() -> state.columns().stream()
-        .filter(column -> state.kind() == RelationState.Kind.TABLE && printsRoleOrDatabase(column.typeOid(), column.column().isKeptAsText()))
-        .findFirst()
-        .map(column -> new Unsupported(
-            "The column %s can name a role or a database. Renaming those fires no event trigger, so the replica would show the old name.".formatted(column.name()),
-            "Store the name as text, or the OID as oid")));
+    return state
+        .unsupported()
+        .or(
+            () ->
+                state.columns().stream()
+                    .filter(
+                        column ->
+                            state.kind() == RelationState.Kind.TABLE
+                                && printsRoleOrDatabase(
+                                    column.typeOid(), column.column().isKeptAsText()))
+                    .findFirst()
+                    .map(
+                        column ->
+                            new Unsupported(
+                                "The column %s can name a role or a database. Renaming those fires no event trigger, so the replica would show the old name."
+                                    .formatted(column.name()),
+                                "Store the name as text, or the OID as oid")));
   }
 
   private boolean printsRoleOrDatabase(int id, boolean isKeptAsText) {

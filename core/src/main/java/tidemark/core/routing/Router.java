@@ -5,19 +5,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import tidemark.core.schema.ObjectKind;
-import tidemark.core.schema.NestedTypes;
 import tidemark.core.log.Tuple;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.NestedTypes;
+import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.Table;
 
 /** Finds the channel of each row, according to a {@link RoutingPlan}. */
 public final class Router {
-  /** A table, with what is needed to find the channel of each of its rows.
- *
- * @param namingColumns the positions of the columns whose values can print an object's name
- */
-  public record Route(Table table, PartitionHash hash, List<Integer> slices, List<Integer> namingColumns) {
+  /**
+   * A table, with what is needed to find the channel of each of its rows.
+   *
+   * @param namingColumns the positions of the columns whose values can print an object's name
+   */
+  public record Route(
+      Table table, PartitionHash hash, List<Integer> slices, List<Integer> namingColumns) {
     public int channel(Tuple row) {
       return slices.get(slices.size() == 1 ? 0 : hash.slice(row, slices.size()));
     }
@@ -42,7 +44,11 @@ public final class Router {
           table.id(),
           route != null && route.table().equals(table)
               ? route
-              : new Route(table, new PartitionHash(table), plan.slicesOf(table), namingColumns(table, types)));
+              : new Route(
+                  table,
+                  new PartitionHash(table),
+                  plan.slicesOf(table),
+                  namingColumns(table, types)));
     }
   }
 

@@ -22,7 +22,8 @@ public enum ObjectKind {
    * A regular expression, for Java and PostgreSQL alike, that finds the name of a temporary object
    * or a TOAST table. Those come and go without an event trigger.
    */
-  public static final String UNREPORTED_NAME = "(^|[^a-z0-9_])pg_(temp_[0-9]+|toast|toast_temp_[0-9]+)[.]";
+  public static final String UNREPORTED_NAME =
+      "(^|[^a-z0-9_])pg_(temp_[0-9]+|toast|toast_temp_[0-9]+)[.]";
 
   /** From here on, the built-in types are nearly all row types of system catalogs and views. */
   private static final int FIRST_SYSTEM_ROW_TYPE = 10000;

@@ -7,7 +7,8 @@ import java.util.List;
  * A type or a collation that is not built in, and that a replicated column depends on.
  *
  * @param id the source's OID for it
- * @param statement creates it; empty if it comes with another, as an array does. That of a multirange only checks its order
+ * @param statement creates it; empty if it comes with another, as an array does. That of a
+ *     multirange only checks its order
  * @param own whether it stands by itself, unlike an array, a multirange or a part of an extension
  * @param labels those of an enum, in order
  * @param parts the types and collations that it is built from

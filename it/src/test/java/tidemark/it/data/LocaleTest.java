@@ -113,17 +113,21 @@ class LocaleTest {
           table.formatted("bytewise", "text, collation = \"C\"", letters),
           table.formatted("numbers", "float8", "{[1,2)}"),
           "CREATE TYPE names AS RANGE (subtype = text); CREATE TABLE single AS SELECT names('a', 'b')");
-      replication.source().execute(
-          table.formatted("words", "text", letters),
-          "CREATE TYPE person AS (name text)",
-          table.formatted("people", "person", "{}"));
+      replication
+          .source()
+          .execute(
+              table.formatted("words", "text", letters),
+              "CREATE TYPE person AS (name text)",
+              table.formatted("people", "person", "{}"));
       replication.catchUp();
       for (String closed : List.of("words", "people")) {
         assertThat(refusal(replication.replica(), "TABLE " + closed)).isEqualTo("40001");
       }
       assertThat(replication.replica().rows("TABLE bytewise")).hasSize(1);
-      eventually(() -> assertThat(replication.cluster().status().path("closed").toString())
-          .contains("multirange public.words_multirange sorts its bounds by a locale"));
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().path("closed").toString())
+                  .contains("multirange public.words_multirange sorts its bounds by a locale"));
     }
   }
 

@@ -32,7 +32,10 @@ class IndexFunctionsTest {
       replication.catchUp();
       assertThat(replication.replica().rows("TABLE customers")).containsExactly("1|Émile");
       assertThat(refusal(replication.replica(), "TABLE broken")).isEqualTo("40001");
-      eventually(() -> assertThat(replication.cluster().status().path("closed").toString()).contains("gone(integer) does not exist"));
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().path("closed").toString())
+                  .contains("gone(integer) does not exist"));
     }
   }
 
@@ -56,7 +59,8 @@ class IndexFunctionsTest {
         """);
     try (Replication replication = Replication.between(source, Servers.newDatabase())) {
       replication.assertSame();
-      assertThat(source.rows("SELECT slot_name FROM pg_replication_slots")).doesNotContain(source.name() + "_sprung");
+      assertThat(source.rows("SELECT slot_name FROM pg_replication_slots"))
+          .doesNotContain(source.name() + "_sprung");
     }
   }
 }

@@ -1,15 +1,15 @@
 package tidemark.it.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.it.fixture.Commands.finish;
-import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
 
-/** A reader's grant stays with its table and column, and does not pass to one that takes the name. */
+/**
+ * A reader's grant stays with its table and column, and does not pass to one that takes the name.
+ */
 class ReadersGrantsTest {
   private static final String CLIENTS =
       "CREATE TABLE clients (id int PRIMARY KEY, contact text, card text, town text); INSERT INTO clients VALUES (1)";

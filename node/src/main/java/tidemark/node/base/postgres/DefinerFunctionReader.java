@@ -52,8 +52,13 @@ record DefinerFunctionReader(Session session, String relation, Map<String, Strin
       script.append(VIEW.formatted(access.table(), role));
     }
     String relation = access.readsAllRows() ? access.table() : "pg_temp.tidemark_rows";
-    String body = Sql.template(DefinerFunctionReader.class, "read-in-sandbox.sql", Map.of("relation", Sql.literal(relation)));
-    session.execute(script + FUNCTION.formatted(Sql.literal(body), role) + "SET TRANSACTION READ ONLY");
+    String body =
+        Sql.template(
+            DefinerFunctionReader.class,
+            "read-in-sandbox.sql",
+            Map.of("relation", Sql.literal(relation)));
+    session.execute(
+        script + FUNCTION.formatted(Sql.literal(body), role) + "SET TRANSACTION READ ONLY");
     Map<String, String> types = new HashMap<>();
     session.list(
         "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = ?::regclass",

@@ -1,6 +1,9 @@
 package tidemark.node.base.postgres;
 
-/** What a generated column's result, or the order of text, may depend on, which the source and a replica compare. */
+/**
+ * What a generated column's result, or the order of text, may depend on, which the source and a
+ * replica compare.
+ */
 public final class ExpressionBasis {
   /** A subquery for {@code Table.Computed.basis}; see {@code expression-basis.sql}. */
   public static final String QUERY = load("expression-basis.sql");

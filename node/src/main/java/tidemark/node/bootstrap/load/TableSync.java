@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.node.io.source.UnreadableTableException;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
@@ -31,6 +30,7 @@ import tidemark.node.base.task.Task;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.StoredValueCheck;
 import tidemark.node.io.source.TableAlteredException;
+import tidemark.node.io.source.UnreadableTableException;
 
 /**
  * One table's part of an {@link InitialSync}. Rows that an earlier attempt loaded from its own
@@ -158,7 +158,11 @@ final class TableSync {
       } catch (CopyDataReader.RowTooLargeException e) {
         leaveOut(ClosureReason.Cause.ROW_TOO_LARGE, e.getMessage());
       } catch (UnreadableTableException e) {
-        leaveOut(Database.isUndecodable(e) ? ClosureReason.Cause.UNDECODABLE_VALUE : ClosureReason.Cause.COPY_FAILED, Database.firstLine(e) + ".");
+        leaveOut(
+            Database.isUndecodable(e)
+                ? ClosureReason.Cause.UNDECODABLE_VALUE
+                : ClosureReason.Cause.COPY_FAILED,
+            Database.firstLine(e) + ".");
       }
     };
   }

@@ -266,7 +266,8 @@ final class VerifyPass {
     for (int i = 0; i < key.size(); i++) {
       row.set(table.identity(i), Optional.ofNullable(key.get(i)));
     }
-    int channel = new Router.Route(table, new PartitionHash(table), slices, List.of()).channel(Tuple.of(row));
+    int channel =
+        new Router.Route(table, new PartitionHash(table), slices, List.of()).channel(Tuple.of(row));
     return copySet.stream()
         .map(Frozen::copy)
         .filter(copy -> copy.shard().holds(channel))

@@ -1,25 +1,19 @@
 package tidemark.node.io.source;
 
-import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.SourceSchemaState.NameDigest;
 import tidemark.core.schema.Table;
-import tidemark.node.base.postgres.Database;
-import tidemark.node.base.postgres.RestrictedTableReader;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.base.postgres.TableAccess;
-import tidemark.node.base.task.Scope;
 
 /** Finds the renamed and dropped objects that no event trigger reports. */
 final class ObjectNames {
@@ -34,9 +28,7 @@ final class ObjectNames {
     return compare(session, catalog.printedKinds(), catalog.source().names());
   }
 
-  /**
-   * The digests that the catalog lacks for a table that is about to be resynced.
-   */
+  /** The digests that the catalog lacks for a table that is about to be resynced. */
   static SchemaChange.NamesCompared missingFor(Session session, Catalog catalog, Table table)
       throws SQLException {
     Set<ObjectKind> kinds = ObjectKind.printedBy(table, new NestedTypes(catalog.types()));

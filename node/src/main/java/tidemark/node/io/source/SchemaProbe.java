@@ -1,20 +1,16 @@
 package tidemark.node.io.source;
 
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.ClosureReason;
-import tidemark.core.schema.ObjectKind;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.postgres.Database;

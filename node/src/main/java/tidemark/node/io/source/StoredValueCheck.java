@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import tidemark.core.schema.TypeOid;
-import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.TypeOid;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.RestrictedTableReader;
 import tidemark.node.base.postgres.Session;
@@ -22,7 +22,8 @@ import tidemark.node.base.postgres.Sql;
  * event trigger.
  */
 public final class StoredValueCheck {
-  private static final String NAMING_COLUMNS = Sql.load(StoredValueCheck.class, "naming-columns.sql");
+  private static final String NAMING_COLUMNS =
+      Sql.load(StoredValueCheck.class, "naming-columns.sql");
 
   /** The replica would not show what the source does. */
   public static final class MismatchException extends SQLException {
@@ -36,8 +37,10 @@ public final class StoredValueCheck {
     }
 
     private MismatchException(Table.Computed column, String problem) {
-      this(ClosureReason.Cause.STALE_GENERATED_VALUE,
-          "In some row the expression of column %s %s.".formatted(Sql.name(column.name()), problem));
+      this(
+          ClosureReason.Cause.STALE_GENERATED_VALUE,
+          "In some row the expression of column %s %s."
+              .formatted(Sql.name(column.name()), problem));
     }
 
     public ClosureReason.Cause closure() {
@@ -54,22 +57,31 @@ public final class StoredValueCheck {
     requireGenerated(session, tableReader, table, rows);
   }
 
-  private static void requireNames(Session session, RestrictedTableReader tableReader, Table table, String rows)
+  private static void requireNames(
+      Session session, RestrictedTableReader tableReader, Table table, String rows)
       throws IOException, SQLException {
-    if (table.columns().stream().allMatch(column -> TypeOid.isBuiltIn(column.typeOid()) && !column.isKeptAsText() && !column.type().startsWith("reg"))) {
+    if (table.columns().stream()
+        .allMatch(
+            column ->
+                TypeOid.isBuiltIn(column.typeOid())
+                    && !column.isKeptAsText()
+                    && !column.type().startsWith("reg"))) {
       return;
     }
     for (String columns : session.texts(NAMING_COLUMNS, table.oid())) {
       String query =
           "SELECT true FROM ONLY %s WHERE %s AND ROW(%s)::text COLLATE \"C\" ~ %s LIMIT 1"
-              .formatted(tableReader.relation(), rows, columns, Sql.literal(ObjectKind.UNREPORTED_NAME));
+              .formatted(
+                  tableReader.relation(), rows, columns, Sql.literal(ObjectKind.UNREPORTED_NAME));
       if (tableReader.run(query, List.of("bool"), sql -> hasRows(session, sql))) {
-        throw new MismatchException(ClosureReason.Cause.UNREPORTED_NAME, "See the values of " + columns + ".");
+        throw new MismatchException(
+            ClosureReason.Cause.UNREPORTED_NAME, "See the values of " + columns + ".");
       }
     }
   }
 
-  private static void requireGenerated(Session session, RestrictedTableReader tableReader, Table table, String rows)
+  private static void requireGenerated(
+      Session session, RestrictedTableReader tableReader, Table table, String rows)
       throws IOException, SQLException {
     for (Table.Computed column : table.computed()) {
       // No replica agrees to compute a value that it keeps as text.

@@ -281,7 +281,8 @@ final class TableResync {
             .isPresent();
     if (news) {
       ClosureReason.Cause why =
-          cause instanceof StoredValueCheck.MismatchException mismatch ? mismatch.closure()
+          cause instanceof StoredValueCheck.MismatchException mismatch
+              ? mismatch.closure()
               : ClosureReason.Cause.COPY_FAILED;
       context.source().announce(new SchemaChange.Close(List.of(relation), why, reason));
     }

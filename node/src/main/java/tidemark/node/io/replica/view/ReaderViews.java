@@ -182,10 +182,12 @@ public final class ReaderViews {
    *
    * @param columns those of the old view. A column's privileges follow its number, not its name.
    */
-  private static List<String> privileges(Session session, String old, List<Shown> columns, View next)
-      throws SQLException {
-    Map<Integer, String> names = next.columns().stream().collect(Collectors.toMap(Shown::number, Shown::name));
-    List<Shown> kept = columns.stream().filter(column -> names.containsKey(column.number())).toList();
+  private static List<String> privileges(
+      Session session, String old, List<Shown> columns, View next) throws SQLException {
+    Map<Integer, String> names =
+        next.columns().stream().collect(Collectors.toMap(Shown::number, Shown::name));
+    List<Shown> kept =
+        columns.stream().filter(column -> names.containsKey(column.number())).toList();
     return session.texts(
         Sql.load(ReaderViews.class, "privileges.sql"),
         next.qualified(),

@@ -42,7 +42,16 @@ public final class SourceCatalog {
       new RateLimitedLog(LoggerFactory.getLogger(SourceCatalog.class));
 
   private final Map<String, String> values =
-      new HashMap<>(Map.of("collation", ExpressionBasis.COLLATION, "collation_query", Sql.literal(ExpressionBasis.COLLATION), "basis", ExpressionBasis.QUERY, "thorough", "true"));
+      new HashMap<>(
+          Map.of(
+              "collation",
+              ExpressionBasis.COLLATION,
+              "collation_query",
+              Sql.literal(ExpressionBasis.COLLATION),
+              "basis",
+              ExpressionBasis.QUERY,
+              "thorough",
+              "true"));
 
   /** For a source on which nothing is installed yet. Every table counts as published. */
   public SourceCatalog(TableSelection selection) {
