@@ -2,6 +2,7 @@ package tidemark.it.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.refusal;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -44,7 +45,7 @@ class DefaultPrivilegesTest {
       String.join(
           "|",
           "USAGE on tidemark(_portions)? to PUBLIC",
-          "SELECT on tidemark.(consistent|serving|progress|quarantined|fenced) to PUBLIC",
+          "SELECT on tidemark.(consistent|serving|progress|quarantined|fenced|lease|lease_end) to PUBLIC",
           "SELECT on tidemark_portions.\\w+ to PUBLIC",
           "SELECT on tidemark.(status|closed_tables|channels|nodes|sites|copies) to pg_monitor",
           "EXECUTE on tidemark.uptime to \\w+");
@@ -97,9 +98,11 @@ class DefaultPrivilegesTest {
         "DROP TABLE moods; DROP TYPE mood");
     databases.forEach(DefaultPrivilegesTest::assertOnlyIntendedGrants);
     assertThat(
-            replication.replica().rows("SELECT has_table_privilege('public', 'later', 'SELECT')"))
+            refusal(
+                replication.replica(),
+                "SET ROLE pg_checkpoint; SELECT tidemark.consistent_lsn() FROM later"))
         .as("they do apply to the readers' views")
-        .containsExactly("t");
+        .isEmpty();
 
     finish(replication.cluster().command("promote", "--yes"), 0);
     databases.forEach(DefaultPrivilegesTest::assertOnlyIntendedGrants);

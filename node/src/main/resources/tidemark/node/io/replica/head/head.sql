@@ -50,7 +50,6 @@ CREATE UNLOGGED TABLE tidemark.serving (
 -- The latest lease, and its end in milliseconds. No snapshot hides a sequence, so an old one learns of renewals here.
 CREATE UNLOGGED SEQUENCE tidemark.lease;
 CREATE UNLOGGED SEQUENCE tidemark.lease_end;
-GRANT SELECT ON tidemark.lease, tidemark.lease_end TO PUBLIC;
 
 CREATE FOREIGN TABLE tidemark.fence (fence int8) SERVER tidemark_0
   OPTIONS (schema_name 'tidemark_data', table_name 'trusted_fence');
@@ -173,4 +172,4 @@ END $$;
 {status}
 {make_private}
 GRANT USAGE ON SCHEMA tidemark, tidemark_portions TO PUBLIC;
-GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.fenced TO PUBLIC;
+GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.fenced, tidemark.lease, tidemark.lease_end TO PUBLIC;
