@@ -81,7 +81,7 @@ END $$;
 CREATE FUNCTION tidemark.try_step(step int, fallback text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   EXECUTE (SELECT concat_ws(';', guard, sql, guard) FROM tidemark.promotion_step WHERE number = step);
-  UPDATE tidemark.promotion_step SET done = true, failure = NULL WHERE number = step;
+  UPDATE tidemark.promotion_step SET done = true, sql = '', failure = NULL WHERE number = step;
 EXCEPTION
   WHEN transaction_rollback OR insufficient_resources OR lock_not_available THEN
     RAISE;
