@@ -1,6 +1,7 @@
 package tidemark.it.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.refusal;
 
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,33 @@ class ReadersGrantsTest {
           "ALTER TABLE clients DROP contact; ALTER TABLE clients RENAME card TO contact; ALTER TABLE clients RENAME town TO city");
       assertThat(asReader(replication, "SELECT contact FROM clients")).isEqualTo("42501");
       assertThat(asReader(replication, "SELECT id, city FROM clients")).isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void whenNamesHaveMovedBeforeAllIsResynced() {
+    try (Replication replication =
+        Replication.of(
+            CLIENTS,
+            "CREATE TABLE rates (k int); CREATE TABLE salaries (k int); CREATE TABLE kept (k int)")) {
+      replication.catchUp();
+      replication
+          .replica()
+          .execute(
+              "GRANT SELECT (id, contact) ON clients TO pg_checkpoint; GRANT SELECT ON rates, kept TO pg_checkpoint");
+      replication.run().stop();
+      replication
+          .source()
+          .execute(
+              "DROP TABLE rates; ALTER TABLE salaries RENAME TO rates",
+              "ALTER TABLE clients DROP contact; ALTER TABLE clients RENAME card TO contact");
+      finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+      replication.run().restart();
+      replication.assertSame();
+      assertThat(asReader(replication, "TABLE rates")).isEqualTo("42501");
+      assertThat(asReader(replication, "SELECT contact FROM clients")).isEqualTo("42501");
+      assertThat(asReader(replication, "SELECT id FROM clients, kept")).isEmpty();
     }
   }
 

@@ -57,6 +57,11 @@ final class StorageBuilder {
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
             + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')");
     Set<Integer> keptIds = new HashSet<>(kept.stream().map(Table::id).toList());
+    loader.executeEach(
+        loader.fenced(
+            session ->
+                views()
+                    .revokeWhereNamesMoved(session, new CatalogVersions(session).shownOrEmpty())));
     removeAllBut(keptIds);
     if (kept.stream().noneMatch(Table::mayUseOwnTypes)) {
       createTypes(mayHaveTypes);

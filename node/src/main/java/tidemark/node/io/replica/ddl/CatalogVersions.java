@@ -198,6 +198,14 @@ public final class CatalogVersions {
     return store.first("WHERE shown ORDER BY number DESC").orElseThrow();
   }
 
+  /** The catalog that the views were made for; empty before the first sync has made them. */
+  public Catalog shownOrEmpty() throws SQLException {
+    return store
+        .first("WHERE shown ORDER BY number DESC")
+        .map(Entry::catalog)
+        .orElse(Catalog.EMPTY);
+  }
+
   /** What lies between the views and the storage. Nothing, if they agree. */
   Optional<CatalogDiff> unshown() throws SQLException {
     if (!session.queryBoolean(

@@ -15,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
@@ -116,6 +117,42 @@ public final class ReaderViews {
         script.add(
             suspensions(session, List.of(old.view())).get(0)
                 + (old.returns() ? "" : ";\n" + aside));
+      }
+    }
+    return script;
+  }
+
+  /**
+   * For a database that is refilled. A view is reused by its name, so this returns statements that
+   * take its grants away if another table or column has taken that name on the source.
+   *
+   * @param shown the catalog that the views were made for
+   */
+  public List<String> revokeWhereNamesMoved(Session session, Catalog shown) throws SQLException {
+    Map<String, Integer> heirs = new HashMap<>();
+    after.forEach((id, view) -> heirs.put(view.qualified(), id));
+    List<String> script = new ArrayList<>();
+    for (Map.Entry<Integer, View> old :
+        viewsOf(shown, Set.copyOf(ReducedCatalog.relations(shown))).entrySet()) {
+      Integer heir = heirs.get(old.getValue().qualified());
+      if (heir == null) {
+        continue;
+      }
+      Map<String, Integer> numbers =
+          after.get(heir).columns().stream().collect(Collectors.toMap(Shown::name, Shown::number));
+      String[] moved =
+          old.getValue().columns().stream()
+              .filter(column -> numbers.getOrDefault(column.name(), 0) != column.number())
+              .map(Shown::name)
+              .toArray(String[]::new);
+      boolean isAnotherTable = !heir.equals(old.getKey());
+      if (isAnotherTable || moved.length > 0) {
+        script.addAll(
+            session.texts(
+                Sql.load(ReaderViews.class, "revoke-grants.sql"),
+                old.getValue().qualified(),
+                moved,
+                isAnotherTable));
       }
     }
     return script;
