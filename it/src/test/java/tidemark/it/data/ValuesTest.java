@@ -25,12 +25,15 @@ import tidemark.lab.rig.Postgres;
  */
 class ValuesTest {
 
-  /** Built-in types that no column of {@code everything} has, but for those that take no input. */
+  /**
+   * Built-in types that no column of {@code everything} has, but for those that take no input or
+   * are unsupported.
+   */
   private static final String UNTRIED_TYPES =
       """
       SELECT typname FROM pg_type y
       WHERE typnamespace = 'pg_catalog'::regnamespace AND typtype IN ('b', 'r', 'm') AND typname !~ '^_'
-        AND typcategory <> 'Z' AND typname <> 'gtsvector'
+        AND typcategory <> 'Z' AND typname NOT IN ('gtsvector', 'aclitem', 'regrole', 'regdatabase')
         AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'everything'::regclass AND attnum > 0 AND atttypid = y.oid)
       """;
 

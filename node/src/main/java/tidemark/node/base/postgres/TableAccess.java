@@ -7,7 +7,7 @@ import tidemark.core.Problem;
 /**
  * The role as which a {@link RestrictedTableReader} can read a table. Names are quoted.
  *
- * @param owner the role that can put code into the table
+ * @param owner the role that can put code into the table; empty if any role may
  * @param trusted whether that role already has all our privileges
  * @param reader a role that we can act as, and that has no privilege which the owner should not
  *     get: the owner, or else the role that {@code tidemark grants} creates for this purpose
@@ -49,9 +49,13 @@ public record TableAccess(
         ? Optional.empty()
         : Optional.of(
             new Problem(
-                "reading %s could run code of %s with Tidemark's rights".formatted(table, owner),
+                "reading %s could run code of %s with Tidemark's rights"
+                    .formatted(table, owner.isEmpty() ? "another role" : owner),
                 "Tidemark has no less privileged role to read it as.",
-                "Have a superuser run the output of \"tidemark grants\". Or grant %s to Tidemark's role, and TEMPORARY on the database to both."
-                    .formatted(owner)));
+                "Have a superuser run the output of \"tidemark grants\"."
+                    + (owner.isEmpty()
+                        ? ""
+                        : " Or grant %s to Tidemark's role, and TEMPORARY on the database to both."
+                            .formatted(owner))));
   }
 }

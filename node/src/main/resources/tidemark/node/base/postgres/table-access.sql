@@ -3,7 +3,8 @@
 -- and the owner of a function that a partition key, an index, a check or a statistics object calls, or a generated
 -- column that a sync has to check. PostgreSQL does not record what such a function calls in turn. So even if its owner
 -- has our rights, it may run anyone's code, unless it is written in C or belongs to an extension. That author is 0.
-SELECT CASE author WHEN 0 THEN 'any role' ELSE author::regrole::text END, trusted, reader::regrole::text,
+-- A replica's storage is exempt: its functions were judged when the index was built.
+SELECT coalesce(nullif(author, 0)::regrole::text, ''), trusted, reader::regrole::text,
   reader = relowner AND NOT relforcerowsecurity
     AND has_schema_privilege(relowner, relnamespace, 'USAGE') AND has_table_privilege(relowner, c.oid, 'SELECT'),
   (SELECT rolcreaterole FROM pg_roles WHERE rolname = current_user) AND has_database_privilege('public', d.oid, 'TEMP')
@@ -18,6 +19,7 @@ JOIN pg_database d ON datname = current_database(),
       UNION ALL SELECT (
           SELECT CASE
             WHEN NOT pg_has_role(proowner, current_user, 'USAGE')
+              OR nspname = 'tidemark_data'
               OR (SELECT lanname IN ('c', 'internal') FROM pg_language WHERE oid = prolang)
               OR EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))
               THEN proowner
