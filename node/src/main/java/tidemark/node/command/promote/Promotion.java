@@ -127,7 +127,7 @@ public final class Promotion {
       if (server
           .session()
           .queryBoolean(
-              "SELECT bool_and(done) FROM tidemark.promotion_step WHERE phase IN (?, ?) AND essential",
+              "SELECT bool_and(done) FROM tidemark.promotion_step WHERE phase IN (?, ?) AND on_failure = 'STOP'",
               ConversionPhase.CONVERT.name(),
               ConversionPhase.OPEN.name())) {
         return true;
