@@ -33,7 +33,8 @@ Other applications' logical messages do not count as changes, because they [name
 
 **The check is nearly free.** The expensive step is starting a stream, since the source decodes from the slot's `restart_lsn`. So the check keeps the
 messages that it reads, and capture continues with the same stream (`WalRereader`). At first it kept only up to 16 MB, in memory. Behind a transaction of
-5 million rows the source then decoded 800 MB twice, for 30 s each. Now the rest goes to a temporary file, up to 2 GB (`RereadBuffer`).
+5 million rows the source then decoded 800 MB twice, for 30 s each. For a while the rest went to a temporary file, but that
+[could stop the bookie for good](bugs/a-restart-filled-the-bookies-disk.md), so the price is paid again.
 
 ## What cannot be closed
 - **A restore in the middle of a connection that survives it.** A server set back with its memory sends bytes that we have already

@@ -7,7 +7,6 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -118,7 +117,7 @@ public final class GeneratorClient implements Source {
       }
 
       @Override
-      public void checkContinues(WalFingerprint fingerprint, Lsn resume, Path dataDir) {
+      public void checkContinues(WalFingerprint fingerprint, Lsn resume) {
         // A generator's WAL follows from its seed, which is part of its identity.
       }
 

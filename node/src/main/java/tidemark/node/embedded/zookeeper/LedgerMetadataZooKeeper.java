@@ -2,12 +2,15 @@ package tidemark.node.embedded.zookeeper;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.zookeeper.BoundExponentialBackoffRetryPolicy;
 import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
 import org.apache.bookkeeper.zookeeper.ZooKeeperWatcherBase;
 import org.apache.zookeeper.ClientCnxn;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.HostProvider;
 
@@ -51,9 +54,32 @@ public final class LedgerMetadataZooKeeper extends ZooKeeperClient {
     field.set(cnxn, prompt);
   }
 
-  /** Makes each later session. */
+  /**
+   * Makes each later session, or fails and leaves nothing behind. BookKeeper would abandon one that
+   * does not connect in time, and make another. When the abandoned one expired, it would close the
+   * live one, whose watches would never be set again.
+   */
   @Override
   protected ZooKeeper createZooKeeper() throws IOException {
-    return PromptHostProvider.connect(servers, sessionMillis, watcher, false);
+    CompletableFuture<Boolean> inTime = new CompletableFuture<>();
+    Watcher unlessAbandoned =
+        event -> {
+          if (event.getState() == Watcher.Event.KeeperState.SyncConnected) {
+            inTime.complete(true);
+          }
+          if (inTime.getNow(false)) {
+            watcher.process(event);
+          }
+        };
+    ZooKeeper session = PromptHostProvider.connect(servers, sessionMillis, unlessAbandoned, false);
+    if (inTime.completeOnTimeout(false, sessionMillis, TimeUnit.MILLISECONDS).join()) {
+      return session;
+    }
+    try {
+      session.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    throw new IOException("no ZooKeeper server answers at " + servers);
   }
 }

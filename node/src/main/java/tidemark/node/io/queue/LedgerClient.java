@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -68,20 +69,36 @@ public final class LedgerClient implements AutoCloseable {
   /**
    * Creates a ledger with the full replication factor if there are enough bookies, otherwise with
    * fewer, down to the ack quorum.
+   *
+   * @param evenIfFull whether bookies that take no frames will do as a last resort. Creating a
+   *     ledger writes only to ZooKeeper.
    */
-  LedgerHandle create(long attempt) throws Exception {
-    int replicationFactor = config.queue().replicationFactor();
+  LedgerHandle create(long attempt, boolean evenIfFull) throws Exception {
+    Map<String, byte[]> label = new HashMap<>();
+    label.put(ATTEMPT, Long.toString(attempt).getBytes(UTF_8));
+    label.put(OWNER, owner);
+    Optional<LedgerHandle> ledger = create(label);
+    if (ledger.isEmpty() && evenIfFull) {
+      label.put(LedgerPlacementPolicy.EVEN_IF_FULL, new byte[0]);
+      ledger = create(label);
+    }
+    if (ledger.isEmpty()) {
+      throw new IOException(whyTooFewNodes());
+    }
+    return ledger.get();
+  }
+
+  private Optional<LedgerHandle> create(Map<String, byte[]> label) throws Exception {
     int acknowledged = QueueClient.ackQuorum(config);
-    Map<String, byte[]> label =
-        Map.of(ATTEMPT, Long.toString(attempt).getBytes(UTF_8), OWNER, owner);
-    for (int nodes = replicationFactor; nodes >= acknowledged; nodes--) {
+    for (int nodes = config.queue().replicationFactor(); nodes >= acknowledged; nodes--) {
       try {
-        return client().createLedger(nodes, nodes, acknowledged, DIGEST, NO_PASSWORD, label);
+        return Optional.of(
+            client().createLedger(nodes, nodes, acknowledged, DIGEST, NO_PASSWORD, label));
       } catch (BKException.BKNotEnoughBookiesException e) {
         // Fewer may do.
       }
     }
-    throw new IOException(whyTooFewNodes());
+    return Optional.empty();
   }
 
   private String whyTooFewNodes() throws Exception {
@@ -262,7 +279,7 @@ public final class LedgerClient implements AutoCloseable {
    * connections are open.
    */
   public void warmUpTakeover(BooleanSupplier hasTime) throws Exception {
-    LedgerHandle written = create(0);
+    LedgerHandle written = create(0, false);
     try {
       written.addEntry(new byte[1]);
       if (config.tls().isPresent()) {

@@ -1,5 +1,6 @@
 package tidemark.node.io.queue;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,6 +34,9 @@ public final class LedgerPlacementPolicy extends RackawareEnsemblePlacementPolic
    */
   private static final long MEMORY_NANOS = Duration.ofMinutes(10).toNanos();
 
+  /** The label of a ledger that may be placed on bookies whose disks are full. */
+  static final String EVEN_IF_FULL = "tidemark.even-if-full";
+
   private final Map<BookieId, Long> leftAtNanos = new HashMap<>();
   private Set<BookieId> writable = Set.of();
   private Set<BookieId> full = Set.of();
@@ -57,22 +61,23 @@ public final class LedgerPlacementPolicy extends RackawareEnsemblePlacementPolic
       Set<BookieId> excluded)
       throws BKNotEnoughBookiesException {
     List<BookieId> absent = absent();
-    int present = Math.min(size, writable().size());
+    Set<BookieId> usable = label.containsKey(EVEN_IF_FULL) ? Sets.union(writable, full) : writable;
+    int present = Math.min(size, usable.size());
     if (present < acknowledged || present + absent.size() < size) {
       throw new BKNotEnoughBookiesException();
     }
-    List<BookieId> nodes = nextGroup(size, present);
+    List<BookieId> nodes = nextGroup(size, present, usable);
     nodes.addAll(absent.subList(0, size - present));
     return PlacementResult.of(nodes, PlacementPolicyAdherence.MEETS_STRICT);
   }
 
   /** A bookie that is down keeps its position, so the other groups stay as they are. */
-  private List<BookieId> nextGroup(int size, int wanted) {
+  private List<BookieId> nextGroup(int size, int wanted, Set<BookieId> usable) {
     List<BookieId> ring = all().stream().sorted(Comparator.comparing(BookieId::toString)).toList();
     int first = (int) ((long) Math.floorMod(placed++, ring.size()) * size % ring.size());
     return IntStream.range(first, first + ring.size())
         .mapToObj(place -> ring.get(place % ring.size()))
-        .filter(writable::contains)
+        .filter(usable::contains)
         .limit(wanted)
         .collect(Collectors.toCollection(ArrayList::new));
   }

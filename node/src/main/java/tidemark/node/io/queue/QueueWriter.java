@@ -269,7 +269,11 @@ public final class QueueWriter implements AutoCloseable {
         return next.get();
       }
     }
-    LedgerHandle ledger = shared.ledgers().create(shared.attempt());
+    // Only a ledger that has a successor can be trimmed, and a full disk may be waiting for that.
+    long written = end().frames();
+    boolean lastHasFrames =
+        chain.chain().last().filter(last -> last.start().frames() < written).isPresent();
+    LedgerHandle ledger = shared.ledgers().create(shared.attempt(), lastHasFrames);
     synchronized (this) {
       LedgerWriter writer = new LedgerWriter(this, this::answered, ledger, durable);
       next = Optional.of(writer);

@@ -8,15 +8,27 @@ import java.util.concurrent.atomic.AtomicLong;
  * holds.
  */
 public final class SpillArea {
+  private static final long KEPT_FREE_BYTES = 1L << 30;
+
   private final Path folder;
+  private final long reserveBytes;
   private final AtomicLong bytes = new AtomicLong();
 
-  public SpillArea(Path folder) {
+  /** {@code reserveBytes} is the free space below which a bookie on this disk takes no frame. */
+  public SpillArea(Path folder, long reserveBytes) {
+    this.reserveBytes = reserveBytes;
     this.folder = folder;
   }
 
   public long bytes() {
     return bytes.get();
+  }
+
+  /**
+   * A file is freed only once all of it has been queued, so the bookie needs as much room again.
+   */
+  boolean hasRoom() {
+    return folder.toFile().getUsableSpace() - reserveBytes > KEPT_FREE_BYTES + bytes();
   }
 
   Path folder() {

@@ -17,7 +17,6 @@ import tidemark.core.log.Frame;
  */
 final class UnsentFrames implements AutoCloseable {
   private static final long MAX_BYTES = 4L << 30;
-  private static final long KEPT_FREE_BYTES = 1L << 30;
 
   private final SpillArea spillArea;
 
@@ -61,8 +60,7 @@ final class UnsentFrames implements AutoCloseable {
   }
 
   private boolean hasRoom() {
-    return writtenBytes < MAX_BYTES
-        && spillArea.folder().toFile().getUsableSpace() > KEPT_FREE_BYTES;
+    return writtenBytes < MAX_BYTES && spillArea.hasRoom();
   }
 
   Frame take() throws IOException {

@@ -1,7 +1,6 @@
 package tidemark.node.io.source;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,7 +84,7 @@ final class PostgresWal implements Source.Wal {
   }
 
   @Override
-  public void checkContinues(WalFingerprint fingerprint, Lsn resume, Path dataDir)
+  public void checkContinues(WalFingerprint fingerprint, Lsn resume)
       throws IOException, SQLException {
     TimelineHistory.Branch read =
         fingerprint.incarnation().isPresent()
@@ -105,18 +104,16 @@ final class PostgresWal implements Source.Wal {
           "The source's slot begins before the snapshot of the initial sync.");
     }
     if (!released.max(fingerprint.noted().after()).covers(fingerprint.lastKnownLsn())) {
-      reread(fingerprint, released.max(fingerprint.noted().after().min(resume)), resume, dataDir);
+      reread(fingerprint, released.max(fingerprint.noted().after().min(resume)), resume);
     }
   }
 
-  private void reread(WalFingerprint fingerprint, Lsn from, Lsn resume, Path dataDir)
+  private void reread(WalFingerprint fingerprint, Lsn from, Lsn resume)
       throws IOException, SQLException {
     Scope rereading = scope.own(new Scope());
     Source.Stream stream = start(rereading, from);
     // The slot's last holder may have moved it meanwhile.
-    WalRereader again =
-        new WalRereader(
-            rereading, stream, from.max(PostgresSource.released(session, slot)), dataDir);
+    WalRereader again = new WalRereader(stream, from.max(PostgresSource.released(session, slot)));
     again.check(fingerprint);
     if (again.rewindTo(resume)) {
       reread = Optional.of(again);

@@ -1,7 +1,6 @@
 package tidemark.node.io.source;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.List;
@@ -114,10 +113,9 @@ public interface Source {
 
     /**
      * Fails unless this WAL continues what was read before. Streaming will then start at {@code
-     * resume}. WAL that has to be reread for the check may be kept in {@code dataDir}.
+     * resume}.
      */
-    void checkContinues(WalFingerprint fingerprint, Lsn resume, Path dataDir)
-        throws IOException, SQLException;
+    void checkContinues(WalFingerprint fingerprint, Lsn resume) throws IOException, SQLException;
 
     /**
      * Takes the slot from whoever holds it. Fails if its confirmed flush LSN is beyond {@code lsn}.

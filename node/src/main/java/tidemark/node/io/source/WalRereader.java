@@ -1,16 +1,16 @@
 package tidemark.node.io.source;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.Queue;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.PgOutput;
 import tidemark.core.source.WalEvent;
-import tidemark.node.base.task.Scope;
 
 /**
  * Rereads the WAL that was read but not yet confirmed to the slot. A server that was restored from
@@ -19,23 +19,20 @@ import tidemark.node.base.task.Scope;
  *
  * <p>Starting a stream is expensive, since the source decodes from well before its start. So the
  * messages are kept, and once they have passed the check, capture goes on with this same stream.
+ * That holds only if they fit in memory: a file would take the room that the bookie needs to accept
+ * them.
  */
 final class WalRereader implements Source.Stream {
-  private static final long KEPT_IN_MEMORY_BYTES = 16 << 20;
-
-  /** Room for a batch of some ten million rows, which would take a minute to decode again. */
-  private static final long KEPT_BYTES = 2L << 30;
+  private static final long KEPT_BYTES = 16 << 20;
 
   private final Source.Stream stream;
   private final Lsn from;
-  private final RereadBuffer kept;
+  private final Queue<byte[]> kept = new ArrayDeque<>();
+  private long rereadBytes;
 
-  WalRereader(Scope scope, Source.Stream stream, Lsn from, Path dataDir) {
+  WalRereader(Source.Stream stream, Lsn from) {
     this.stream = stream;
     this.from = from;
-    kept =
-        scope.own(
-            new RereadBuffer(new RereadBuffer.Limits(KEPT_IN_MEMORY_BYTES, KEPT_BYTES, dataDir)));
   }
 
   /** Fails unless the commits match the fingerprint. */
@@ -85,7 +82,10 @@ final class WalRereader implements Source.Stream {
 
   private byte[] readAndKeep() throws IOException, SQLException {
     byte[] message = stream.next();
-    kept.add(message);
+    rereadBytes += message.length;
+    if (rereadBytes <= KEPT_BYTES) {
+      kept.add(message);
+    }
     if (message[0] == 'k') {
       stream.release(Lsn.ZERO);
     }
@@ -94,13 +94,12 @@ final class WalRereader implements Source.Stream {
 
   /** Ends the check. Returns whether this can serve as the stream from there on. */
   boolean rewindTo(Lsn lsn) {
-    return lsn.covers(from) && kept.rewind();
+    return lsn.covers(from) && rereadBytes <= KEPT_BYTES;
   }
 
   @Override
   public byte[] next() throws IOException, SQLException {
-    Optional<byte[]> message = kept.take();
-    return message.isPresent() ? message.get() : stream.next();
+    return kept.isEmpty() ? stream.next() : kept.remove();
   }
 
   @Override

@@ -77,7 +77,6 @@ final class CaptureAttempt {
 
   private final CaptureLoop captureLoop;
   private final FramePush framePush;
-  private final Path dataDir;
   private final TimedLsn highestWatermark;
 
   /** What all attempts of a node use; {@code folder} is its data directory. */
@@ -92,8 +91,7 @@ final class CaptureAttempt {
     partition = setup.partition(resources.partitionNumber());
     number = partition.attempt(epoch);
     framePush = resources.framePush();
-    dataDir = resources.folder();
-    SpillArea spillArea = new SpillArea(dataDir);
+    SpillArea spillArea = new SpillArea(resources.folder(), config.queue().reserveBytes());
     long began = System.nanoTime();
     writers = takeOver(scope, config.queue(), sharedByWriters(scope, resources, spillArea));
     List<QueueOffset> ends = writers.stream().map(QueueWriter::end).toList();
@@ -178,10 +176,6 @@ final class CaptureAttempt {
     } catch (Exception e) {
       throw new CompletionException(e);
     }
-  }
-
-  Path dataDir() {
-    return dataDir;
   }
 
   CaptureLoop captureLoop() {

@@ -1,6 +1,5 @@
 package tidemark.node.role.capture;
 
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
@@ -55,7 +54,6 @@ final class SourceDivergenceCheck {
   private final TimedLsn queued;
   private final MonotonicCommitClock commitClock;
   private final SingleWalsenderHint hint = new SingleWalsenderHint();
-  private final Path dataDir;
   private volatile Optional<VerifiedSourceRecord> lastVerified;
 
   /**
@@ -79,7 +77,6 @@ final class SourceDivergenceCheck {
     this.leadership = leadership;
     resume = attempt.captureLoop().lowestWatermark();
     queued = attempt.highestWatermark();
-    dataDir = attempt.dataDir();
     lastVerified = VerifiedSourceRecord.read(zooKeeper);
     commitClock = new MonotonicCommitClock(resume);
   }
@@ -102,8 +99,7 @@ final class SourceDivergenceCheck {
     try {
       wal.checkContinues(
           new WalFingerprint(before, knownCommit(), queued, copies, amidLargeTransaction()),
-          resume.lsn(),
-          dataDir);
+          resume.lsn());
     } catch (ProblemException e) {
       refusal = Optional.of(new Refusal(now, e, System.nanoTime()));
       throw e;

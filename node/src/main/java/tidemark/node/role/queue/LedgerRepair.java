@@ -26,7 +26,8 @@ import tidemark.node.io.queue.LedgerRepairAssignment;
  * <p>A disk that was rolled back to a snapshot looks just like one that lost power, so every start
  * assumes a rollback. Each open ledger is put in BookKeeper's limbo state until the bookie has
  * caught up from the others. In limbo, the bookie serves the entries that it has, but never says
- * that an entry does not exist.
+ * that an entry does not exist. A ledger from before the queues were replicated has no other bookie
+ * to catch up from, and is taken as it is.
  *
  * <p>Catching up needs the ledger to stop growing. Its writer soon closes it, having seen the
  * bookie return. The ledger is fenced only if there seems to be no writer.
@@ -65,7 +66,7 @@ final class LedgerRepair {
     this.self = self;
     for (Versioned<LedgerMetadata> found : ledgers.all()) {
       LedgerMetadata ledger = found.getValue();
-      if (LedgerRepairAssignment.lists(ledger, self)) {
+      if (LedgerRepairAssignment.lists(ledger, self) && ledger.getWriteQuorumSize() > 1) {
         new LedgerReplica(bookie, self, ledger).markSuspect();
         if (!ledger.isClosed()) {
           inLimbo.add(ledger.getLedgerId());

@@ -16,7 +16,7 @@ import tidemark.core.log.TimedLsn;
 class UnsentFramesTest {
   @Test
   void parkedFramesLeaveMemoryAndComeBackInOrder(@TempDir Path folder) throws IOException {
-    SpillArea spillArea = new SpillArea(folder);
+    SpillArea spillArea = new SpillArea(folder, 0);
     try (UnsentFrames backlog = new UnsentFrames(spillArea)) {
       WeakReference<Frame> first = add(backlog, 0);
       add(backlog, 1);
@@ -40,10 +40,22 @@ class UnsentFramesTest {
 
   @Test
   void framesThatCannotBeParkedAreKept(@TempDir Path folder) throws IOException {
-    try (UnsentFrames backlog = new UnsentFrames(new SpillArea(folder.resolve("missing")))) {
+    try (UnsentFrames backlog = new UnsentFrames(new SpillArea(folder.resolve("missing"), 0))) {
       add(backlog, 0);
       backlog.spill();
 
+      assertThat(rest(backlog)).containsExactly(0);
+    }
+  }
+
+  @Test
+  void noFrameIsParkedInTheBookiesReserve(@TempDir Path folder) throws IOException {
+    SpillArea spillArea = new SpillArea(folder, folder.toFile().getTotalSpace());
+    try (UnsentFrames backlog = new UnsentFrames(spillArea)) {
+      add(backlog, 0);
+      backlog.spill();
+
+      assertThat(spillArea.bytes()).isZero();
       assertThat(rest(backlog)).containsExactly(0);
     }
   }

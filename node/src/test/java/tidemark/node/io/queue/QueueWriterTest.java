@@ -1,0 +1,145 @@
+package tidemark.node.io.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.log.Frame;
+import tidemark.core.log.TimedLsn;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.Scope;
+import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.role.PortBlock;
+import tidemark.node.role.queue.QueueServer;
+
+/** A queue that has a frame in its last ledger is taken over, on bookies with other settings. */
+@Timeout(120)
+class QueueWriterTest {
+  private static final String CLUSTER =
+      """
+      source = "postgresql://source/db"
+      replica = "postgresql://replica/db"
+      nodes.a = { port = %d, roles = ["coordination", "queue"] }
+      nodes.z = { port = %d, roles = ["capture", "gate", "apply"] }
+      """;
+
+  private static final String MORE_BOOKIES =
+      """
+      nodes.b = { port = %d, roles = ["queue"] }
+      nodes.c = { port = %d, roles = ["queue"] }
+      """;
+
+  private final Scope scope = new Scope();
+  private final String cluster = CLUSTER.formatted(ports(), ports());
+  @TempDir private Path folder;
+  private long attempt;
+
+  @AfterEach
+  void stop() {
+    scope.close();
+  }
+
+  @Test
+  void theLastLedgerIsTrimmedWhileTheDiskIsFull() throws Exception {
+    long ledger = writeOneFrame();
+    LedgerClient ledgers = startBookies(scope, config("queue.reserve = '1000000GB'"));
+    await(() -> !ledgers.register().full().isEmpty());
+    QueueWriter writer = takeOver(scope, ledgers);
+
+    await(
+        () -> {
+          writer.trim(end -> true);
+          return ledgers.describe(ledger).isEmpty();
+        });
+
+    append(writer);
+    await(() -> writer.problem().orElse("").contains("the disk is full on a"));
+    assertThat(ledgers.all()).as("no further ledger, which would free nothing").hasSize(1);
+  }
+
+  @Test
+  void aLedgerOnOneBookieIsFencedOnceTheQueuesAreReplicated() throws Exception {
+    writeOneFrame();
+    LedgerClient ledgers = startBookies(scope, config(MORE_BOOKIES.formatted(ports(), ports())));
+
+    QueueWriter writer = takeOver(scope, ledgers);
+
+    assertThat(writer.end().frames()).isEqualTo(1);
+    append(writer);
+    await(() -> writer.end().frames() == 2);
+  }
+
+  /** Returns its ledger, which is left open. */
+  private long writeOneFrame() throws Exception {
+    Config config = config("");
+    EmbeddedZooKeeper.start(scope, config, config.member("a"));
+    try (Scope first = new Scope()) {
+      QueueWriter writer = takeOver(first, startBookies(first, config));
+      append(writer);
+      await(() -> writer.end().frames() == 1);
+      return writer.segment().ledger();
+    }
+  }
+
+  private static void append(QueueWriter writer) {
+    writer.append(new Frame(0, 1, writer.end(), TimedLsn.ZERO, false, new byte[] {1}));
+  }
+
+  private static LedgerClient startBookies(Scope owner, Config config) {
+    LedgerClient ledgers =
+        owner.own(new LedgerClient(config, owner.own(new ZooKeeperSession(config))));
+    for (NodeConfig node : config.membersWith(NodeConfig.Role.QUEUE)) {
+      owner.own(new Scope()).spawn("queue", new QueueServer(config, node, ledgers)::run);
+    }
+    return ledgers;
+  }
+
+  private QueueWriter takeOver(Scope owner, LedgerClient ledgers) throws Exception {
+    ScheduledExecutorService background = Executors.newSingleThreadScheduledExecutor();
+    owner.own(background::shutdownNow);
+    while (true) {
+      QueueWriter.Shared shared =
+          new QueueWriter.Shared(
+              ledgers,
+              new BookieHealthCheck(),
+              ++attempt,
+              background,
+              frame -> {},
+              owner::fail,
+              1 << 20,
+              new SpillArea(folder, 0));
+      try {
+        return owner.own(new QueueWriter(shared, 0, TimedLsn.ZERO, 1 << 20));
+      } catch (IOException bookiesAreNotReady) {
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private Config config(String more) throws IOException {
+    Path file = Files.writeString(folder.resolve("cluster.toml"), cluster + more);
+    return ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
+  }
+
+  private int ports() {
+    return scope.own(PortBlock.claim()).first();
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(20);
+    }
+  }
+}
