@@ -11,6 +11,8 @@ closed nothing, and so did any error.
 **Fix.** `before-detach.sql` looks only for the three keywords, which have one spelling. If the whole text is of a plain form it
 closes the tables of that name, and otherwise all of the user's partitioned tables. It swallows no error.
 
+For a plain form it first takes the lock that the command will, since the name may pass to another table meanwhile.
+
 **Cost.** An unusual spelling makes those parents raise 40001 for a moment. They open again without a copy.
 
 **Test.** `TriggerReportsTest.aConcurrentDetachClosesTheParentHoweverItIsSpelled`; `aPlainConcurrentDetachClosesNoOtherParent`

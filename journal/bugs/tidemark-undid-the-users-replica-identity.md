@@ -8,8 +8,7 @@ Fixed. Harm to the source.
 **Cause.** The note that Tidemark leaves on a keyless table outlived the user's own choice.
 
 **Fix.** `forget-identities.sql` removes the note when an `ALTER TABLE` leaves an identity that Tidemark never sets, or when a
-statement names the table and the identity that it has. `FULL` upon `FULL` shows only in the text, so it is still missed inside a
-function in the SQL language, or with words in a comment between the keywords.
+statement names the table and the identity that it has. `FULL` upon `FULL` shows only in the text.
 
 **Cost.** None. The installed SQL changed.
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.WatchedSource;
@@ -117,6 +118,31 @@ class TriggerReportsTest {
           source,
           "-- Monthly.\n/* job */ alter table only public.\"p\" detach partition p1 concurrently;",
           () -> assertThat(source.catalog().closed()).containsOnlyKeys(source.oid("p")));
+    }
+  }
+
+  @Test
+  void aConcurrentDetachClosesTheParentThatHasTheNameOnceItsLockIsFree() throws Exception {
+    try (WatchedSource source =
+            WatchedSource.on(
+                server, PARENTS, "ALTER TABLE p RENAME TO next; ALTER TABLE q RENAME TO p");
+        OpenTransaction renaming =
+            OpenTransaction.on(
+                source.database(),
+                "BEGIN; ALTER TABLE p RENAME TO q; ALTER TABLE next RENAME TO p")) {
+      CompletableFuture<String> detaching =
+          CompletableFuture.supplyAsync(
+              () -> refusal(source.database(), "ALTER TABLE p DETACH PARTITION p1 CONCURRENTLY"),
+              task -> new Thread(task).start());
+      eventually(
+          () ->
+              assertThat(source.database().rows("SELECT FROM pg_locks WHERE NOT granted"))
+                  .isNotEmpty());
+      renaming.execute("COMMIT");
+      assertThat(detaching.get()).isEmpty();
+      assertThat(source.messages())
+          .contains(
+              new SchemaChange.Close(List.of(source.oid("p")), ClosureReason.Cause.DETACHING, ""));
     }
   }
 

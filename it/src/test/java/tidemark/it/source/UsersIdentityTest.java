@@ -36,6 +36,13 @@ class UsersIdentityTest {
           "ALTER TABLE a ADD PRIMARY KEY (id); ALTER TABLE b ADD PRIMARY KEY (id)");
       assertThat(source.identity("a")).isEqualTo("f");
       assertThat(source.identity("b")).isEqualTo("d");
+
+      source.execute(
+          "CREATE TABLE c (id int NOT NULL)",
+          "CREATE FUNCTION f() RETURNS void LANGUAGE sql AS 'ALTER TABLE c REPLICA /* all */ IDENTITY FULL'",
+          "SELECT f()",
+          "ALTER TABLE c ADD PRIMARY KEY (id)");
+      assertThat(source.identity("c")).isEqualTo("f");
     }
   }
 

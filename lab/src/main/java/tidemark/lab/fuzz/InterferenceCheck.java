@@ -25,9 +25,13 @@ final class InterferenceCheck {
   private static final Pattern TIDEMARKS_LOCK =
       Pattern.compile("tidemark|advisory lock|of class (6104|6106|6237) ");
 
-  /** Before SET UNLOGGED, Tidemark takes the very lock that the command would take next. */
+  /**
+   * Before SET UNLOGGED and DETACH CONCURRENTLY, Tidemark takes the very lock that the command
+   * would take next.
+   */
   private static final Pattern COMMANDS_OWN_LOCK =
-      Pattern.compile("LOCK (?:ONLY )?(.+) IN ACCESS EXCLUSIVE MODE /\\* as the command will");
+      Pattern.compile(
+          "LOCK (?:ONLY )?(.+) IN (ACCESS|SHARE UPDATE) EXCLUSIVE MODE /\\* as the command will");
 
   private static final Pattern ENTRY_START =
       Pattern.compile("(?m)^(?=[^|\\n]*\\|(LOG|WARNING|ERROR|FATAL): )");
@@ -86,8 +90,13 @@ final class InterferenceCheck {
   /** SET EXPRESSION goes on to the table's children, which the statement does not name. */
   private static boolean isCommandsOwnLock(String context, String statement) {
     Matcher lock = COMMANDS_OWN_LOCK.matcher(context.replace("\"", ""));
-    return lock.find()
-        && (statement.replace("\"", "").contains(lock.group(1) + " SET UNLOGGED")
-            || statement.contains("SET EXPRESSION"));
+    if (!lock.find()) {
+      return false;
+    }
+    String unquoted = statement.replace("\"", "");
+    return lock.group(2).equals("ACCESS")
+        ? unquoted.contains(lock.group(1) + " SET UNLOGGED") || unquoted.contains("SET EXPRESSION")
+        : unquoted.contains(lock.group(1) + " DETACH PARTITION")
+            && unquoted.contains("CONCURRENTLY");
   }
 }

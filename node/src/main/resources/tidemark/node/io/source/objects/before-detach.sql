@@ -1,13 +1,14 @@
--- Runs at the start of an ALTER TABLE; $1 is the caller's search path, $2 the tag and $3 the call stack. The first
--- transaction of DETACH CONCURRENTLY hides the partition, and ends without an event. So this closes the parent, which
--- only the text can name. Keywords have one spelling, but names and comments have many: unless the text is of a plain
--- form, this closes all of the user's partitioned tables. They open again without a copy.
+-- Runs at the start of ALTER TABLE, with the arguments of before-ddl.sql. The first transaction of DETACH CONCURRENTLY
+-- hides the partition, and ends without an event. So this closes the parent, which only the text can name. Keywords
+-- have one spelling, but names and comments have many: unless the text is of a plain form, this closes all of the
+-- user's partitioned tables. They open again without a copy.
 DECLARE
   command text COLLATE "C" := current_query();
   gap text := $gap$(?:\s|--[^\n\r]*\n|/\*(?:[^*]*[^*/])?\*/)*$gap$;
   identifier text := '(?:\w+|"\w+")';
   parts name[];
   parents int4[];
+  locking text;
 BEGIN
   -- No function can run that command.
   IF $2 <> 'ALTER TABLE' OR strpos($3, chr(10)) > 0
@@ -29,6 +30,13 @@ BEGIN
       -- Our own path has the wrong "$user", and schemas that the user may not see.
       WHEN 1 THEN relname = parts[1] AND (nspname = ANY ($1) OR nspname IN (session_user, current_setting('role')))
       ELSE true END;
+  IF parts IS NOT NULL AND cardinality(parents) = 1 THEN
+    -- Wait as the command would, since another table may have the name by then.
+    locking := parents[1]::oid::regclass;
+    PERFORM set_config('lock_timeout', $4, true);
+    EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE /* as the command will */', locking);
+    parents := ARRAY[locking::regclass::oid::int4];
+  END IF;
   IF parents IS NOT NULL AND {is_installed} THEN
     -- The first message keeps a description from before that commit from opening a parent again. The second gives the
     -- reason.

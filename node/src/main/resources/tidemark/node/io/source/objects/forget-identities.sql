@@ -13,8 +13,15 @@ BEGIN
   LOOP
     CONTINUE WHEN t.identity IN ('f', 'd')
       AND NOT EXISTS (
-        SELECT FROM string_to_table(lower(concat(context, ';', current_query()) COLLATE "C"), ';') statement
-        WHERE statement ~ ('\mreplica\W+identity\W+' || CASE t.identity WHEN 'f' THEN 'full' ELSE 'default' END)
+        SELECT
+        FROM concat_ws(
+            ';', context, current_query(),
+            -- The call stack has only the name of such a function.
+            (SELECT string_agg(prosrc, ';')
+             FROM regexp_matches(context, 'SQL function "([^"]*)"', 'g') called JOIN pg_proc ON proname = called[1]::name)
+          ) statements,
+          string_to_table(lower(statements COLLATE "C"), ';') statement
+        WHERE statement ~ ('\mreplica\M.*\midentity\M.*\m' || CASE t.identity WHEN 'f' THEN 'full' ELSE 'default' END)
           AND (t.name ~ '\W' OR t.name = ANY (regexp_split_to_array(statement, '\W+'))));
     BEGIN
       PERFORM {name}.run_own_ddl(

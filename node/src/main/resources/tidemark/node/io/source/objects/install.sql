@@ -149,7 +149,8 @@ CREATE FUNCTION {name}.after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURI
   {settings} {text_format} SET client_min_messages = error AS {after_ddl};
 CREATE FUNCTION {name}.examine_command(name[], text, text, text) RETURNS void LANGUAGE plpgsql
   {settings} AS {before_ddl};
-CREATE FUNCTION {name}.before_detach(name[], text, text) RETURNS void LANGUAGE plpgsql {settings} AS {before_detach};
+CREATE FUNCTION {name}.before_detach(name[], text, text, text) RETURNS void LANGUAGE plpgsql
+  {settings} AS {before_detach};
 -- It runs under the user's search path, so every name in it is qualified. Most commands need no closer look.
 CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger
   LANGUAGE plpgsql SECURITY DEFINER SET client_min_messages = error AS $body$
@@ -159,7 +160,8 @@ BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF pg_catalog.lower(pg_catalog.concat(context, pg_catalog.current_query()) COLLATE pg_catalog."C")
       OPERATOR(pg_catalog.~~) ANY (ARRAY['%unlogged%', '%expression%', '%concurrently%', '%sql function "%']) THEN
-    PERFORM {name}.before_detach(pg_catalog.current_schemas(true), tg_tag, context);
+    PERFORM {name}.before_detach(
+      pg_catalog.current_schemas(true), tg_tag, context, pg_catalog.current_setting('lock_timeout'));
     PERFORM {name}.examine_command(
       pg_catalog.current_schemas(true), tg_tag, context, pg_catalog.current_setting('lock_timeout'));
   END IF;
