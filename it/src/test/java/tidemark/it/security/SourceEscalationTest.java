@@ -1,6 +1,7 @@
 package tidemark.it.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.eventually;
 
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
@@ -89,6 +90,27 @@ class SourceEscalationTest {
       source.remove();
       assertThat(source.database().value("SELECT pg_get_replica_identity_index('t')"))
           .isEqualTo("t_k_key");
+    }
+  }
+
+  @Test
+  void withoutASuperuserTheOwnerIsToldHowToGetItBack() throws SQLException {
+    try (WatchedSource source =
+        WatchedSource.as(
+            "admin",
+            server,
+            "CREATE ROLE admin LOGIN SUPERUSER REPLICATION; SET ROLE admin",
+            "CREATE TABLE t (n int, k int NOT NULL GENERATED ALWAYS AS (n + 1) STORED UNIQUE)",
+            "ALTER TABLE t REPLICA IDENTITY USING INDEX t_k_key")) {
+      source.execute("ALTER ROLE admin NOSUPERUSER");
+      source.remove();
+      assertThat(source.identity("t")).isEqualTo("f");
+      eventually(
+          () ->
+              assertThat(server.log())
+                  .contains("run: ALTER TABLE public.t REPLICA IDENTITY USING INDEX t_k_key;"));
+    } finally {
+      server.database("postgres").execute("ALTER ROLE admin NOSUPERUSER");
     }
   }
 
