@@ -21,7 +21,14 @@ public sealed interface HeadEvent extends Event {
   record Connected(String site, long token, Optional<TimedLsn> resumedAt, List<String> copiesRead)
       implements HeadEvent {}
 
-  record Activated(String site, TimedLsn consistent) implements HeadEvent {}
+  /**
+   * The head has a new epoch, and does not serve yet.
+   *
+   * @param afterEndlessLease whether another head may still hold a lease without end, from when it
+   *     was the site's only one
+   */
+  record Activated(String site, TimedLsn consistent, boolean afterEndlessLease)
+      implements HeadEvent {}
 
   /**
    * The outcome of a step of a schema change.

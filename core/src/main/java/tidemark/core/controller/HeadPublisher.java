@@ -27,6 +27,10 @@ final class HeadPublisher {
 
   private static final long RENEW_NANOS = Duration.ofMillis(250).toNanos();
 
+  private static final String ENDLESS_LEASE =
+      "the site's earlier head may still answer from a copy that the gate cannot reach;"
+          + " bring every copy back, or shut that head down and take the lost copies out of the file";
+
   /**
    * A session goes through these in order, and a resumed head skips to the last. A failure leads
    * back to the first.
@@ -35,6 +39,8 @@ final class HeadPublisher {
     DISCONNECTED,
     CONNECTING,
     AWAITING_OLD_HEAD,
+    /** The same wait, if it may be long. The head gets its tables, so that it denies none. */
+    AWAITING_ALL_FENCES,
     CATCHING_UP,
     ACTIVE
   }
@@ -57,6 +63,9 @@ final class HeadPublisher {
   private long leasedNanos;
 
   private long renewedNanos;
+
+  /** Whether only the fence can stop the old head, since its lease has no end. */
+  private boolean afterEndlessLease;
 
   /** What the head was last told in this session: to serve, or to refuse. */
   private Optional<Boolean> serving = Optional.empty();
@@ -141,6 +150,7 @@ final class HeadPublisher {
         start(new HeadAction.Activate(site.name(), head.getAsInt(), connected.token()), step);
       }
     } else if (answer instanceof HeadEvent.Activated activated) {
+      afterEndlessLease = activated.afterEndlessLease();
       begin(Phase.AWAITING_OLD_HEAD, session.orElseThrow().token(), activated.consistent(), step);
     } else if (action instanceof HeadAction.Serve) {
       site.opened();
@@ -173,9 +183,15 @@ final class HeadPublisher {
       return;
     }
     ActiveHead active = session.orElseThrow();
-    if (phase == Phase.AWAITING_OLD_HEAD && hasOldHeadStopped(step)) {
+    boolean awaiting = phase == Phase.AWAITING_OLD_HEAD || phase == Phase.AWAITING_ALL_FENCES;
+    if (awaiting && hasOldHeadStopped(step)) {
       phase = Phase.CATCHING_UP;
+      failure = "";
       recovery = Optional.of(new RecoveryTarget(cluster, site));
+      active.review(step);
+    } else if (phase == Phase.AWAITING_OLD_HEAD && step.since(leasedNanos) >= LEASE_OVER_NANOS) {
+      phase = Phase.AWAITING_ALL_FENCES;
+      failure = ENDLESS_LEASE;
       active.review(step);
     }
     if (phase == Phase.CATCHING_UP && hasRecovered(recovery.orElseThrow(), active.applied())) {
@@ -192,9 +208,10 @@ final class HeadPublisher {
   }
 
   private boolean hasOldHeadStopped(Step step) {
-    return site.spec().heads() == 1
-        || site.copies().stream().allMatch(copy -> copy.fence() >= site.headEpoch())
-        || step.since(leasedNanos) >= LEASE_OVER_NANOS;
+    boolean leaseIsOver =
+        !afterEndlessLease
+            && (site.spec().heads() == 1 || step.since(leasedNanos) >= LEASE_OVER_NANOS);
+    return leaseIsOver || site.copies().stream().allMatch(copy -> copy.fence() >= site.headEpoch());
   }
 
   /**
@@ -244,7 +261,9 @@ final class HeadPublisher {
   }
 
   private boolean isPublishing() {
-    return phase == Phase.CATCHING_UP || phase == Phase.ACTIVE;
+    return phase == Phase.AWAITING_ALL_FENCES
+        || phase == Phase.CATCHING_UP
+        || phase == Phase.ACTIVE;
   }
 
   private Optional<ActiveHead> sessionWith(long token) {

@@ -150,7 +150,7 @@ final class HeadSession {
               gate.term(), name, seen, new ZooKeeper.ActiveHead(step.head(), step.epoch()));
           return true;
         },
-        unused -> call(() -> new HeadEvent.Activated(name, server.activate(step.epoch()))),
+        unused -> call(() -> new HeadEvent.Activated(name, server.activate(step.epoch()), false)),
         () -> fail("the active head could not be recorded"));
   }
 

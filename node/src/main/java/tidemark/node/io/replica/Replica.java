@@ -2,6 +2,7 @@ package tidemark.node.io.replica;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import tidemark.core.routing.Shard;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Copy;
@@ -75,6 +76,10 @@ public final class Replica {
           "Check the replica's URI. An empty database in its place is filled from the source.");
     }
     throw new CopyNotBuiltException(copy);
+  }
+
+  public Shard shard() {
+    return copy.shard();
   }
 
   public long queues() {

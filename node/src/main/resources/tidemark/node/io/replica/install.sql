@@ -46,8 +46,9 @@ CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, made_in oid[
 
 -- The same for a copy behind a head, which has no readers of its own. While all copies of a shard have this row, the
 -- highest of their LSNs bounds what the site has published, and a head that restarts need reach no more than that.
+-- "copies" says how many those are: once one has been taken out of the file, the others bound nothing.
 CREATE UNLOGGED TABLE tidemark_data.shard_is_current (
-  since timestamptz NOT NULL, made_in oid[] DEFAULT tidemark.incarnation());
+  since timestamptz NOT NULL, copies int NOT NULL, made_in oid[] DEFAULT tidemark.incarnation());
 
 -- The fence as heads see it. An old disk has an old one, whose head may hold its lease for a few seconds more. So after
 -- a start it is null, and refuses every head, until a gate has raised it again or that lease must have expired.

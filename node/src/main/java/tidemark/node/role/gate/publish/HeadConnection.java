@@ -33,8 +33,10 @@ public final class HeadConnection {
   /**
    * The head that was activated last, and its epoch. It is stored before the head is activated, so
    * no head has a later epoch.
+   *
+   * @param endlessLease the database of the head that may hold a lease without end; empty if none
    */
-  record ActiveHeadRecord(int head, long epoch) {}
+  record ActiveHeadRecord(int head, long epoch, String endlessLease) {}
 
   private final LeaderTerm term;
   private final ControllerDriver controller;
@@ -42,6 +44,9 @@ public final class HeadConnection {
   private final String name;
   private final HeadLayout layout;
   private final String recordPath;
+
+  /** As the present session has last read or written it. */
+  private ZooKeeperSession.Versioned<ActiveHeadRecord> recorded;
 
   public HeadConnection(LeaderTerm term, Site site) {
     this.term = term;
@@ -68,14 +73,15 @@ public final class HeadConnection {
   /** A session begins with {@link HeadAction.ReadRecord} and {@link HeadAction.Connect}. */
   private void runSession(Scope scope) throws Exception {
     controller.take(HeadAction.class, name);
-    ZooKeeperSession.Versioned<ActiveHeadRecord> recorded =
+    recorded =
         term.zooKeeper()
-            .readOrCreate(recordPath, new ActiveHeadRecord(0, 0), ActiveHeadRecord.class);
+            .readOrCreate(recordPath, new ActiveHeadRecord(0, 0, ""), ActiveHeadRecord.class);
     controller.post(
         new HeadEvent.RecordRead(name, recorded.value().head(), recorded.value().epoch()));
 
     HeadAction.Connect connect = (HeadAction.Connect) controller.take(HeadAction.class, name);
     DatabaseUri head = site.heads().get(connect.head());
+    String database = head.address() + "/" + head.database();
     HeadSession session = new HeadSession(scope, head, layout);
     long token = term.leadership().nextEpoch();
     Optional<TimedLsn> resumedAt = session.resume(connect.recordedEpoch(), token);
@@ -86,12 +92,16 @@ public final class HeadConnection {
     while (true) {
       HeadAction action = controller.take(HeadAction.class, name);
       if (action instanceof HeadAction.Activate activate) {
-        term.leadership()
-            .replace(
-                recordPath,
-                recorded.version(),
-                new ActiveHeadRecord(activate.head(), activate.epoch()));
-        controller.post(new HeadEvent.Activated(name, session.activate(activate.epoch())));
+        String holder = recorded.value().endlessLease();
+        store(new ActiveHeadRecord(activate.head(), activate.epoch(), holder));
+        controller.post(
+            new HeadEvent.Activated(
+                name,
+                session.activate(activate.epoch()),
+                !holder.isEmpty() && !holder.equals(database)));
+      } else if (action instanceof HeadAction.Serve serve) {
+        serve(serve, session, database);
+        controller.post(new HeadEvent.Done(name));
       } else if (action instanceof HeadAction.StartProbes) {
         startProbes(scope, head, token);
         controller.post(new HeadEvent.Done(name));
@@ -99,6 +109,30 @@ public final class HeadConnection {
         controller.post(run(action, session));
       }
     }
+  }
+
+  /** A lease without end is on record from before it is granted until after it is replaced. */
+  private void serve(HeadAction.Serve serve, HeadSession session, String database)
+      throws Exception {
+    if (serve.untilNanos().isPresent()) {
+      session.serveUntil(serve.untilNanos().getAsLong());
+      recordEndlessLease("");
+    } else {
+      recordEndlessLease(database);
+      session.serve();
+    }
+  }
+
+  private void recordEndlessLease(String holder) throws Exception {
+    ActiveHeadRecord last = recorded.value();
+    if (!last.endlessLease().equals(holder)) {
+      store(new ActiveHeadRecord(last.head(), last.epoch(), holder));
+    }
+  }
+
+  private void store(ActiveHeadRecord next) throws Exception {
+    term.leadership().replace(recordPath, recorded.version(), next);
+    recorded = new ZooKeeperSession.Versioned<>(next, recorded.version() + 1);
   }
 
   private HeadEvent run(HeadAction action, HeadSession session) throws SQLException, IOException {
@@ -112,10 +146,6 @@ public final class HeadConnection {
       boolean finished =
           session.followAndPublish(ClusterSpecs.entry(finish.target()), finish.next());
       return new HeadEvent.Migrated(name, finished, session.quarantined());
-    } else if (action instanceof HeadAction.Serve serve && serve.untilNanos().isPresent()) {
-      session.serveUntil(serve.untilNanos().getAsLong());
-    } else if (action instanceof HeadAction.Serve) {
-      session.serve();
     } else if (action instanceof HeadAction.Refuse) {
       session.refuseReaders();
     } else if (action instanceof HeadAction.ReadFrom read) {

@@ -54,6 +54,7 @@ public final class PublishSession {
   private final long queues;
   private final int[] channels;
   private final Site site;
+  private final long copiesOfShard;
   private int gateTerm;
   private boolean needsPermission;
   private long catalogNumber = -1;
@@ -73,11 +74,14 @@ public final class PublishSession {
     this.catalogs = catalogs;
     this.site = site;
     this.channels = channels.stream().mapToInt(Integer::intValue).toArray();
+    copiesOfShard =
+        site.copies().stream().filter(copy -> copy.shard().equals(replica.shard())).count();
     queues = replica.queues();
     session = replica.openForKeys(scope, "publish");
     // A dump that was restored into a younger server has a writer that no snapshot would see.
     session.execute(
         "UPDATE tidemark.consistent SET writer = pg_current_xact_id() WHERE writer > pg_snapshot_xmax(pg_current_snapshot())");
+    session.call("DELETE FROM tidemark_data.shard_is_current WHERE copies <> ?", copiesOfShard);
   }
 
   /**
@@ -149,8 +153,8 @@ public final class PublishSession {
   }
 
   /**
-   * Whether {@link #markCurrent} has been called since the server started, and the copy was last
-   * built.
+   * Whether {@link #markCurrent} has been called since the server started, the copy was last built,
+   * and its shard last gained or lost a copy in the file.
    */
   public boolean isCurrent() throws SQLException {
     return session.queryBoolean(
@@ -168,8 +172,8 @@ public final class PublishSession {
    */
   public void markCurrent() throws SQLException {
     String statement =
-        "WITH old AS (DELETE FROM %1$s WHERE NOT tidemark.holds_here(since, made_in)) INSERT INTO %1$s SELECT pg_postmaster_start_time() WHERE ? OR %2$s RETURNING true"
-            .formatted(currentMark(), ALLOWED);
+        "WITH old AS (DELETE FROM %1$s WHERE NOT tidemark.holds_here(since, made_in)) INSERT INTO %1$s SELECT pg_postmaster_start_time()%3$s WHERE ? OR %2$s RETURNING true"
+            .formatted(currentMark(), ALLOWED, site.heads().isEmpty() ? "" : ", " + copiesOfShard);
     for (int poll = 0; !session.queryBoolean(statement, !needsPermission); poll++) {
       if (poll == PERMISSION_POLLS) {
         throw new SQLException(
