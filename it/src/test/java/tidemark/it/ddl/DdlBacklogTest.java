@@ -122,7 +122,9 @@ class DdlBacklogTest {
         OpenTransaction.on(replica, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")) {
       finish(replication.cluster().command("resume"), 0);
       eventually(
-          () -> assertThat(replica.value("SELECT to_regclass('emptied') IS NULL")).isEqualTo("t"));
+          () ->
+              assertThat(replica.rows("SELECT relname FROM tidemark_data.freed_names"))
+                  .contains("emptied"));
       replication.run().kill();
       assertThat(replica.rows("SELECT FROM tidemark_data.quarantine")).isEmpty();
       assertThat(

@@ -2,6 +2,7 @@ package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
@@ -10,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 
 /** A server that is not serving refuses with 40001. It does not deny that a table exists. */
@@ -177,6 +180,67 @@ class KnownTablesTest {
       state(onPeer, "COMMIT");
       assertThat(statesUntilAnswered(server.database(), "TABLE t"))
           .allMatch(state -> state.matches("|40001|57P01|08..."));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anEmptiedHeadKnowsItsTablesWhileAllAreCopiedAgain() throws SQLException {
+    try (Postgres sourceServer = Site.smallServer();
+        Site site = Site.start(new Site.Layout(1, 1, 1, false), Site::smallServer)) {
+      Database source = sourceServer.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Replication replication = Replication.between(source, site, UnaryOperator.identity());
+          Connection writer = source.connect()) {
+        replication.catchUp();
+        // The new slot has to wait for this transaction.
+        state(writer, "BEGIN; SELECT pg_current_xact_id()");
+        finish(replication.cluster().command("resync", "--all", "--yes", "--no-wait"), 0);
+        String waiting = "SELECT 1 FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted";
+        eventually(() -> assertThat(source.rows(waiting)).isNotEmpty());
+
+        Site.Server head = site.heads().get(0);
+        head.postgres().halt();
+        head.wipe();
+        head.postgres().restart();
+        eventually(() -> assertThat(refusal(head.database(), "TABLE t")).isEqualTo("40001"));
+
+        state(writer, "COMMIT");
+        replication.assertSameAfter("INSERT INTO t VALUES (1, 'up')");
+      }
+    }
+  }
+
+  /** The row lock holds up publishing, and nothing else. */
+  @SideBySide
+  @Test
+  void aSingleServerKeepsANameUntilItsLossIsPublished() throws SQLException {
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = replicate(site);
+        Connection holder = replication.replica().connect()) {
+      Database source = replication.source();
+      Database replica = replication.replica();
+      replication.assertSameAfter(
+          "CREATE TABLE doomed (k int); CREATE TABLE reused (k int); CREATE TABLE typed (k int)");
+      assertThat(state(holder, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")).isEmpty();
+
+      source.execute("DROP TABLE doomed, reused, typed; ALTER TABLE t RENAME TO u");
+      eventually(() -> assertThat(refusal(replica, "TABLE u")).isEqualTo("40001"));
+      for (String name : List.of("doomed", "t")) {
+        assertThat(refusal(replica, "SELECT k FROM " + name)).as(name).isEqualTo("40001");
+      }
+
+      source.execute(
+          "CREATE TABLE reused AS SELECT 'new' AS v; CREATE TYPE typed AS ENUM ('a'); CREATE TABLE last (k typed)");
+      eventually(() -> assertThat(refusal(replica, "TABLE last")).isEqualTo("40001"));
+      state(holder, "ROLLBACK");
+      replication.catchUp();
+      assertThat(replica.value("SELECT to_regclass('doomed') IS NULL")).isEqualTo("t");
+      assertThat(refusal(replica, "TABLE last")).isEmpty();
+      replication.awaitOpen();
+      replication.assertSame();
+      assertThat(replica.rows("SELECT viewname FROM pg_views WHERE schemaname = 'public'"))
+          .containsExactlyInAnyOrder("u", "reused", "last");
     }
   }
 

@@ -130,6 +130,7 @@ public final class ClusterBootstrap {
       throws Exception {
     Optional<Setup> previous = resync.flatMap(FullResyncRequest::previous);
     previous.ifPresent(new FullResync(config)::closeHeads);
+    previous.ifPresent(setup -> new EmptiedHeads(config, source, setup).watch(scope));
     Optional<Installation.Stored> earlier =
         earlierAttempt(scope, installation).or(() -> remembered.map(BegunSync::stored));
     if (earlier.isEmpty()) {

@@ -17,6 +17,7 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.layout.RowArray;
+import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderSchema;
 
 /** Tidemark's own schemas on the replica, and the record there of who set them up. */
@@ -294,6 +295,8 @@ public final class Installation {
             Integer.toString(VersionedFormat.LAYOUT.written()),
             "text_format",
             Database.TEXT_FORMAT_CLAUSES,
+            "freed_names",
+            FreedNames.installScript(),
             "readable",
             ReaderSchema.functions(false),
             "status",

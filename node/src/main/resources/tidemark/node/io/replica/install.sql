@@ -155,6 +155,7 @@ BEGIN
     HINT = 'Try again later. "tidemark status" shows the progress.';
 END $$;
 
+{freed_names}
 CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE
   RETURN CASE WHEN tidemark.guard() THEN '0/0'::pg_lsn + tidemark.lsn() END;
 

@@ -19,6 +19,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.view.FreedNames;
 
 /**
  * A copy's catalogs: the one that its storage has now, and those before it, back to one that is
@@ -258,10 +259,12 @@ public final class CatalogVersions {
       if (unshown.isPresent()) {
         migration.show(unshown.get());
       }
+      new FreedNames(session).releaseAll();
       migration.revert(diff, scripts);
       migration.show(diff);
       session.execute("DELETE FROM tidemark_data.catalog WHERE " + above);
     }
+    new FreedNames(session).releaseAll();
     new QuarantineTable(session).revertTo(lsn);
     return target.catalog();
   }

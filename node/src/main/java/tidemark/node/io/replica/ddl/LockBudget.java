@@ -13,6 +13,9 @@ public final class LockBudget {
   /** A head drops and creates a foreign table and a view for each shard. */
   private static final int PER_TABLE_AND_SHARD_ON_A_HEAD = 15;
 
+  /** A placeholder is a view with its types, and is renamed before it is dropped. */
+  private static final int PER_PLACEHOLDER = 5;
+
   /** The rest is for readers, and for other databases of the server that make the same change. */
   private static final int SHARE_OF_LOCK_TABLE = 3;
 
@@ -24,6 +27,10 @@ public final class LockBudget {
 
   public static int tablesOnHead(Session session, int shards) throws SQLException {
     return tables(session, PER_TABLE_AND_SHARD_ON_A_HEAD * (shards + 1));
+  }
+
+  public static int placeholders(Session session) throws SQLException {
+    return tables(session, PER_PLACEHOLDER);
   }
 
   private static int tables(Session session, int locksPerTable) throws SQLException {

@@ -18,6 +18,7 @@ import tidemark.node.io.replica.layout.GeneratedColumnCheck;
 import tidemark.node.io.replica.layout.SafeDrop;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.layout.TrustedNames;
+import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
 
@@ -98,6 +99,9 @@ final class StorageMigration {
   /** The middle of {@link #run}: the views are suspended, and the {@link DerivedObjects} follow. */
   String changeStorage(CatalogDiff diff, Map<Integer, Map<Integer, String>> fills)
       throws SQLException {
+    if (!behindHead) {
+      new FreedNames(session).releaseForTypes(diff);
+    }
     retired.changeTypes(diff, steps);
     Map<Integer, Table> before = diff.before().tablesById();
     Map<Integer, Table> after = diff.after().tablesById();
@@ -127,11 +131,13 @@ final class StorageMigration {
   void show(CatalogDiff diff, Map<Integer, Lsn> lastChanges) throws SQLException {
     if (!behindHead) {
       ReaderViews views = new ReaderViews(diff);
+      views.reclaimFreedNames(session);
       views.freeNames(session);
       session.execute(
           String.join(
               ";\n", views.create(id -> lastChanges.getOrDefault(id, retired.since()), "")));
       views.reattachDependents(session);
+      new FreedNames(session).hold(diff, retired.since(), LockBudget.placeholders(session));
     }
   }
 

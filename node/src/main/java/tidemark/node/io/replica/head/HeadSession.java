@@ -13,6 +13,9 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.quarantine.ExponentialBackoff;
 import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.Json;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
@@ -24,10 +27,12 @@ import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.ReplicaSuitability;
 import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 import tidemark.node.io.replica.head.HeadMigrator.Progress;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.view.PlaceholderViews;
 
 /** The gate's connection to one head. */
 public final class HeadSession {
@@ -70,15 +75,7 @@ public final class HeadSession {
             "socketTimeout", Long.toString(networkTimeout.plusMillis(999).toSeconds()),
             "loginTimeout", Double.toString(networkTimeout.toMillis() / 1e3));
     session = new Database("head", uri).open(scope, "head", timeouts);
-    session.execute(
-        "SET client_min_messages = error; BEGIN;"
-            // Any reader can hold this lock, so a head that has readers does without.
-            + " SELECT pg_advisory_xact_lock(hashtext('tidemark head')) WHERE to_regclass('tidemark_data.head') IS NULL");
-    if (!session.hasRelation("tidemark_data.head")
-        && new ReplicaSuitability(session).contents().isEmpty()) {
-      new SiteLocaleCheck(layout.site()).admit(uri, session);
-      session.withNetworkTimeout(NETWORK_TIMEOUT).execute(layout.install());
-    }
+    beginByInstalling(session, uri, layout);
     session.withNetworkTimeout(networkTimeout).execute("COMMIT");
     PromotedCheck.refuse(session, uri, false);
     // A gate that is lost in the middle of a transaction must not keep its successor waiting.
@@ -98,6 +95,40 @@ public final class HeadSession {
             + " UPDATE tidemark.consistent SET epoch = 0, gate_token = 0 FROM rebuilt",
         layout.queues(),
         layout.queues());
+  }
+
+  /** Leaves its transaction open. */
+  private static void beginByInstalling(Session session, DatabaseUri uri, HeadLayout layout)
+      throws SQLException {
+    session.execute(
+        "SET client_min_messages = error; BEGIN;"
+            // Any reader can hold this lock, so a head that has readers does without.
+            + " SELECT pg_advisory_xact_lock(hashtext('tidemark head')) WHERE to_regclass('tidemark_data.head') IS NULL");
+    if (!session.hasRelation("tidemark_data.head")
+        && new ReplicaSuitability(session).contents().isEmpty()) {
+      new SiteLocaleCheck(layout.site()).admit(uri, session);
+      session.withNetworkTimeout(NETWORK_TIMEOUT).execute(layout.install());
+    }
+  }
+
+  /**
+   * For the time in which no gate looks after the heads: installs one that has come back empty, and
+   * has it refuse these tables with 40001, and not deny them.
+   */
+  public static void holdNames(Session session, DatabaseUri uri, HeadLayout layout, Catalog catalog)
+      throws SQLException {
+    beginByInstalling(session.withNetworkTimeout(NETWORK_TIMEOUT), uri, layout);
+    if (session.hasRelation("tidemark_data.head")
+        && session.queryBoolean(
+            "SELECT replicator = ? AND catalog = ? FROM tidemark_data.head FOR UPDATE",
+            layout.replicator(),
+            Json.write(Catalog.EMPTY))) {
+      PlaceholderViews placeholders = new PlaceholderViews(session);
+      List<Table> missing = placeholders.missing(catalog, relation -> true);
+      placeholders.createOnHead(
+          missing.subList(0, Math.min(LockBudget.placeholders(session), missing.size())));
+    }
+    session.execute("COMMIT");
   }
 
   /**

@@ -49,7 +49,7 @@ public record PlaceholderViews(Session session) {
    */
   public static String script(List<Table> tables) {
     return tables.stream()
-        .map(table -> ifPossible(definition(table)))
+        .map(table -> ifPossible(definition(table, "")))
         .collect(Collectors.joining(";\n"));
   }
 
@@ -59,26 +59,40 @@ public record PlaceholderViews(Session session) {
    */
   public void createOnHead(List<Table> tables) throws SQLException {
     for (Table table : tables) {
-      session.execute(
-          ifPossible(definition(table) + "GRANT SELECT ON " + Sql.name(table) + " TO PUBLIC"));
+      createForAll(table, "");
     }
   }
 
-  /** A user's view on a placeholder is treated like one on a dropped table. */
+  /** {@code condition} is added to the view's {@code WHERE}. */
+  void createForAll(Table table, String condition) throws SQLException {
+    session.execute(
+        ifPossible(
+            definition(table, condition) + "GRANT SELECT ON " + Sql.name(table) + " TO PUBLIC"));
+  }
+
   public void removeFromHead() throws SQLException {
+    remove(Sql.load(PlaceholderViews.class, "list-placeholders.sql"));
+  }
+
+  /**
+   * Removes those whose schemas and names the query selects. A user's view on a placeholder is
+   * treated like one on a dropped table.
+   */
+  void remove(String query, Object... parameters) throws SQLException {
     List<String> script =
         session.list(
-            Sql.load(PlaceholderViews.class, "list-placeholders.sql"),
+            query,
             row ->
                 FormerViews.setAside(
-                    ReaderViews.NO_RELATION, row.getString(1), row.getString(2), List.of()));
+                    ReaderViews.NO_RELATION, row.getString(1), row.getString(2), List.of()),
+            parameters);
     if (!script.isEmpty()) {
       session.execute(String.join(";\n", script));
       new FormerViews(session).reattach(Set.of(ReaderViews.NO_RELATION), Map.of());
     }
   }
 
-  private static String definition(Table table) {
+  private static String definition(Table table, String condition) {
     String columns =
         ReducedCatalog.plain(table).columns().stream()
             .map(column -> Sql.name(column.name()) + " " + column.type())
@@ -87,9 +101,14 @@ public record PlaceholderViews(Session session) {
         PlaceholderViews.class,
         "placeholder.sql",
         Map.of(
-            "schema", Sql.name(table.schema()),
-            "view", Sql.name(table),
-            "columns", columns.isEmpty() ? "_tm_refuse bool" : columns));
+            "schema",
+            Sql.name(table.schema()),
+            "view",
+            Sql.name(table),
+            "condition",
+            condition,
+            "columns",
+            columns.isEmpty() ? "_tm_refuse bool" : columns));
   }
 
   private static String ifPossible(String statements) {

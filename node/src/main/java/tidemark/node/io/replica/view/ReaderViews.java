@@ -80,13 +80,18 @@ public final class ReaderViews {
    * has dropped or renamed. The views then cannot wait for that transaction's end.
    */
   public static boolean holdsNameOfNewType(Session session, CatalogDiff diff) throws SQLException {
+    String[] names = newTypes(diff).stream().map(UserType::name).toArray(String[]::new);
+    return names.length > 0
+        && session.queryBoolean(
+            "SELECT EXISTS (SELECT FROM unnest(?::text[]) name JOIN pg_class ON oid = to_regclass(name)"
+                + " WHERE relkind = 'v' AND oid NOT IN (SELECT view FROM tidemark_data.freed_names))",
+            (Object) names);
+  }
+
+  static List<UserType> newTypes(CatalogDiff diff) {
     List<UserType> added = new ArrayList<>(diff.after().types());
     added.removeAll(Set.copyOf(diff.before().types()));
-    return !added.isEmpty()
-        && session.queryBoolean(
-            "SELECT EXISTS (SELECT FROM unnest(?::text[]) name JOIN pg_class ON oid = to_regclass(name) WHERE relkind = 'v')",
-            (Object)
-                added.stream().filter(UserType::own).map(UserType::name).toArray(String[]::new));
+    return added.stream().filter(UserType::own).toList();
   }
 
   /**
@@ -236,6 +241,11 @@ public final class ReaderViews {
   private static List<String> suspensions(Session session, List<String> views) throws SQLException {
     return session.texts(
         Sql.load(ReaderViews.class, "suspend.sql"), (Object) views.toArray(String[]::new));
+  }
+
+  /** On a single server, this comes before {@link #freeNames}. */
+  public void reclaimFreedNames(Session session) throws SQLException {
+    new FreedNames(session).release(after.values().stream().map(View::qualified));
   }
 
   /** Frees the old names, and the columns that are about to change. */

@@ -1,0 +1,69 @@
+package tidemark.node.io.replica.view;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.UserType;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.CatalogDiff;
+
+/**
+ * On a single server, the names of tables that were dropped or renamed. A worker makes that change
+ * before its LSN is published, and until then the table exists. So a {@linkplain PlaceholderViews
+ * placeholder} keeps the name, and raises 40001. The transaction that publishes the LSN drops it.
+ * One that has to stay longer raises 42P01 from then on.
+ */
+public record FreedNames(Session session) {
+  /** The gate may be dropping one at this moment. */
+  private static final String LOCK_IF_THERE =
+      "BEGIN EXECUTE %s; EXCEPTION WHEN undefined_table THEN END";
+
+  public static String installScript() {
+    return Sql.load(FreedNames.class, "freed-names.sql");
+  }
+
+  /** Keeps up to {@code most} of the names that this change of the views has left free. */
+  public void hold(CatalogDiff diff, Lsn since, int most) throws SQLException {
+    PlaceholderViews placeholders = new PlaceholderViews(session);
+    List<Table> lost = placeholders.missing(diff.before(), diff.views()::contains);
+    for (Table table : lost.subList(0, Math.min(most, lost.size()))) {
+      placeholders.createForAll(
+          table,
+          (" AND (SELECT tidemark_data.exists_until(%1$s, %2$d));"
+                  + " COMMENT ON VIEW %3$s IS 'The table lost this name at %2$d'")
+              .formatted(Sql.literal(table.qualifiedName()), since.bits(), Sql.name(table)));
+    }
+  }
+
+  /** Gives up the names that the change's new types need. */
+  public void releaseForTypes(CatalogDiff diff) throws SQLException {
+    release(ReaderViews.newTypes(diff).stream().map(UserType::name));
+  }
+
+  /** The names are qualified, and quoted as in SQL. */
+  void release(Stream<String> names) throws SQLException {
+    String[] wanted = names.toArray(String[]::new);
+    if (wanted.length > 0) {
+      remove("view IN (SELECT to_regclass(unnest(?::text[])))", (Object) wanted);
+    }
+  }
+
+  public void releaseAll() throws SQLException {
+    remove("true");
+  }
+
+  private void remove(String condition, Object... parameters) throws SQLException {
+    String those = " FROM tidemark_data.freed_names WHERE " + condition;
+    List<String> locks =
+        session.texts("SELECT format('LOCK %I.%I', nspname, relname)" + those, parameters);
+    for (String lock : locks) {
+      session.execute("DO " + Sql.literal(LOCK_IF_THERE.formatted(Sql.literal(lock))));
+    }
+    if (!locks.isEmpty()) {
+      new PlaceholderViews(session).remove("SELECT nspname, relname" + those, parameters);
+    }
+  }
+}
