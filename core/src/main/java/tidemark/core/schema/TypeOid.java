@@ -15,6 +15,8 @@ public final class TypeOid {
   public static final int TEXT = 25;
   public static final int FLOAT4 = 700;
   public static final int FLOAT8 = 701;
+  public static final int MONEY = 790;
+  public static final int MONEY_ARRAY = 791;
   public static final int TEXT_ARRAY = 1009;
   public static final int BPCHAR = 1042;
   public static final int VARCHAR = 1043;

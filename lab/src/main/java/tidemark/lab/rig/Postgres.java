@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A real PostgreSQL server on this machine, with fsync on and {@code wal_level = logical}. It
@@ -91,8 +92,7 @@ public final class Postgres implements AutoCloseable {
     binaries = PostgresBinaries.of(version.artifact);
     this.settings = settings;
     fill.accept(this);
-    List<String> command =
-        Host.unprivileged(List.of(binaries + "/postgres", "-D", dataFolder().toString()));
+    List<String> command = Host.unprivileged(commandLine());
     server =
         new ChildProcess(
             scratch,
@@ -100,6 +100,32 @@ public final class Postgres implements AutoCloseable {
             namespace.map(each -> each.enter(command)).orElse(command),
             SIGNALS);
     awaitStatus("ready");
+  }
+
+  private List<String> commandLine() {
+    List<String> plain = List.of(binaries + "/postgres", "-D", dataFolder().toString());
+    return Files.exists(locales())
+        ? Stream.concat(Stream.of("env", "LOCPATH=" + locales()), plain.stream()).toList()
+        : plain;
+  }
+
+  private Path locales() {
+    return scratch.folder().resolve("locales");
+  }
+
+  /**
+   * Starts a small server that also knows a locale of this name. {@code definition} is in ASCII, as
+   * {@code localedef} reads it; the categories that it lacks get their defaults.
+   */
+  public static Postgres startWithLocale(String name, String definition) {
+    return start(
+        Version.DEFAULT,
+        Network.LOOPBACK,
+        Map.of("shared_buffers", "32MB"),
+        server -> {
+          server.initialize();
+          Locales.compile(server.locales(), name, definition);
+        });
   }
 
   public static Postgres start() {

@@ -222,7 +222,8 @@ BEGIN
   PERFORM tidemark.not_quarantined(name, ARRAY[relation]);
   RAISE 'a shard cannot serve this snapshot' USING ERRCODE = '40001',
     DETAIL = 'The shard is behind, the snapshot is older than the retention, or the head has been replaced.',
-    HINT = 'Try again. A transaction of several statements needs REPEATABLE READ.';
+    HINT = 'Try again. A transaction of several statements needs REPEATABLE READ. '
+      'A table with money needs the shard''s lc_monetary.';
 END $$;
 
 -- The guard columns of shard-view.sql. Not truly IMMUTABLE: that makes the planner call them. postgres_fdw has each of

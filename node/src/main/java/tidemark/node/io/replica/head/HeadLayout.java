@@ -110,7 +110,8 @@ public record HeadLayout(
         TableLayout layout = new TableLayout(table);
         steps.add(TrustedNames.inTypesOf(table.allColumns()) + table(layout), "");
         steps.add(PrivateObjects.relations(objects(layout)), "");
-        String guards = views.portionReadable(table.id(), since, guard()) + guard();
+        String guards =
+            views.portionReadable(table.id(), since, guard()) + guard() + views.moneyGuard(table);
         remotes(table)
             .forEach(remote -> steps.add(new TableView(table).portion(remote, guards), ""));
       }

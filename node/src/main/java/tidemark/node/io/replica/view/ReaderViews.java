@@ -17,8 +17,10 @@ import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.TypeOid;
 import tidemark.core.schema.UserType;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -60,6 +62,7 @@ public final class ReaderViews {
   }
 
   private final CatalogDiff diff;
+  private final NestedTypes nestedTypes;
   private final Set<Integer> changed;
   private final Map<Integer, View> before;
   private final Map<Integer, View> after;
@@ -70,6 +73,7 @@ public final class ReaderViews {
 
   public ReaderViews(CatalogDiff diff) {
     this.diff = diff;
+    nestedTypes = new NestedTypes(diff.after().types());
     changed = diff.views();
     before = viewsOf(diff.before(), changed);
     after = viewsOf(diff.after(), changed);
@@ -320,11 +324,25 @@ public final class ReaderViews {
 
   private String create(int id, Lsn since, String shardGuard) {
     View view = after.get(id);
-    String create = view.create().apply(readable(id, since, shardGuard), shardGuard);
+    String forShards = shardGuard.isEmpty() ? "" : shardGuard + moneyGuard(view.columns());
+    String create = view.create().apply(readable(id, since, shardGuard), forShards);
     // A head sends row locks on to its shards, which refuse them.
     return shardGuard.isEmpty()
         ? create + "SELECT tidemark_data.forbid_row_locks(" + Sql.literal(view.qualified()) + ")"
         : create;
+  }
+
+  /** A head's further condition for its shards, if the table has money at any depth. */
+  public String moneyGuard(Table table) {
+    return moneyGuard(shown(table.allColumns()));
+  }
+
+  private String moneyGuard(List<Shown> columns) {
+    boolean hasMoney =
+        columns.stream()
+            .flatMap(column -> nestedTypes.builtInsOf(column.typeOid()).stream())
+            .anyMatch(type -> type == TypeOid.MONEY || type == TypeOid.MONEY_ARRAY);
+    return hasMoney ? "\n" + Sql.load(ReaderViews.class, "money-guard.sql") : "";
   }
 
   /** The conditions by which a view refuses a snapshot from before its table's change. */
