@@ -10,6 +10,7 @@ well, and those of `shard_is_current` and `site_node`.
 
 **Fix.** Each such row also records the OIDs of the database and of the schema `tidemark`, and all who test it use one function,
 `tidemark.holds_here()`. A shard's fence has the same record, so a restored shard refuses heads until a gate has fenced it again.
+A gate that finds a copy below an LSN that it has seen there deletes the row, whatever it says. [What is left](server-that-goes-back-without-a-restart-answers.md).
 
 **Cost.** Four tables have a new column. Each call of a guard also reads `pg_database`.
 

@@ -24,6 +24,12 @@ import tidemark.lab.rig.Site;
 
 /** A database that is replaced by its backup, with no restart, answers only on a gate's word. */
 class RestoredDatabaseTest {
+  private static final String STOP_WORKERS =
+      """
+      CREATE FUNCTION stop() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
+      CREATE TRIGGER stop BEFORE UPDATE ON tidemark_data.channel EXECUTE FUNCTION stop();
+      ALTER TABLE tidemark_data.channel ENABLE ALWAYS TRIGGER stop
+      """;
 
   /** The server that is replaced is a single one, a head, and a copy behind a head. */
   @SideBySide
@@ -59,6 +65,36 @@ class RestoredDatabaseTest {
       run(folder, Tools.require("psql").toString(), "--no-psqlrc", "--file=" + dump, uri);
 
       assertRefusesUntilAGateIsBack(replication);
+    }
+  }
+
+  /** Its mark is its own, and of this start. Only the gate knows that there has been more. */
+  @SideBySide
+  @Test
+  void aGateClosesADatabaseThatReturnsBelowWhatItHasPublished() {
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = stopped(site)) {
+      Database replica = replication.replica();
+      Postgres server = site.servers().get(0).postgres();
+      Database other = server.database("postgres");
+      String rename = "ALTER DATABASE %s RENAME TO %s";
+      eventually(
+          () -> assertThat(refusal(other, rename.formatted(replica.name(), "original"))).isEmpty());
+      other.execute("CREATE DATABASE " + replica.name() + " TEMPLATE original");
+      server.database("original").execute(STOP_WORKERS);
+      replication.run().restart();
+      replication.assertSameAfter("UPDATE items SET v = 1");
+      replication.assertSameAfter("UPDATE items SET v = 2");
+
+      other.execute(
+          "ALTER DATABASE " + replica.name() + " ALLOW_CONNECTIONS false",
+          "DROP DATABASE " + replica.name() + " WITH (FORCE)",
+          rename.formatted("original", replica.name()));
+
+      eventually(() -> assertThat(refusal(replica, "TABLE items")).isEqualTo("40001"));
+      replica.execute("DROP FUNCTION stop CASCADE");
+      replication.awaitOpen();
+      replication.assertSame();
     }
   }
 

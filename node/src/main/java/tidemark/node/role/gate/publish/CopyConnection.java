@@ -10,6 +10,7 @@ import tidemark.core.Invariant;
 import tidemark.core.controller.CopyAction;
 import tidemark.core.controller.CopyEvent;
 import tidemark.core.controller.ShardViews;
+import tidemark.core.log.Lsn;
 import tidemark.core.publish.PublishProposal;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.Site;
@@ -42,6 +43,9 @@ public final class CopyConnection {
 
   /** Whether the session that has just failed found no replica in the database. */
   private volatile boolean foundEmpty;
+
+  /** The highest LSN that the copy has had in any of this gate's sessions. */
+  private Lsn highest = Lsn.ZERO;
 
   public CopyConnection(LeaderTerm term, Site site, Copy copy) {
     this.term = term;
@@ -90,6 +94,9 @@ public final class CopyConnection {
     CopyEvent.Answer answer;
     do {
       answer = run(controller.take(CopyAction.class, name), session);
+      if (answer instanceof CopyEvent.Published published) {
+        highest = highest.max(published.consistent().lsn());
+      }
       controller.post(answer);
     } while (!(answer instanceof CopyEvent.Disconnected));
   }
@@ -121,6 +128,11 @@ public final class CopyConnection {
                       name, new ShardViews(marker.name(), marker.fingerprint()))));
     }
     PublishSession.Checkpoint first = session.checkpoint(PublishProposal.NONE);
+    if (!first.consistent().lsn().covers(highest)) {
+      // It has gone back with no restart, as a machine does that is restored with its memory.
+      session.unmarkCurrent();
+    }
+    highest = highest.max(first.consistent().lsn());
     controller.post(
         new CopyEvent.Connected(
             name, first.consistent(), first.cursors(), session.floor(), session.isCurrent()));

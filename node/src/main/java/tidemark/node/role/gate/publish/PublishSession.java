@@ -183,6 +183,11 @@ public final class PublishSession {
     }
   }
 
+  /** On a single server, that shuts new readers out. */
+  public void unmarkCurrent() throws SQLException {
+    session.execute("DELETE FROM " + currentMark());
+  }
+
   /**
    * Makes the copy refuse heads with earlier fencing tokens, and terminates their open sessions: a
    * frozen head's snapshots would keep old rows forever. Returns the copy's token, which may be

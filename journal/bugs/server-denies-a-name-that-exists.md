@@ -1,0 +1,19 @@
+# A server denies a table or column that exists
+
+Open. Wrong answer.
+
+**How it showed.** A reader gets 42P01, 3F000 or 42703, and not 40001, for a name that exists at the consistent LSN:
+- on a head or single server with an empty or old disk, or a head that is cut off or full, until Tidemark has reached it;
+- for a column, in the moment before its drop or rename is published;
+- in a snapshot that is older than a published drop or rename, and for the old name of a table that a new type has taken.
+
+**Cause.** PostgreSQL looks names up before any of Tidemark's SQL runs, and in its latest catalog, whatever the reader's snapshot.
+
+**What was tried.** Placeholders now cover [a table's name on a single server](table-was-denied-before-its-drop-was-published.md) and
+[a head that is emptied during a full resync](emptied-head-denied-tables-during-a-full-resync.md). Nothing can run in a database that Tidemark has
+not reached. A placeholder for a column would show in `SELECT *`, and one for an old snapshot would keep the name from the replica's users without limit.
+
+**How to avoid it.** Begin with `SELECT tidemark.consistent_lsn()`, which fails on a server that is empty, old or cut off. After a drop or rename on
+the source, take such an error for what it will be a moment later.
+
+**Test.** `emptied_replica_denies_a_table` and `column_is_denied_before_its_drop_is_published` in `it/known-issues`.
