@@ -15,6 +15,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Frame;
@@ -24,6 +25,8 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.node.Json;
+import tidemark.node.base.security.CertificateFolder;
+import tidemark.node.base.security.TlsIdentity;
 
 /** A format that is too new to be read is refused with a clear error, and is left unchanged. */
 class OtherReleasesTest {
@@ -43,7 +46,7 @@ class OtherReleasesTest {
 
   @SideBySide
   @Test
-  void onTheWireAndOnEveryDisk() throws IOException {
+  void onTheWireAndOnEveryDisk() throws IOException, GeneralSecurityException {
     try (Replication replication = Replication.of("CREATE TABLE t (k int PRIMARY KEY)")) {
       replication.catchUp();
       Path folder = replication.cluster().dataFolder("run");
@@ -72,10 +75,12 @@ class OtherReleasesTest {
 
   /** Leaves Tidemark stopped. */
   private static void assertRefusedOnTheWireBothWays(Replication replication, Path folder)
-      throws IOException {
+      throws IOException, GeneralSecurityException {
     int port =
         Json.read(Files.readString(folder.resolve("run.json")), JsonNode.class).get("port").asInt();
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+    CertificateFolder certificates = new CertificateFolder(folder.resolve("own-certs"));
+    TlsIdentity member = new TlsIdentity(certificates, certificates.operator());
+    try (Socket socket = member.secure(new Socket(InetAddress.getLoopbackAddress(), port), false)) {
       sendFromTheFuture(socket);
       assertThat(receive(socket)[0]).isEqualTo((byte) VersionedFormat.MESSAGE.written());
     }
@@ -85,7 +90,7 @@ class OtherReleasesTest {
     try (ServerSocket gate = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       gate.setSoTimeout((int) TIMEOUT.toMillis());
       ChildProcess status = replication.cluster().command("status");
-      try (Socket socket = gate.accept()) {
+      try (Socket socket = member.secure(gate.accept(), true)) {
         receive(socket);
         sendFromTheFuture(socket);
         assertRefuses(status, 1, "message format is 99");

@@ -12,6 +12,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.lab.rig.ClusterShape;
+import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.Json;
@@ -40,7 +43,15 @@ class OtherReplicatorTest {
       other.source().execute("INSERT INTO t VALUES (1)");
       other.catchUp();
 
-      assertNodeRefusesPeerAt(taken, own);
+      // A cluster without TLS has no certificates to tell it from another.
+      Database third = Servers.newDatabase();
+      third.execute(TABLE);
+      ClusterShape alone = ClusterShape.parse("coordination+queue+capture+gate+apply");
+      try (Replication plain =
+          Replication.between(third, Servers.newDatabase(), usual -> usual.shape(alone))) {
+        plain.catchUp();
+        assertNodeRefusesPeerAt(plain.cluster().config().members().get(0).port(), own);
+      }
 
       own.source().execute("INSERT INTO t VALUES (2)");
       assertThat(finish(cluster.command("promote", "--yes"), 0)).contains("the stopped node");
@@ -63,6 +74,8 @@ class OtherReplicatorTest {
       List<String> node = List.of("node", "--config=" + file, "--name=worker");
       assertThat(finish(Commands.start(scratch, "worker", node), 2))
           .contains("another Tidemark has the address of node peer");
+      assertThat(finish(Commands.start(scratch, "pause", List.of("pause", "--config=" + file)), 1))
+          .contains("has to be running");
     }
   }
 

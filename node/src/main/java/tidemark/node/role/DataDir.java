@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,8 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.config.SourceUri;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.security.AtomicFileWriter;
+import tidemark.node.base.security.CertificateAuthority;
+import tidemark.node.base.security.CertificateFolder;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.Source;
 
@@ -35,8 +38,18 @@ public final class DataDir implements AutoCloseable {
   private static final String FORMAT = "format";
   private static final String RUN = "run.json";
   private static final String OWNER = "replicator.json";
+  private static final String CERTIFICATES = "own-certs";
   private static final List<String> OURS =
-      List.of("coordination", "queue", RUN, RUN + ".new", OWNER, OWNER + ".new", FORMAT, LOCK);
+      List.of(
+          "coordination",
+          "queue",
+          CERTIFICATES,
+          RUN,
+          RUN + ".new",
+          OWNER,
+          OWNER + ".new",
+          FORMAT,
+          LOCK);
 
   /** The replicator whose state is here, and the slot that it had when the node last started. */
   public record Owner(String id, Source.Slot slot) {}
@@ -129,12 +142,31 @@ public final class DataDir implements AutoCloseable {
 
   /**
    * Gives a {@code run} in this directory ports that stay its own until the scope ends, and records
-   * them for the other commands. Its previous ports may be in use by now.
+   * them for the other commands. Its previous ports may be in use by now. Every user of the machine
+   * can connect to them, so without {@code [tls]} it gets certificates of its own.
    */
   public Config assignPorts(Scope scope, Config given) throws IOException {
-    Config config = given.withMembers(List.of(member(path, scope.own(PortBlock.claim()).first())));
+    NodeConfig self = member(path, scope.own(PortBlock.claim()).first());
+    Config config = given.withMembers(List.of(self));
+    if (!hasOperatorsCertificates(config)) {
+      Path own = path.resolve(CERTIFICATES);
+      try {
+        CertificateAuthority.completePrivate(new CertificateFolder(own), self);
+      } catch (GeneralSecurityException e) {
+        throw new IOException("cannot make certificates in " + own, e);
+      }
+      config = config.withTls(Optional.of(own));
+    }
     saveRun(config);
     return config;
+  }
+
+  /** Whether TLS is the operator's choice, and not only that of a {@code run} for its own links. */
+  static boolean hasOperatorsCertificates(Config config) {
+    return config
+        .tls()
+        .filter(folder -> !folder.equals(config.members().get(0).dataDir().resolve(CERTIFICATES)))
+        .isPresent();
   }
 
   private void saveRun(Config config) throws IOException {
@@ -146,7 +178,7 @@ public final class DataDir implements AutoCloseable {
             config.selection(),
             config.decoding(),
             config.members().get(0).port(),
-            config.tls().map(Path::toString).orElse(null));
+            hasOperatorsCertificates(config) ? config.tls().orElseThrow().toString() : null);
     AtomicFileWriter.write(
         path.resolve(RUN), AtomicFileWriter.SECRET, Json.write(run)); // It may hold passwords.
   }
@@ -162,7 +194,7 @@ public final class DataDir implements AutoCloseable {
           .withSites(run.sites())
           .withSelection(run.selection())
           .withDecoding(Optional.ofNullable(run.decoding()).orElse(Decoding.LOGICAL))
-          .withTls(Optional.ofNullable(run.tls()).map(Path::of))
+          .withTls(Optional.ofNullable(run.tls()).map(Path::of).or(() -> ownCertificates(path)))
           .withMembers(List.of(member(path, run.port())));
     } catch (IOException e) {
       throw new ConfigException(
@@ -174,6 +206,11 @@ public final class DataDir implements AutoCloseable {
                   : e.toString(),
           "Give the --data-dir of \"tidemark run\", or the --config of a cluster.");
     }
+  }
+
+  private static Optional<Path> ownCertificates(Path path) {
+    return Optional.of(path.resolve(CERTIFICATES))
+        .filter(folder -> Files.exists(new CertificateFolder(folder).operator()));
   }
 
   /** Removes what Tidemark put there, and nothing else. */

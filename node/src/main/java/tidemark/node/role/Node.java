@@ -53,8 +53,9 @@ public final class Node {
     Runtime.getRuntime().addShutdownHook(onSignal);
     try {
       if (listen.isPresent()) {
-        String page =
-            StatusServer.start(servers, () -> config, listen.get(), TlsIdentity.current());
+        Optional<TlsIdentity> identity =
+            TlsIdentity.current().filter(unused -> DataDir.hasOperatorsCertificates(config));
+        String page = StatusServer.start(servers, () -> config, listen.get(), identity);
         LOG.info("the status page is at {}", page);
       }
       start(config, self, selection, servers, roles);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.apache.zookeeper.util.PemReader;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -60,6 +61,27 @@ public final class CertificateAuthority {
   /** Creates missing certificates, renews those that expire soon, and returns the files written. */
   public static List<Path> complete(CertificateFolder folder, List<NodeConfig> members)
       throws IOException, GeneralSecurityException {
+    return complete(folder, members, MEMBERS_LIFE);
+  }
+
+  /**
+   * The same for a folder that nobody looks after, and of which nobody else has a copy. Its
+   * certificates outlast any process, and it is made anew if it is damaged.
+   */
+  public static void completePrivate(CertificateFolder folder, NodeConfig member)
+      throws IOException, GeneralSecurityException {
+    try {
+      complete(folder, List.of(member), OWN_LIFE);
+      new TlsIdentity(folder, folder.node(member.name()));
+    } catch (IOException | GeneralSecurityException | ConfigException damaged) {
+      PathUtils.deleteDirectory(folder.path());
+      complete(folder, List.of(member), OWN_LIFE);
+    }
+  }
+
+  private static List<Path> complete(
+      CertificateFolder folder, List<NodeConfig> members, Duration life)
+      throws IOException, GeneralSecurityException {
     List<Path> written = new ArrayList<>();
     if (!Files.exists(folder.authority())) {
       create(folder);
@@ -74,11 +96,11 @@ public final class CertificateAuthority {
     for (NodeConfig member : members) {
       Path file = folder.node(member.name());
       if (!authority.isCurrent(file)) {
-        written.add(authority.issue(file, member.name(), member.host()));
+        written.add(authority.issue(file, member.name(), member.host(), life));
       }
     }
     if (!authority.isCurrent(folder.operator())) {
-      written.add(authority.issue(folder.operator(), "operator", "localhost"));
+      written.add(authority.issue(folder.operator(), "operator", "localhost", life));
     }
     return written;
   }
@@ -112,7 +134,7 @@ public final class CertificateAuthority {
   }
 
   /** The certificate lists host names for clients of {@code --listen}, which do verify them. */
-  private Path issue(Path file, String holder, String host)
+  private Path issue(Path file, String holder, String host, Duration life)
       throws IOException, GeneralSecurityException {
     KeyPair keys = newKeys();
     GeneralName[] hosts =
@@ -128,7 +150,7 @@ public final class CertificateAuthority {
             .toArray(GeneralName[]::new);
     X500Name issuer = new JcaX509CertificateHolder(certificate).getSubject();
     X509v3CertificateBuilder draft =
-        draft(issuer, name(holder), keys, MEMBERS_LIFE)
+        draft(issuer, name(holder), keys, life)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hosts))

@@ -83,6 +83,7 @@ final class RunCommand implements Callable<Integer> {
       }
       Config config = folder.assignPorts(scope, given);
       NodeConfig self = config.members().get(0);
+      listen.secure(config, self);
       Node.run(config, self, address, new ReloadedSelection(given, () -> databases.read(location)));
     }
   }
