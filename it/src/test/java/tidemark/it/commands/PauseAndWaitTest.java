@@ -167,6 +167,19 @@ class PauseAndWaitTest {
 
   @SideBySide
   @Test
+  void aResyncNamesTheSiteAtWhichItIsNotDone() {
+    try (Pairing.Running running =
+        Pairing.NEW_TO_OLD_SHARDS.start(withTables(Servers.newDatabase()))) {
+      running.replication().catchUp();
+      running.site().orElseThrow().heads().get(0).postgres().stop();
+
+      assertThat(finish(running.replication().cluster().command("resync", "t"), 0))
+          .contains("except at site main");
+    }
+  }
+
+  @SideBySide
+  @Test
   void wholeIsNeverAssumed() throws SQLException {
     try (Postgres server = Servers.small(Postgres.Version.DEFAULT);
         Replication replication =

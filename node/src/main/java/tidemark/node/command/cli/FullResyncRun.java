@@ -36,6 +36,8 @@ final class FullResyncRun {
   /** Present once stopped nodes run in this process. */
   private volatile Optional<Config> runsHere = Optional.empty();
 
+  private volatile List<String> pendingSites = List.of();
+
   FullResyncRun(Config config, Supplier<Optional<Config>> replicator) {
     this.config = config;
     this.replicator = () -> runsHere.or(replicator);
@@ -92,8 +94,15 @@ final class FullResyncRun {
       scope.runInterruptibly(
           "resync",
           () -> LsnWaiter.at(config.sites().get(0), replicator).await(start, Optional.empty()));
+      scope.runInterruptibly(
+          "resync", () -> pendingSites = SiteWait.pending(config.sites(), replicator, start));
       return Optional.of(start);
     }
+  }
+
+  /** After {@link #await}: the sites that stand still, and do not show the resync yet. */
+  List<String> pendingSites() {
+    return pendingSites;
   }
 
   private void awaitCopies() throws InterruptedException {

@@ -72,10 +72,11 @@ final class ResyncCommand implements Callable<Integer> {
   @Option(names = "--no-wait", description = "Return as soon as the resync has been requested.")
   private boolean noWait;
 
-  record Result(List<String> tables, String requestedAt, boolean done) {}
+  /** {@code pendingSites} stand still, and get the tables when they go on. */
+  record Result(List<String> tables, String requestedAt, boolean done, List<String> pendingSites) {}
 
   /** {@code lsn} is that of the resync, and null until it is done. */
-  record ResultOfAll(boolean all, boolean done, String lsn) {}
+  record ResultOfAll(boolean all, boolean done, String lsn, List<String> pendingSites) {}
 
   @Override
   public Integer call() throws Exception {
@@ -96,18 +97,22 @@ final class ResyncCommand implements Callable<Integer> {
     if (replicator.json) {
       System.out.println(
           Json.write(
-              new ResultOfAll(true, copied.isPresent(), copied.map(Lsn::toString).orElse(null))));
+              new ResultOfAll(
+                  true,
+                  copied.isPresent(),
+                  copied.map(Lsn::toString).orElse(null),
+                  run.pendingSites())));
     } else {
       System.out.println(
           copied
-              .map(lsn -> "Done, as of " + lsn + ".")
+              .map(lsn -> "Done, as of " + lsn + SiteWait.exception(run.pendingSites()))
               .orElse(
                   "The resync starts as soon as Tidemark runs. \"tidemark status\" shows the progress."));
     }
     return 0;
   }
 
-  private int resyncNamed() throws InterruptedException {
+  private int resyncNamed() throws Exception {
     Config config = replicator.config();
     SameReplicatorCheck.ofAll(config);
     List<Integer> tables = new ArrayList<>();
@@ -117,13 +122,19 @@ final class ResyncCommand implements Callable<Integer> {
       if (!replicator.json) {
         System.out.println("Requested a resync of " + String.join(", ", names) + ".");
       }
+      List<String> pending = List.of();
       if (!noWait) {
         await(config, asked, tables);
+        Lsn opened = onAnyCopy(config, copy -> new Installation(copy).consistent());
+        pending = SiteWait.pending(config.sites(), () -> replicator.findAgain(config), opened);
       }
       if (replicator.json) {
-        System.out.println(Json.write(new Result(names, asked.toString(), !noWait)));
+        System.out.println(Json.write(new Result(names, asked.toString(), !noWait, pending)));
       } else {
-        System.out.println(noWait ? "\"tidemark status\" shows the progress." : "Done.");
+        System.out.println(
+            noWait
+                ? "\"tidemark status\" shows the progress."
+                : "Done" + SiteWait.exception(pending));
       }
       return 0;
     }
