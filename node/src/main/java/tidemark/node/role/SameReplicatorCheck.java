@@ -106,11 +106,15 @@ public final class SameReplicatorCheck {
             }
             asked.countDown();
           });
-      Uninterruptibles.awaitUninterruptibly(asked, FIRST_ANSWER);
+      awaitAtMost(asked, FIRST_ANSWER);
     }
     if (refusal.get() != null) {
       throw refusal.get();
     }
+  }
+
+  private static void awaitAtMost(CountDownLatch answers, Duration limit) {
+    boolean unused = Uninterruptibles.awaitUninterruptibly(answers, limit);
   }
 
   private static ConfigException disagreement(List<Claim> claims) {
@@ -154,8 +158,8 @@ public final class SameReplicatorCheck {
               }
             });
       }
-      Uninterruptibles.awaitUninterruptibly(any, FIRST_ANSWER);
-      Uninterruptibles.awaitUninterruptibly(all, OTHER_ANSWERS);
+      awaitAtMost(any, FIRST_ANSWER);
+      awaitAtMost(all, OTHER_ANSWERS);
       return servers.stream().map(claims::get).filter(Objects::nonNull).toList();
     }
   }

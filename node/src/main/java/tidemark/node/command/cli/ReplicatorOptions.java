@@ -74,9 +74,10 @@ final class ReplicatorOptions {
   }
 
   private static boolean sameSource(Config file, Config run) {
-    return file.source() instanceof DatabaseUri one && run.source() instanceof DatabaseUri other
-        ? one.isSameDatabase(other)
-        : file.source().equals(run.source());
+    if (file.source() instanceof DatabaseUri one && run.source() instanceof DatabaseUri other) {
+      return one.isSameDatabase(other);
+    }
+    return file.source().equals(run.source());
   }
 
   /** The file may have gained or lost a site or a copy, of which {@code run} has yet to learn. */

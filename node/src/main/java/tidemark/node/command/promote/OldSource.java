@@ -16,6 +16,7 @@ import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.sequence.SequenceReader;
 import tidemark.node.io.sequence.SequenceReading;
 import tidemark.node.io.source.Source;
+import tidemark.node.io.source.objects.SourceAccess;
 import tidemark.node.io.source.objects.SourceObjects;
 
 /**

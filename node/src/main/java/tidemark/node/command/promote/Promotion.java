@@ -21,6 +21,7 @@ import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.command.promote.convert.ShardLogins;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.head.ForeignServer;
+import tidemark.node.io.source.objects.SourceAccess;
 
 /** One attempt at promoting a site. It resumes from wherever an earlier one stopped. */
 public final class Promotion {

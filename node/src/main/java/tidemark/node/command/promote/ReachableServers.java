@@ -23,6 +23,7 @@ import tidemark.node.base.task.Task;
 import tidemark.node.command.promote.SiteServer.CopyContents;
 import tidemark.node.command.promote.convert.PromotedRole;
 import tidemark.node.io.replica.Installation;
+import tidemark.node.io.source.objects.SourceAccess;
 
 /** The servers of a site that answer, and the best state that they can give together. */
 final class ReachableServers {

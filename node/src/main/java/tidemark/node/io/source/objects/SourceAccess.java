@@ -1,4 +1,4 @@
-package tidemark.node.command.promote;
+package tidemark.node.io.source.objects;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -13,15 +13,15 @@ import tidemark.node.base.postgres.Sql;
  * @param readOnly whether the database sets {@code default_transaction_read_only}
  * @param grantees those who have {@code CONNECT}
  */
-record SourceAccess(boolean readOnly, List<Grantee> grantees) {
+public record SourceAccess(boolean readOnly, List<Grantee> grantees) {
   /** An empty {@code role} is {@code PUBLIC}. */
-  record Grantee(String role, boolean grantable) {
+  public record Grantee(String role, boolean grantable) {
     String sql() {
       return role.isEmpty() ? "PUBLIC" : Sql.name(role);
     }
   }
 
-  static SourceAccess read(Session source) throws SQLException {
+  public static SourceAccess read(Session source) throws SQLException {
     return new SourceAccess(
         source.queryBoolean(
             """
@@ -39,15 +39,15 @@ record SourceAccess(boolean readOnly, List<Grantee> grantees) {
   }
 
   /** Only this role may connect, and superusers, who need no grant. */
-  static SourceAccess stopped(String role) {
+  public static SourceAccess stopped(String role) {
     return new SourceAccess(true, List.of(new Grantee(role, false)));
   }
 
-  boolean isStoppedFor(String role) {
+  public boolean isStoppedFor(String role) {
     return readOnly && admitsOnly(role);
   }
 
-  boolean admitsPublic() {
+  public boolean admitsPublic() {
     return grantees.stream().anyMatch(grantee -> grantee.role().isEmpty());
   }
 
@@ -56,13 +56,13 @@ record SourceAccess(boolean readOnly, List<Grantee> grantees) {
   }
 
   /** This state, less what is left of the changes that were made to an {@code earlier} one. */
-  SourceAccess undoneTo(SourceAccess earlier, String role) {
+  public SourceAccess undoneTo(SourceAccess earlier, String role) {
     return new SourceAccess(
         readOnly && earlier.readOnly, admitsOnly(role) ? earlier.grantees : grantees);
   }
 
   /** The statements that lead from this state to another. They belong in one transaction. */
-  String changeTo(SourceAccess wanted, String database) {
+  public String changeTo(SourceAccess wanted, String database) {
     String name = Sql.name(database);
     List<String> statements = new ArrayList<>();
     statements.add(
