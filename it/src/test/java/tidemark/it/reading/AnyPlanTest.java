@@ -86,11 +86,22 @@ class AnyPlanTest {
       assertThat(judge.refusals(kept)).isPositive();
       assertThat(judge.refusals(number -> queries.get(number).onReplica())).isPositive();
 
-      Stream.of("postings", "split_postings", "late").forEach(table -> empty(sharded, table));
       sharded
           .site()
           .copies()
           .forEach(copy -> copy.database().execute("DELETE FROM tidemark_data.quarantine"));
+      if (shards > 0) {
+        String ids =
+            sharded
+                .replication()
+                .source()
+                .value("SELECT array_agg(oid) FROM pg_class WHERE relname ~ 'holds$'");
+        sharded.head().execute("UPDATE tidemark.consistent SET mismatched = '" + ids + "'");
+        assertThat(judge.refusals(kept)).isPositive();
+        sharded.head().execute("UPDATE tidemark.consistent SET mismatched = '{}'");
+      }
+
+      Stream.of("postings", "split_postings", "late").forEach(table -> empty(sharded, table));
       if (shards > 0) {
         sharded.shard(0).database().execute("UPDATE tidemark.consistent SET lsn = 1");
         sharded.shard(1).database().execute("UPDATE tidemark_data.shard SET fence = fence + 1");
