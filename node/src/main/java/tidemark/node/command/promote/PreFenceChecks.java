@@ -18,6 +18,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.command.promote.convert.ConversionCheck;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedTables;
+import tidemark.node.command.promote.convert.ReservedWords;
 import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.definitions.StoredDefinitions;
@@ -32,7 +33,9 @@ record PreFenceChecks(ReachableServers.Best best) {
     PromotedTables tables;
     try (Scope scope = new Scope()) {
       Session source = Database.source(uri).open(scope, "promote");
-      Optional<DefinitionReading> reading = new DefinitionReader(source).tryRead();
+      DefinitionReader reader = new DefinitionReader(source);
+      Optional<DefinitionReading> reading = reader.tryRead();
+      reader.obstacle().ifPresent(problems::add);
       tables = reading.isPresent() ? tablesOf(reading.get().body()) : storedTables();
       problems.addAll(new SequenceReader(source).unreadable());
     }
@@ -52,6 +55,18 @@ record PreFenceChecks(ReachableServers.Best best) {
     refuseFor(takenNames(inputs.planned() ? tablesOf(inputs.definitions()) : storedTables()));
   }
 
+  /** What is known to be left out, by the last reading of the definitions. */
+  List<String> preview() throws SQLException {
+    PromotedTables tables = storedTables();
+    List<PromotionReport.LeftOut> omissions = new ArrayList<>();
+    tables
+        .omissions()
+        .forEach((what, why) -> omissions.add(new PromotionReport.LeftOut(what, why)));
+    List<String> lines = new ArrayList<>(PromotionReport.lines("To be left out", omissions));
+    tables.emptied().ifPresent(lines::add);
+    return lines;
+  }
+
   private Set<Problem> takenNames(PromotedTables tables) throws SQLException {
     List<SiteServer> servers = new ArrayList<>(best.shards());
     best.head().ifPresent(servers::add);
@@ -63,13 +78,17 @@ record PreFenceChecks(ReachableServers.Best best) {
   }
 
   private PromotedTables tablesOf(String definitions) throws SQLException {
-    return DefinitionChoice.exact(catalog(), definitions).outline();
+    return DefinitionChoice.exact(catalog(), reservedWords().quoteIn(definitions)).outline();
   }
 
   private PromotedTables storedTables() throws SQLException {
     Lsn lsn = best.resolved().lsn();
     List<DefinitionReading> readings = new StoredDefinitions(firstCopy()).around(lsn);
-    return DefinitionChoice.among(readings, lsn, catalog(), lsn).outline();
+    return DefinitionChoice.among(reservedWords().quoteIn(readings), lsn, catalog(), lsn).outline();
+  }
+
+  private ReservedWords reservedWords() throws SQLException {
+    return ReservedWords.of(List.of(firstCopy()));
   }
 
   private Catalog catalog() throws SQLException {

@@ -64,6 +64,7 @@ public final class Promotion {
             .formatted(best.head().orElse(best.shards().get(0)).uri(), best.resolved().lsn()));
     reachable.absent().forEach(problem -> lines.add("Left as it is: " + problem.message() + "."));
     OwnerCheck.warning(best.shards().get(0).session()).ifPresent(lines::add);
+    lines.addAll(new PreFenceChecks(best).preview());
     if (best.shards().size() > 1) {
       lines.add(
           "The head will reach ordinary users' tables as new roles, with passwords. Each shard's pg_hba.conf has to admit +%s from the head."

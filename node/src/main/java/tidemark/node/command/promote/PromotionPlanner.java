@@ -19,6 +19,7 @@ import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedRole;
 import tidemark.node.command.promote.convert.PromotedTables;
+import tidemark.node.command.promote.convert.ReservedWords;
 import tidemark.node.command.promote.convert.ShardLogins;
 import tidemark.node.command.promote.convert.SourceNames;
 import tidemark.node.command.promote.convert.TableShards;
@@ -61,11 +62,16 @@ final class PromotionPlanner {
     for (SiteServer copy : chosen.copies()) {
       catalog = new QuarantineTable(copy.session()).closeIn(catalog, lsn);
     }
+    ReservedWords reserved =
+        ReservedWords.of(chosen.all().stream().map(SiteServer::session).toList());
     DefinitionChoice definitions =
         inputs.planned()
-            ? DefinitionChoice.exact(catalog, inputs.definitions())
+            ? DefinitionChoice.exact(catalog, reserved.quoteIn(inputs.definitions()))
             : DefinitionChoice.among(
-                new StoredDefinitions(first).around(lsn), lsn, catalog, catalogNumber.since());
+                reserved.quoteIn(new StoredDefinitions(first).around(lsn)),
+                lsn,
+                catalog,
+                catalogNumber.since());
     List<String> tokens = new ArrayList<>();
     for (SiteServer copy : chosen.copies()) {
       tokens.add(copy.token());

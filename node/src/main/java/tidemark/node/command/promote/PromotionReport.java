@@ -43,7 +43,7 @@ public record PromotionReport(
     lines.add(
         sourceLost
             ? "Whatever the source committed above that LSN is left out."
-            : "The promoted database has all that the source committed.");
+            : "The promoted database has all rows of the replicated tables that are not listed below.");
     if (!definitionsProven) {
       lines.add(
           "WARNING: the constraints, grants and policies may not be those of that LSN; see below.");
@@ -56,13 +56,7 @@ public record PromotionReport(
           "Rolled back in %s: %,d rows removed, %,d restored."
               .formatted(table.table(), table.removed(), table.restored()));
     }
-    leftOut.stream()
-        .collect(
-            Collectors.groupingBy(
-                LeftOut::why,
-                LinkedHashMap::new,
-                Collectors.mapping(LeftOut::what, Collectors.toList())))
-        .forEach((why, what) -> lines.add("Left out (%s): %s.".formatted(why, some(what))));
+    lines.addAll(lines("Left out", leftOut));
     lines.addAll(notes);
     lines.add(
         seconds.entrySet().stream()
@@ -72,6 +66,19 @@ public record PromotionReport(
                         Locale.ROOT, "%s %.1f", part.getKey().replace('_', ' '), part.getValue()))
             .collect(Collectors.joining(", ", "Seconds: ", ".")));
     return String.join("\n", lines);
+  }
+
+  /** One line for each reason. */
+  static List<String> lines(String heading, List<LeftOut> leftOut) {
+    List<String> lines = new ArrayList<>();
+    leftOut.stream()
+        .collect(
+            Collectors.groupingBy(
+                LeftOut::why,
+                LinkedHashMap::new,
+                Collectors.mapping(LeftOut::what, Collectors.toList())))
+        .forEach((why, what) -> lines.add("%s (%s): %s.".formatted(heading, why, some(what))));
+    return lines;
   }
 
   private static String some(List<String> names) {

@@ -8,14 +8,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
-import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.DatabaseLocale;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.base.postgres.UnconvertedText;
 
 /**
  * Reads the source's definitions without getting in the way of its DDL.
@@ -25,7 +26,15 @@ import tidemark.node.base.postgres.UnconvertedText;
  * waited for long enough to be part of a deadlock, or held for longer than one definition takes.
  */
 public final class DefinitionReader {
-  private static final String DEFINITIONS = Sql.load(DefinitionReader.class, "definitions.sql");
+  /** The words that a server quotes when it prints them as names. */
+  public static final String RESERVED_WORDS =
+      "SELECT word FROM pg_get_keywords() WHERE catcode <> 'U'";
+
+  private static final Logger LOG = LoggerFactory.getLogger(DefinitionReader.class);
+
+  /** A reading is in memory several times over while it is parsed and stored. */
+  private static final int HEAP_PER_BYTE = 12;
+
   private static final String FINGERPRINT = Sql.load(DefinitionReader.class, "fingerprint.sql");
 
   /**
@@ -46,24 +55,42 @@ public final class DefinitionReader {
   private record CatalogState(Lsn lsn, long micros, boolean locked, String fingerprint) {}
 
   private final Session source;
+  private final DefinitionPrinter printer;
   private Optional<DefinitionReading> latest = Optional.empty();
   private String fingerprint = "";
+
+  /** The fingerprint of definitions that were too large, while they are the present ones. */
+  private Optional<String> tooLarge = Optional.empty();
 
   /** The objects that were locked in every reading so far. */
   private Set<Integer> neverRead = Set.of();
 
   public DefinitionReader(Session source) throws SQLException {
+    this(source, Runtime.getRuntime().maxMemory() / HEAP_PER_BYTE);
+  }
+
+  public DefinitionReader(Session source, long maxBytes) throws SQLException {
     this.source = source;
+    printer = new DefinitionPrinter(source, maxBytes);
     source.execute("SET lock_timeout = '10ms'; SET max_parallel_workers_per_gather = 0");
   }
 
   /** The definitions now, or nothing if concurrent DDL got in the way. Cheap if none changed. */
   public Optional<DefinitionReading> tryRead() throws SQLException {
     CatalogState look = readState();
-    if (!look.fingerprint().equals(fingerprint)
+    tooLarge = tooLarge.filter(look.fingerprint()::equals);
+    if (tooLarge.isPresent()) {
+      return Optional.empty();
+    } else if (!look.fingerprint().equals(fingerprint)
         || (!look.locked() && !latest.orElseThrow().isExact())) {
       try {
-        latest = Optional.of(readAll(look));
+        Optional<ObjectNode> body = printer.print();
+        if (body.isEmpty()) {
+          tooLarge = Optional.of(look.fingerprint());
+          LOG.warn("{}", obstacle().orElseThrow());
+          return Optional.empty();
+        }
+        latest = Optional.of(complete(body.get(), look));
         fingerprint = look.fingerprint();
       } catch (SQLException e) {
         if (Database.isUnavailable(e) || (!Database.isLockWait(e) && isUnchangedSince(look))) {
@@ -77,6 +104,17 @@ public final class DefinitionReader {
               old -> new DefinitionReading(old.lsn(), look.lsn(), look.micros(), old.body()));
     }
     return latest;
+  }
+
+  /** Why no further attempt will give a reading, if that is so. */
+  public Optional<Problem> obstacle() {
+    return tooLarge.map(
+        unused ->
+            new Problem(
+                "the source's definitions are too large to be read",
+                "They take more than %d MB. A promotion would go by an older reading."
+                    .formatted(printer.maxBytes() >> 20),
+                "Give Tidemark a larger heap, or drop the largest definitions."));
   }
 
   /** Whether the last reading says something of every object. */
@@ -99,23 +137,10 @@ public final class DefinitionReader {
     return source.lsn("SELECT pg_current_wal_insert_lsn()::text");
   }
 
-  private DefinitionReading readAll(CatalogState before) throws SQLException {
-    ObjectNode body = Json.read(UnconvertedText.readJson(source, DEFINITIONS), ObjectNode.class);
-    for (JsonNode statement : body.get("statements")) {
-      JsonNode query = ((ObjectNode) statement).remove("query");
-      if (!query.isNull()) {
-        String asJson = "SELECT coalesce(to_json((%s)), 'null')".formatted(query.asText());
-        ((ObjectNode) statement)
-            .put("sql", Json.read(UnconvertedText.readJson(source, asJson), String.class));
-      }
-      if (statement.path("sql").asText().indexOf(Table.SUBSTITUTE) >= 0) {
-        // The statement has a byte with no UTF-8 form, so it is reported as left out rather than
-        // run with wrong text.
-        ((ObjectNode) statement).put("stage", "UNSUPPORTED").put("sql", "");
-      }
-    }
+  private DefinitionReading complete(ObjectNode body, CatalogState before) throws SQLException {
     LISTS.forEach(list -> removeDropped((ArrayNode) body.get(list)));
-    body.putObject("server").put("locale", source.text(DatabaseLocale.QUERY));
+    ObjectNode server = body.putObject("server").put("locale", source.text(DatabaseLocale.QUERY));
+    source.texts(RESERVED_WORDS).forEach(server.putArray("reserved_words")::add);
     Set<Integer> busy = new HashSet<>();
     body.remove("busy").forEach(id -> busy.add(id.asInt()));
     CatalogState after = readState();

@@ -23,6 +23,10 @@ public record DefinitionReading(
     return new DefinitionReading(lsn, unchangedUntil, seenMicros, body, commit);
   }
 
+  public DefinitionReading withBody(String other) {
+    return new DefinitionReading(lsn, unchangedUntil, seenMicros, other, missedDdl);
+  }
+
   /** Whether these are proven to be the definitions at that LSN. */
   public boolean isExactAt(Lsn wanted) {
     return wanted.covers(lsn) && unchangedUntil.covers(wanted) && !lacksDdlAt(wanted);

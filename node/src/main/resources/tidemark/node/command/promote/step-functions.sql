@@ -99,6 +99,30 @@ BEGIN
   END IF;
 END $$;
 
+-- Revokes a privilege on what comes with PostgreSQL or an extension. This release may lack an object that is built in.
+CREATE FUNCTION tidemark.revoke_shipped(kind text, target text, privilege text, grantee name, built_in bool)
+    RETURNS void
+  LANGUAGE plpgsql AS $$
+DECLARE
+  test text := format('SELECT has_%s_privilege(%L::name, %L::text, %L)', kind, grantee, target, privilege);
+  held bool;
+BEGIN
+  EXECUTE test INTO held;
+  IF held THEN
+    EXECUTE format(
+      'REVOKE %s ON %s %s FROM %I', privilege, replace(kind, 'FUNCTION', 'ROUTINE'),
+      CASE kind WHEN 'LANGUAGE' THEN quote_ident(target) ELSE target END, grantee);
+    EXECUTE test INTO held;
+  END IF;
+  IF held THEN -- PostgreSQL only warns.
+    RAISE 'Tidemark''s role cannot revoke it' USING ERRCODE = '42501';
+  END IF;
+EXCEPTION WHEN undefined_table OR undefined_function OR undefined_object THEN
+  IF NOT built_in THEN
+    RAISE;
+  END IF;
+END $$;
+
 -- Frees a table's name, if one of Tidemark's views has it.
 CREATE FUNCTION tidemark.move_view_aside(called text, former text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE

@@ -2,7 +2,7 @@
 -- pg_catalog, so that every name comes out qualified.
 --
 -- Printing a definition takes a share lock on the tables that it mentions. So whatever is locked exclusively is
--- skipped, and listed as "busy".
+-- skipped, and listed as "busy". A statement that is too long is replaced by one that fails.
 WITH locked AS MATERIALIZED (
   SELECT relation AS oid FROM pg_locks
   WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
@@ -93,6 +93,27 @@ WITH locked AS MATERIALIZED (
   FROM rel
   UNION ALL SELECT oid, word, word, name, typowner, typacl, acldefault('T', typowner) FROM typ
   UNION ALL SELECT oid, 'ROUTINE', 'ROUTINE', name, proowner, proacl, acldefault('f', proowner) FROM routine
+), shipped(oid, word, name, role, acl, initial) AS (
+  -- What comes with PostgreSQL or an extension, and has privileges. Those of information_schema are not recorded.
+  SELECT id, word, name, role, acl,
+    coalesce(
+      (SELECT initprivs FROM pg_init_privs WHERE (objoid, classoid, objsubid) = (id, catalog, 0)),
+      acldefault(letter::"char", role) || CASE WHEN standard <> '' THEN ARRAY[makeaclitem(0, role, standard, false)] END)
+  FROM (
+    SELECT tableoid, oid, 'FUNCTION', 'f', oid::regprocedure::text, proowner, proacl, '' FROM pg_proc
+    WHERE proacl IS NOT NULL
+    UNION ALL SELECT tableoid, oid, 'TABLE', 'r', oid::regclass::text, relowner, relacl,
+      CASE WHEN relnamespace = to_regnamespace('information_schema') THEN 'SELECT' END
+    FROM pg_class WHERE relacl IS NOT NULL AND relkind <> 'S'
+    UNION ALL SELECT tableoid, oid, 'SEQUENCE', 's', oid::regclass::text, relowner, relacl, '' FROM pg_class
+    WHERE relacl IS NOT NULL AND relkind = 'S'
+    UNION ALL SELECT tableoid, oid, 'TYPE', 'T', oid::regtype::text, typowner, typacl, '' FROM pg_type
+    WHERE typacl IS NOT NULL
+    UNION ALL SELECT tableoid, oid, 'LANGUAGE', 'l', lanname, lanowner, lanacl, '' FROM pg_language
+    WHERE lanacl IS NOT NULL
+    UNION ALL SELECT tableoid, oid, 'SCHEMA', 'n', nspname, nspowner, nspacl, 'USAGE' FROM pg_namespace
+    WHERE nspname IN ('pg_catalog', 'information_schema')) listed(catalog, id, word, letter, name, role, acl, standard)
+  WHERE id < 16384 OR id IN (TABLE foreign_to_us) AND id NOT IN (SELECT oid FROM busy WHERE oid IS NOT NULL)
 ), object(catalog, id, role, name, word, signature, has_code, takes_code) AS MATERIALIZED (
   SELECT 'pg_class'::regclass::oid, oid, relowner, name, word, name, relkind = 'v', true FROM rel
   UNION ALL SELECT 'pg_type'::regclass, oid, typowner, name, word, name, oid IN (SELECT contypid FROM pg_constraint),
@@ -222,14 +243,33 @@ WITH locked AS MATERIALIZED (
         CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, name, options) END
   FROM seq WHERE of IN (SELECT oid FROM rel)
   UNION ALL
+  -- A partition gets its parent's triggers, but may have turned one on or off.
   SELECT 'PROTECTION', r.oid, t.oid, format('trigger %I on %s', tgname, name),
-    concat(
-      pg_get_triggerdef(t.oid),
+    concat_ws(
+      '; ',
+      CASE WHEN tgparentid = 0 THEN replace(pg_get_triggerdef(t.oid), watched || ' ON ', watched || inputs || ' ON ') END,
       CASE
-        WHEN tgenabled <> 'O' THEN format(
-          '; ALTER TABLE %s %s TRIGGER %I', name,
-          CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, tgname) END)
-  FROM rel r JOIN pg_trigger t ON tgrelid = r.oid WHERE NOT tgisinternal AND tgparentid = 0
+        WHEN tgenabled <> inherited THEN format(
+          'ALTER TABLE %s %s TRIGGER %I', name,
+          CASE tgenabled
+            WHEN 'D' THEN 'DISABLE' WHEN 'O' THEN 'ENABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END,
+          tgname) END)
+  FROM rel r JOIN pg_trigger t ON tgrelid = r.oid,
+    coalesce((SELECT p.tgenabled FROM pg_trigger p WHERE p.oid = t.tgparentid), 'O') inherited,
+    concat(
+      ' UPDATE OF ',
+      (SELECT string_agg(quote_ident(attname), ', ' ORDER BY place)
+       FROM unnest(tgattr::int2[]) WITH ORDINALITY listed(attnum, place) JOIN pg_attribute USING (attnum)
+       WHERE attrelid = tgrelid)) watched,
+    -- From 18 on, a stored generated column becomes a plain one, which no UPDATE names. So its inputs are watched too.
+    concat((
+      SELECT string_agg(DISTINCT ', ' || quote_ident(input.attname), '')
+      FROM pg_attrdef a JOIN pg_attribute g ON (g.attrelid, g.attnum) = (adrelid, adnum)
+      JOIN pg_depend ON (classid, objid, refobjid) = (a.tableoid, a.oid, adrelid)
+      JOIN pg_attribute input ON (input.attrelid, input.attnum) = (adrelid, refobjsubid)
+      WHERE adrelid = tgrelid AND adnum = ANY (tgattr) AND g.attgenerated = 's' AND input.attnum > 0
+        AND input.attnum <> ALL (tgattr) AND current_setting('server_version_num')::int >= 180000)) inputs
+  WHERE NOT tgisinternal AND (tgparentid = 0 OR tgenabled <> inherited)
   UNION ALL
   SELECT 'PROTECTION', oid, 0, 'row security on ' || name,
     format(
@@ -262,17 +302,24 @@ WITH locked AS MATERIALIZED (
       EXCEPT SELECT grantee, privilege_type FROM aclexplode(acl)) revoked
   WHERE acl IS NOT NULL AND privilege_type <> 'MAINTAIN'
   UNION ALL
-  -- The same for the functions that come with PostgreSQL or an extension. This server's version may lack one.
-  SELECT 'REVOCATION', 0, 2, 'a revocation on ' || oid::regprocedure,
+  -- The same for what comes with PostgreSQL or an extension. What was granted on those is only listed.
+  SELECT 'REVOCATION', 0, 2, 'a revocation on ' || name,
     format(
-      'SELECT tidemark.run(%L) WHERE to_regprocedure(%L) IS NOT NULL',
-      format('REVOKE EXECUTE ON ROUTINE %s FROM PUBLIC', oid::regprocedure), oid::regprocedure)
-  FROM pg_proc p
-  WHERE proacl IS NOT NULL AND (oid < 16384 OR oid IN (TABLE foreign_to_us) AND oid NOT IN (TABLE busy))
-    AND 0 NOT IN (SELECT grantee FROM aclexplode(proacl))
-    AND NOT EXISTS (
-      SELECT FROM pg_init_privs
-      WHERE (objoid, classoid) = (p.oid, p.tableoid) AND 0 NOT IN (SELECT grantee FROM aclexplode(initprivs)))
+      'SELECT tidemark.revoke_shipped(%L, %L, %L, %L, %L)', word, name, privilege_type,
+      CASE grantee WHEN 0 THEN 'public' ELSE pg_get_userbyid(grantee) END, oid < 16384)
+  FROM shipped,
+    LATERAL (
+      SELECT grantee, privilege_type FROM aclexplode(initial)
+      EXCEPT SELECT grantee, privilege_type FROM aclexplode(acl)) revoked
+  WHERE grantee <> role AND (grantee = 0 OR grantee IN (SELECT oid FROM pg_roles)) AND privilege_type <> 'MAINTAIN'
+  UNION ALL
+  SELECT DISTINCT 'UNSUPPORTED', 0::oid, 0::oid,
+    format('a grant on %s to %s', name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), ''
+  FROM shipped,
+    LATERAL (
+      SELECT grantee, privilege_type FROM aclexplode(acl)
+      EXCEPT SELECT grantee, privilege_type FROM aclexplode(initial)) granted
+  WHERE grantee <> role AND pg_get_userbyid(grantee) <> current_user
   UNION ALL
   SELECT 'SECURITY_DEFINER', oid, 4, 'SECURITY DEFINER of ' || name, format('ALTER ROUTINE %s SECURITY DEFINER', name)
   FROM routine WHERE prosecdef
@@ -322,7 +369,10 @@ WITH locked AS MATERIALIZED (
   FROM rel r JOIN pg_statistic_ext s ON stxrelid = r.oid
   UNION ALL
   SELECT CASE WHEN word IN ('INDEX', 'CONSTRAINT') THEN 'TUNING' ELSE 'COMMENT' END, owner, 0,
-    'the comment on ' || name, format('COMMENT ON %s %s IS %L', word, name, description)
+    'the comment on ' || name,
+    CASE
+      WHEN octet_length(description) > {longest} THEN {too_long}
+      ELSE format('COMMENT ON %s %s IS %L', word, name, description) END
   FROM pg_description d
   JOIN (
     SELECT 'pg_namespace'::regclass, oid, 0, oid, 'SCHEMA', quote_ident(nspname) FROM space WHERE oid >= 16384
@@ -351,6 +401,21 @@ WITH locked AS MATERIALIZED (
     UNION ALL SELECT tableoid, oid FROM pg_opclass WHERE oid >= 16384
     UNION ALL SELECT tableoid, oid FROM pg_cast WHERE oid >= 16384 AND castsource NOT IN (SELECT rngtypid FROM pg_range)
     UNION ALL SELECT tableoid, oid FROM pg_ts_config WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid FROM pg_ts_dict WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid FROM pg_ts_parser WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid FROM pg_ts_template WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid FROM pg_opfamily WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid FROM pg_conversion WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid FROM pg_language WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid FROM pg_am WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid FROM pg_transform
+    UNION ALL SELECT tableoid, oid FROM pg_type
+    WHERE oid >= 16384 AND (typtype = 'p' OR typtype = 'b' AND typelem = 0)
+    UNION ALL SELECT tableoid, oid FROM pg_foreign_data_wrapper
+    UNION ALL SELECT tableoid, oid FROM pg_foreign_server
+    UNION ALL SELECT 'pg_user_mapping'::regclass, umid FROM pg_user_mappings
+    UNION ALL SELECT 'pg_subscription'::regclass, s.oid FROM pg_subscription s JOIN pg_database d ON d.oid = subdbid
+    WHERE datname = current_database()
     UNION ALL SELECT tableoid, oid FROM pg_default_acl
     UNION ALL SELECT tableoid, oid FROM pg_namespace WHERE nspname ~ '^tidemark_(data$|retired_|portions$)'
     UNION ALL SELECT 'pg_class'::regclass, ftrelid FROM pg_foreign_table
@@ -362,6 +427,27 @@ WITH locked AS MATERIALIZED (
   FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege
   WHERE NOT has_database_privilege('public', current_database(), privilege)
     AND (privilege, current_setting('tidemark.revoked_connect', true)) IS DISTINCT FROM ('CONNECT', 'true')
+  UNION ALL
+  SELECT 'UNSUPPORTED', 0, 0, 'the large objects', '' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
+  UNION ALL
+  SELECT 'UNSUPPORTED', 0, 0, 'the security labels', '' WHERE EXISTS (SELECT FROM pg_seclabel)
+  UNION ALL
+  SELECT 'UNSUPPORTED', 0, 0, format('the rows of %s, a table of an extension', oid::regclass), '' FROM pg_class c
+  WHERE relkind = 'r' AND (tableoid, oid) IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
+  UNION ALL
+  -- Only its name, since a value may be a secret.
+  SELECT 'UNSUPPORTED', 0, 0,
+    concat('the database''s setting ', split_part(setting, '=', 1), ' for ' || nullif(setrole, 0)::regrole), ''
+  FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
+  WHERE datname = current_database() AND NOT setting ^@ 'default_transaction_read_only='
+  UNION ALL
+  SELECT 'UNSUPPORTED', oid, 0, format('the %s of %s', what, name), ''
+  FROM rel JOIN pg_class c USING (oid),
+    unnest(
+      ARRAY[
+        CASE WHEN reltablespace <> 0 THEN 'tablespace' END, CASE WHEN reloftype <> 0 THEN 'type' END,
+        CASE WHEN relam >= 16384 THEN 'access method' END]) what
+  WHERE what IS NOT NULL
 ), deferred(stage, owner, rank, subject, query) AS (
   -- Printing a query keeps its tables locked until the transaction ends. So each of these is left to a query of its
   -- own.
@@ -524,7 +610,8 @@ SELECT json_build_object(
     ORDER BY oid),
   'statements', ARRAY(
     SELECT json_build_object(
-      'stage', stage, 'owner', owner::int4, 'subject', subject, 'sql', sql, 'query', query,
+      'stage', stage, 'owner', owner::int4, 'subject', subject, 'query', query,
+      'sql', CASE WHEN octet_length(sql) > {longest} THEN {too_long} ELSE sql END,
       'creates', CASE
         WHEN stage IN ('FOUNDATION', 'FUNCTION', 'CODE') THEN owner::int4
         WHEN stage = 'IDENTITY' THEN rank::int4

@@ -12,7 +12,8 @@ SELECT concat_ws(
          ' ', oid, relname, relnamespace, relowner, relacl, reloptions, relpersistence, relispartition,
          relpartbound, relrowsecurity, relforcerowsecurity, relreplident, relispopulated) COLLATE "C",
        0))
-   FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind <> 't'))
+   FROM pg_class WHERE (oid >= 16384 OR relacl IS NOT NULL) AND relpersistence <> 't' AND relkind <> 't'),
+  EXISTS (SELECT FROM pg_largeobject_metadata))
 FROM (
   SELECT xmin FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND attrelid NOT IN (TABLE temporary_relation)
   UNION ALL SELECT xmin FROM pg_attrdef WHERE adrelid NOT IN (TABLE temporary_relation)
@@ -22,7 +23,8 @@ FROM (
   UNION ALL SELECT xmin FROM pg_sequence WHERE seqrelid NOT IN (TABLE temporary_relation)
   UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid NOT IN (TABLE temporary_relation)
   UNION ALL SELECT xmin FROM pg_constraint WHERE connamespace NOT IN (TABLE temporary_schema)
-  UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typnamespace NOT IN (TABLE temporary_schema)
+  UNION ALL SELECT xmin FROM pg_type
+  WHERE (oid >= 16384 OR typacl IS NOT NULL) AND typnamespace NOT IN (TABLE temporary_schema)
   UNION ALL SELECT xmin FROM pg_proc
   WHERE (oid >= 16384 OR proacl IS NOT NULL) AND pronamespace NOT IN (TABLE temporary_schema)
   UNION ALL SELECT xmin FROM pg_namespace WHERE oid NOT IN (TABLE temporary_schema)
@@ -42,6 +44,12 @@ FROM (
   UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
   UNION ALL SELECT xmin FROM pg_collation WHERE oid >= 16384
   UNION ALL SELECT xmin FROM pg_ts_config WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_ts_dict WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_conversion WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_language
+  UNION ALL SELECT xmin FROM pg_foreign_server
+  UNION ALL SELECT s.xmin FROM pg_db_role_setting s JOIN pg_database d ON d.oid = setdatabase
+  WHERE datname = current_database()
   UNION ALL SELECT xmin FROM pg_database WHERE datname = current_database()
   UNION ALL SELECT hashtext(concat_ws(' ', oid, rolname, rolsuper) COLLATE "C")::oid::text::xid FROM pg_roles
   WHERE oid IN (

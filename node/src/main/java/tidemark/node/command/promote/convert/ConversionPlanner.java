@@ -316,14 +316,8 @@ public final class ConversionPlanner {
   }
 
   private void reportWhatCannotBe() {
-    promotedTables
-        .notReplicated()
-        .forEach(table -> steps.leaveOut("table " + table.name(), "the table was not replicated"));
-    promotedTables.all(Statement.class).stream()
-        .filter(statement -> statement.stage() == Stage.UNSUPPORTED)
-        .forEach(
-            statement ->
-                steps.leaveOut(statement.subject(), "promotion does not make such objects"));
+    promotedTables.omissions().forEach(steps::leaveOut);
+    promotedTables.emptied().ifPresent(steps::note);
     for (Index index : promotedTables.all(Index.class)) {
       promotedTables
           .table(index.owner())

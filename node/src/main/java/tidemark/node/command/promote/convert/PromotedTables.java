@@ -23,6 +23,8 @@ import tidemark.node.command.promote.convert.Definitions.Item;
 import tidemark.node.command.promote.convert.Definitions.Name;
 import tidemark.node.command.promote.convert.Definitions.Portability;
 import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.command.promote.convert.Definitions.Stage;
+import tidemark.node.command.promote.convert.Definitions.Statement;
 
 /**
  * The tables that a promoted database gets: those that were replicated, their parents, and the
@@ -189,8 +191,29 @@ public final class PromotedTables {
     return catalog.types().stream().anyMatch(type -> type.id() == id);
   }
 
-  List<Relation> notReplicated() {
-    return leftOut.values().stream().filter(each -> !catalog.isClosed(each.owner())).toList();
+  /** What the source has and no promotion makes, each with the reason. */
+  public Map<String, String> omissions() {
+    Map<String, String> omissions = new LinkedHashMap<>();
+    // A table may have been dropped and made again since the definitions were read.
+    Set<String> names =
+        kept.values().stream().map(each -> bare(each.name())).collect(Collectors.toSet());
+    leftOut.values().stream()
+        .filter(each -> !catalog.isClosed(each.owner()) && !names.contains(bare(each.name())))
+        .forEach(table -> omissions.put("table " + table.name(), "the table was not replicated"));
+    all(Statement.class).stream()
+        .filter(statement -> statement.stage() == Stage.UNSUPPORTED)
+        .forEach(each -> omissions.put(each.subject(), "promotion does not make such objects"));
+    return omissions;
+  }
+
+  /** A sentence that names the tables which come without their rows, if there are any. */
+  public Optional<String> emptied() {
+    List<String> names =
+        kept.values().stream().filter(Relation::unlogged).map(Relation::name).toList();
+    return names.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "Unlogged tables come without their rows: %s.".formatted(String.join(", ", names)));
   }
 
   /** The closed tables, which were being resynced, so their rows are not those of the final LSN. */

@@ -2,6 +2,7 @@ package tidemark.node.command.promote.convert;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -54,6 +55,14 @@ final class SqlText {
             token ->
                 Matcher.quoteReplacement(
                     isName(token.group()) ? replacement.apply(token.group()) : token.group()));
+  }
+
+  /** Quotes each part of a name that is one of these words. */
+  static String quote(String sql, Set<String> words) {
+    return replaceNames(
+        sql,
+        name ->
+            PART.matcher(name).replaceAll(part -> words.contains(part.group()) ? "\"$0\"" : "$0"));
   }
 
   private static boolean isName(String token) {

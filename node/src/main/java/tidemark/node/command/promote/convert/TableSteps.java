@@ -214,7 +214,21 @@ record TableSteps(
 
   /** Children first: a parent passes NOT NULL on, and would scan those that lack it. */
   void forbidNulls(List<Relation> family) {
-    Lists.reverse(family).forEach(this::forbidNulls);
+    for (Relation relation : Lists.reverse(family)) {
+      forbidNulls(relation);
+      // Each has a step of its own, since this server may lack the column.
+      relation.columns().stream()
+          .filter(column -> column.notNull() && column.virtual())
+          .forEach(
+              column ->
+                  steps
+                      .add(
+                          ConversionPhase.CONVERT,
+                          "NOT NULL on %s.%s".formatted(relation.name(), column.unquoted()),
+                          alterColumns(
+                              relation.owner(), setNotNull(relation, List.of(column.name()))))
+                      .of(relation.owner()));
+    }
   }
 
   /**
