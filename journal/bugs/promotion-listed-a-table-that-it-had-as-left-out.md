@@ -1,15 +1,14 @@
 # A promotion listed a table that it had as left out
 
-Open. Status.
+Fixed. Status.
 
-**How it showed.** At the end of the timetable `known` of `it/promise-check`, `promote --source-lost` listed a table as left out, since "the
-table was not replicated". The promoted database had that table, with all its rows.
+**How it showed.** At the end of the timetable `known` of `it/promise-check`, `promote --source-lost` listed a table as not replicated. The
+promoted database had that table, with all its rows.
 
-**Cause.** The table had been dropped and created again after the definitions were last read. `ConversionPlanner.reportWhatCannotBe` lists each
-table of that reading which the replica lacks, and cannot tell one that was dropped since from one that was never replicated.
+**Cause.** The table had been dropped and created again after the definitions were last read, so the reading knew it by another OID.
 
-**What was tried.** Nothing yet.
+**Fix.** A table is not listed if the promoted database has one of its name. The new one is named among those that differ from the reading.
 
-**How to avoid it.** If the report says that the definitions are out of date, look whether a table that it lists is there before you load it again.
+**Cost.** None.
 
-**Test.** `promotion_lists_a_table_that_it_has_as_left_out` in `it/known-issues`.
+**Test.** `LastRevokeTest.aTableThatWasMadeAgainIsNotListedAsMissing`

@@ -31,7 +31,7 @@ public final class Fixtures {
         @Override
         public SourceMessage read(String text) {
           if (text.isEmpty()) {
-            return new SchemaChange.End(TimedLsn.ZERO);
+            return new SchemaChange.End(TimedLsn.ZERO, 0);
           }
           if (!text.matches("\\d{1,9}( \\d{1,9})*")) {
             throw new CorruptException("a notice", "It names no tables.");

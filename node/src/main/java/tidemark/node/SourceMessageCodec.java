@@ -22,6 +22,7 @@ public final class SourceMessageCodec implements SourceMessage.Codec {
               SchemaChange.Open.class,
               SchemaChange.End.class,
               SourceMessage.Piece.class,
+              SourceMessage.DefinitionsChanged.class,
               SourceMessage.Obstacle.class)
           .collect(Collectors.toMap(Class::getSimpleName, kind -> kind));
 

@@ -43,8 +43,8 @@ final class SchemaMessageHandler {
         raise(close, 0, ++name, committed);
       }
     }
-    if (!committed.draft().isEmpty()) {
-      raise(new SchemaChange.End(commit), 0, -commit.lsn().bits(), committed);
+    if (!committed.draft().isEmpty() || committed.definer() != 0) {
+      raise(new SchemaChange.End(commit, committed.definer()), 0, -commit.lsn().bits(), committed);
     }
   }
 
@@ -66,6 +66,8 @@ final class SchemaMessageHandler {
               "cannot follow the source past a change to Tidemark's own publications",
               obstacle.detail(),
               "The replica stays readable at the last LSN before it. To go on, run \"tidemark resync --all\"."));
+    } else if (message instanceof SourceMessage.DefinitionsChanged changed) {
+      into.recordDdl(savepoint, changed.transaction());
     } else if (message instanceof SourceMessage.Piece piece) {
       into.atCommit(() -> load(piece, into));
     } else if (message instanceof SchemaChange.NamesChanged names) {
@@ -73,6 +75,9 @@ final class SchemaMessageHandler {
     } else if (message instanceof SchemaChange.Open open) {
       into.atCommit(() -> open(open, nameOf(event), into));
     } else {
+      if (message instanceof SchemaChange.Ddl ddl && ddl.origin() == SchemaChange.Origin.TRIGGER) {
+        into.recordDdl(savepoint, ddl.snapshot().transaction());
+      }
       raise((SchemaChange) message, savepoint, nameOf(event), into);
     }
   }

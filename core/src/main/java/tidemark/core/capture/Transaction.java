@@ -26,6 +26,8 @@ final class Transaction {
 
   private record ChangedNames(long transaction, Map<ObjectKind, Integer> oldestSavepoints) {}
 
+  private record Definer(int savepoint, long id) {}
+
   private final long stream;
   private final FrameSenders senders;
   private final BitSet streamedOn = new BitSet(0);
@@ -36,6 +38,7 @@ final class Transaction {
   private Optional<ChangedNames> changedNames = Optional.empty();
   private Runnable lastStep = () -> {};
   private Optional<Obstacle> obstacle = Optional.empty();
+  private Optional<Definer> definer = Optional.empty();
 
   Transaction(long stream, FrameSenders senders) {
     this.stream = stream;
@@ -56,6 +59,18 @@ final class Transaction {
 
   Optional<Problem> obstacle() {
     return obstacle.map(Obstacle::problem);
+  }
+
+  /** Records that a user's DDL ran in this transaction, whose full id is given. */
+  void recordDdl(int savepoint, long id) {
+    if (definer.isEmpty() || savepoint < definer.get().savepoint()) {
+      definer = Optional.of(new Definer(savepoint, id));
+    }
+  }
+
+  /** Its full id if it has run a user's DDL; otherwise 0. */
+  long definer() {
+    return definer.map(Definer::id).orElse(0L);
   }
 
   DroppedRows dropped() {
@@ -113,6 +128,7 @@ final class Transaction {
     changedNames.ifPresent(
         names -> names.oldestSavepoints().values().removeIf(oldest -> oldest >= savepoint));
     obstacle = obstacle.filter(found -> found.savepoint() < savepoint);
+    definer = definer.filter(found -> found.savepoint() < savepoint);
     streamedOn.stream().forEach(c -> senders.add(c, new FrameItem.Rollback(stream, savepoint)));
   }
 

@@ -47,6 +47,7 @@ final class CatalogDraft {
   final List<Long> typeChangers;
   final List<Long> droppers;
   final List<Long> renamers;
+  final List<Long> definers;
   final Map<ObjectKind, NameDigest> names;
 
   private final Set<Integer> emptied = new TreeSet<>();
@@ -66,6 +67,7 @@ final class CatalogDraft {
     typeChangers = new ArrayList<>(before.source().typeChangers());
     droppers = new ArrayList<>(before.source().droppers());
     renamers = new ArrayList<>(before.source().renamers());
+    definers = new ArrayList<>(before.source().definers());
     names = new TreeMap<>(before.source().names());
     incompleteSince = before.incompleteSince();
   }
@@ -165,7 +167,7 @@ final class CatalogDraft {
     parents.sort((a, b) -> Integer.compareUnsigned(a.id(), b.id()));
     emptied.removeIf(id -> !relations.containsKey(id) || partitioned.contains(id));
     SourceSchemaState source =
-        new SourceSchemaState(schemas, tracked, typeChangers, droppers, renamers, names);
+        new SourceSchemaState(schemas, tracked, typeChangers, droppers, renamers, definers, names);
     return new SchemaChange.Outcome(
         new Catalog(tables, parents, List.copyOf(types.values()), closed, incompleteSince, source),
         emptied);

@@ -249,11 +249,19 @@ public sealed interface SchemaChange extends SourceMessage {
   /**
    * Ends every transaction that has made schema changes. Only now do readers get the new names and
    * columns, so that they never see an intermediate state of the transaction.
+   *
+   * @param definer the transaction's id if it ran a user's DDL; otherwise 0
    */
-  record End(TimedLsn commit) implements SchemaChange {
+  record End(TimedLsn commit, long definer) implements SchemaChange {
     @Override
     public Outcome applyTo(Catalog catalog) {
-      return new Outcome(catalog.committedAt(commit), Set.of());
+      Catalog after = catalog;
+      if (definer != 0) {
+        CatalogDraft draft = new CatalogDraft(catalog);
+        CatalogDraft.remember(definer, draft.definers);
+        after = draft.finish().catalog();
+      }
+      return new Outcome(after.committedAt(commit), Set.of());
     }
 
     @Override

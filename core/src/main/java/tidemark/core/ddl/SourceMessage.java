@@ -2,7 +2,10 @@ package tidemark.core.ddl;
 
 /** A logical message that Tidemark's functions on the source send to capture through the WAL. */
 public sealed interface SourceMessage
-    permits SchemaChange, SourceMessage.Piece, SourceMessage.Obstacle {
+    permits SchemaChange,
+        SourceMessage.Piece,
+        SourceMessage.Obstacle,
+        SourceMessage.DefinitionsChanged {
 
   /** Turns logical messages into text and back. The format is the caller's. */
   interface Codec {
@@ -16,6 +19,9 @@ public sealed interface SourceMessage
    * only the capture attempt that chose the token has them.
    */
   record Piece(int table, long token, long number) implements SourceMessage {}
+
+  /** The transaction ran DDL that changed no replicated table, such as a {@code REVOKE}. */
+  record DefinitionsChanged(long transaction) implements SourceMessage {}
 
   /** A problem that no resync would fix. */
   record Obstacle(String detail) implements SourceMessage {}

@@ -8,8 +8,11 @@ import java.util.List;
  * @param transaction the transaction that read them
  */
 public record TransactionSnapshot(long transaction, long xmax, List<Long> inProgress) {
+  /** Sees no transaction. */
+  public static final TransactionSnapshot NONE = new TransactionSnapshot(0, 0, List.of());
+
   /** Whether the work of any of these committed transactions was invisible. */
-  boolean missesAny(List<Long> others) {
+  public boolean missesAny(List<Long> others) {
     return others.stream()
         .anyMatch(other -> other != transaction && (other >= xmax || inProgress.contains(other)));
   }

@@ -14,6 +14,8 @@ import java.util.Map;
  * @param droppers the last few transactions that removed a relation from the catalog
  * @param renamers the last few transactions that may have renamed or dropped an object whose name a
  *     value can print
+ * @param definers the last few transactions that ran any DDL. A promotion trusts the grants in a
+ *     reading of the definitions only if that has seen them all.
  * @param names for each kind of object whose names some table prints, those names as last compared
  */
 public record SourceSchemaState(
@@ -22,10 +24,12 @@ public record SourceSchemaState(
     List<Long> typeChangers,
     List<Long> droppers,
     List<Long> renamers,
+    List<Long> definers,
     Map<ObjectKind, NameDigest> names) {
   /** For a source whose schema never changes. */
   public static final SourceSchemaState NONE =
-      new SourceSchemaState(Map.of(), Map.of(), List.of(), List.of(), List.of(), Map.of());
+      new SourceSchemaState(
+          Map.of(), Map.of(), List.of(), List.of(), List.of(), List.of(), Map.of());
 
   /**
    * A hash of the OIDs and names of all objects of one kind, up to and including {@code lastOid}.

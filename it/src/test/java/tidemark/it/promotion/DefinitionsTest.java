@@ -78,7 +78,11 @@ class DefinitionsTest {
             "SET SESSION AUTHORIZATION stranger; SELECT pg_advisory_lock(hashtext('tidemark promote'))");
 
         PromotionReport report =
-            promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
+            promote(
+                replication.cluster(),
+                "--source-lost",
+                "--accept-old-grants",
+                "--replica=" + replica.uri());
 
         assertThat(report.finalTime()).isNull();
         assertThat(report.text())

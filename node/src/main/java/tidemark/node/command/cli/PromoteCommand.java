@@ -56,6 +56,12 @@ final class PromoteCommand implements Callable<Integer> {
       description = "The site to promote, if there are several.")
   private Optional<String> site = Optional.empty();
 
+  @Option(
+      names = "--accept-old-grants",
+      description =
+          "Make the source's grants even if its last DDL was lost, and may have revoked one.")
+  private boolean acceptOldGrants;
+
   @Mixin private ConfirmationPrompt confirmation;
 
   @Override
@@ -89,6 +95,9 @@ final class PromoteCommand implements Callable<Integer> {
   private void promote(Scope scope, Optional<Config> config, List<DatabaseUri> servers)
       throws Exception {
     Promotion promotion = new Promotion(scope, servers, System.err::println);
+    if (acceptOldGrants) {
+      promotion.acceptOldGrants();
+    }
     Optional<PromotionInputs> begun = promotion.begun();
     PromotionReport report =
         promotion.run(

@@ -18,6 +18,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.command.promote.convert.ConversionPhase;
+import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.ShardLogins;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.head.ForeignServer;
@@ -28,6 +29,7 @@ public final class Promotion {
   private final Scope scope;
   private final ProgressListener listener;
   private final ReachableServers reachable;
+  private boolean acceptsOldGrants;
   private volatile Optional<OldSource> source = Optional.empty();
 
   /** {@code servers} are the site's heads and copies. Not all have to answer. */
@@ -165,6 +167,13 @@ public final class Promotion {
     }
   }
 
+  /**
+   * Has the grants made even if the source's last DDL, which may have revoked one, was not read.
+   */
+  public void acceptOldGrants() {
+    acceptsOldGrants = true;
+  }
+
   public PromotionReport run(PromotionInputs inputs) throws Exception {
     long started = System.nanoTime();
     if (begun().isEmpty()) {
@@ -186,6 +195,9 @@ public final class Promotion {
     Map<SiteServer, StepRunner> runners = new LinkedHashMap<>();
     for (SiteServer server : chosen.all()) {
       runners.put(server, new StepRunner(server));
+      if (acceptsOldGrants) {
+        ConversionSteps.acceptOldGrants(server.session());
+      }
     }
     run(ConversionPhase.CONVERT, chosen, runners);
     run(ConversionPhase.OPEN, chosen, runners);

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
+import tidemark.core.ddl.TransactionSnapshot;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Database;
@@ -48,11 +49,19 @@ public final class DefinitionReader {
                        AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
       """;
 
+  private static final String SNAPSHOT =
+      """
+      SELECT json_build_object(
+        'xmax', pg_snapshot_xmax(taken)::text::int8, 'in_progress', ARRAY(SELECT pg_snapshot_xip(taken)::text::int8))
+      FROM pg_current_snapshot() taken
+      """;
+
   private static final List<String> LISTS =
       List.of("authors", "names", "relations", "indexes", "constraints", "sequences", "statements");
 
   /** One look at the catalogs, which were in this state at {@code lsn} or later. */
-  private record CatalogState(Lsn lsn, long micros, boolean locked, String fingerprint) {}
+  private record CatalogState(
+      Lsn lsn, long micros, TransactionSnapshot snapshot, boolean locked, String fingerprint) {}
 
   private final Session source;
   private final DefinitionPrinter printer;
@@ -101,7 +110,9 @@ public final class DefinitionReader {
     } else if (!look.locked()) {
       latest =
           latest.map(
-              old -> new DefinitionReading(old.lsn(), look.lsn(), look.micros(), old.body()));
+              old ->
+                  new DefinitionReading(
+                      old.lsn(), look.lsn(), look.micros(), old.body(), Lsn.ZERO, look.snapshot()));
     }
     return latest;
   }
@@ -126,7 +137,11 @@ public final class DefinitionReader {
     Lsn lsn = endOfWal();
     long micros = source.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::int8");
     return new CatalogState(
-        lsn, micros, source.queryBoolean(ANY_TABLE_LOCKED), source.text(FINGERPRINT));
+        lsn,
+        micros,
+        Json.read(source.text(SNAPSHOT), TransactionSnapshot.class),
+        source.queryBoolean(ANY_TABLE_LOCKED),
+        source.text(FINGERPRINT));
   }
 
   private boolean isUnchangedSince(CatalogState earlier) throws SQLException {
@@ -146,13 +161,22 @@ public final class DefinitionReader {
     CatalogState after = readState();
     boolean exact =
         busy.isEmpty() && !after.locked() && after.fingerprint().equals(before.fingerprint());
+    TransactionSnapshot snapshot =
+        busy.isEmpty()
+            ? before.snapshot()
+            : latest.map(DefinitionReading::snapshot).orElse(TransactionSnapshot.NONE);
     if (latest.isPresent() && !busy.isEmpty()) {
       carryOver(busy, Json.read(latest.get().body(), ObjectNode.class), body);
       busy.retainAll(neverRead);
     }
     neverRead = busy;
     return new DefinitionReading(
-        after.lsn(), exact ? after.lsn() : Lsn.ZERO, before.micros(), Json.write(body));
+        after.lsn(),
+        exact ? after.lsn() : Lsn.ZERO,
+        before.micros(),
+        Json.write(body),
+        Lsn.ZERO,
+        snapshot);
   }
 
   /** PostgreSQL prints null for an object that was dropped after our snapshot. */

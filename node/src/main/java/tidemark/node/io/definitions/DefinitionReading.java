@@ -1,5 +1,6 @@
 package tidemark.node.io.definitions;
 
+import tidemark.core.ddl.TransactionSnapshot;
 import tidemark.core.log.Lsn;
 
 /**
@@ -12,19 +13,21 @@ import tidemark.core.log.Lsn;
  * @param body the JSON of {@code definitions.sql}
  * @param missedDdl the first commit with DDL that the reading is known to lack; zero if none is
  *     known
+ * @param snapshot the body has the DDL of every transaction that this sees
  */
 public record DefinitionReading(
-    Lsn lsn, Lsn unchangedUntil, long seenMicros, String body, Lsn missedDdl) {
-  public DefinitionReading(Lsn lsn, Lsn unchangedUntil, long seenMicros, String body) {
-    this(lsn, unchangedUntil, seenMicros, body, Lsn.ZERO);
-  }
-
+    Lsn lsn,
+    Lsn unchangedUntil,
+    long seenMicros,
+    String body,
+    Lsn missedDdl,
+    TransactionSnapshot snapshot) {
   DefinitionReading withMissedDdl(Lsn commit) {
-    return new DefinitionReading(lsn, unchangedUntil, seenMicros, body, commit);
+    return new DefinitionReading(lsn, unchangedUntil, seenMicros, body, commit, snapshot);
   }
 
   public DefinitionReading withBody(String other) {
-    return new DefinitionReading(lsn, unchangedUntil, seenMicros, other, missedDdl);
+    return new DefinitionReading(lsn, unchangedUntil, seenMicros, other, missedDdl, snapshot);
   }
 
   /** Whether these are proven to be the definitions at that LSN. */

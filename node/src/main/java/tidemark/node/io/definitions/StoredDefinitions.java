@@ -2,7 +2,9 @@ package tidemark.node.io.definitions;
 
 import java.sql.SQLException;
 import java.util.List;
+import tidemark.core.ddl.TransactionSnapshot;
 import tidemark.core.log.Lsn;
+import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 
@@ -29,13 +31,14 @@ public final class StoredDefinitions {
 
   /** The statement that adds a reading to a copy that is being built. */
   public static String insertion(DefinitionReading reading) {
-    return "INSERT INTO tidemark.definitions VALUES (%d, %d, %d, %s, %d) ON CONFLICT DO NOTHING"
+    return "INSERT INTO tidemark.definitions VALUES (%d, %d, %d, %s, %d, %s) ON CONFLICT DO NOTHING"
         .formatted(
             reading.lsn().bits(),
             reading.unchangedUntil().bits(),
             reading.seenMicros(),
             Sql.literal(reading.body()),
-            reading.missedDdl().bits());
+            reading.missedDdl().bits(),
+            Sql.literal(Json.write(reading.snapshot())));
   }
 
   /** Sends the body only if the copy lacks it. Changes nothing once these queues are fenced off. */
@@ -45,12 +48,14 @@ public final class StoredDefinitions {
     if (copy.queryBoolean("SELECT true FROM tidemark.definitions WHERE lsn = ?", lsn)) {
       copy.call(
           """
-          UPDATE tidemark.definitions SET unchanged_until = greatest(unchanged_until, ?), seen_micros = ?, missed_ddl = ?
+          UPDATE tidemark.definitions SET unchanged_until = greatest(unchanged_until, ?), seen_micros = ?, missed_ddl = ?,
+            snapshot = ?
           FROM tidemark_data.setup WHERE queues = ? AND lsn = ?
           """,
           until,
           reading.seenMicros(),
           reading.missedDdl().bits(),
+          Json.write(reading.snapshot()),
           queues,
           lsn);
     } else if (copy.queryBoolean("SELECT queues = ? FROM tidemark_data.setup", queues)) {
@@ -62,7 +67,7 @@ public final class StoredDefinitions {
   public List<DefinitionReading> around(Lsn lsn) throws SQLException {
     return copy.list(
         """
-        SELECT lsn, unchanged_until, seen_micros, body, missed_ddl FROM tidemark.definitions
+        SELECT lsn, unchanged_until, seen_micros, body, missed_ddl, snapshot FROM tidemark.definitions
         WHERE lsn IN (SELECT max(lsn) FROM tidemark.definitions WHERE lsn <= ?
                       UNION SELECT min(lsn) FROM tidemark.definitions WHERE lsn > ?) ORDER BY lsn
         """,
@@ -72,7 +77,8 @@ public final class StoredDefinitions {
                 new Lsn(row.getLong(2)),
                 row.getLong(3),
                 row.getString(4),
-                new Lsn(row.getLong(5))),
+                new Lsn(row.getLong(5)),
+                Json.read(row.getString(6), TransactionSnapshot.class)),
         lsn.bits(),
         lsn.bits());
   }

@@ -108,7 +108,7 @@ ALTER TABLE tidemark_data.inserted ALTER keys SET STORAGE EXTERNAL;
 -- DefinitionReading).
 CREATE TABLE tidemark.definitions (
   lsn int8 PRIMARY KEY, unchanged_until int8 NOT NULL, seen_micros int8 NOT NULL, body text NOT NULL,
-  missed_ddl int8 NOT NULL);
+  missed_ddl int8 NOT NULL, snapshot text NOT NULL);
 
 -- Also for promotion: the values of the source's sequences when its WAL had reached "lsn". At most one row.
 CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int8 NOT NULL, body text NOT NULL);

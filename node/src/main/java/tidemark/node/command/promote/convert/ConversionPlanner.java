@@ -195,12 +195,15 @@ public final class ConversionPlanner {
       case OWNER, LATE_OWNER -> step.provides(Fact.OWNED, object);
       case PROTECTION, RULE, REVOCATION -> step.provides(Fact.PROTECTED, object);
       case GRANT -> {
-        step.needs(Fact.PROTECTED, object);
+        step.needs(Fact.ACCEPTED, ConversionSteps.DEFINITIONS).needs(Fact.PROTECTED, object);
         promotedTables
             .partitionedAbove(object)
             .forEach(parent -> step.needs(Fact.PROTECTED, parent.owner()));
       }
-      case SECURITY_DEFINER -> step.needs(Fact.OWNED, object).needs(Fact.PROTECTED, object);
+      case SECURITY_DEFINER ->
+          step.needs(Fact.ACCEPTED, ConversionSteps.DEFINITIONS)
+              .needs(Fact.OWNED, object)
+              .needs(Fact.PROTECTED, object);
       default -> {}
     }
   }

@@ -21,7 +21,9 @@ public final class ConversionStep {
     /** It has the source's owner. */
     OWNED,
     /** It has its row security, triggers, rules and revocations. */
-    PROTECTED;
+    PROTECTED,
+    /** Of the definitions as a whole: the operator takes them although they lack some DDL. */
+    ACCEPTED;
 
     String of(Object object) {
       return name() + " " + object;

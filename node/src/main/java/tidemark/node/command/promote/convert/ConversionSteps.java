@@ -7,10 +7,14 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.command.promote.convert.ConversionStep.Fact;
 import tidemark.node.command.promote.convert.DefinitionChoice.Certainty;
 
 /** One server's steps, while they are being planned. */
 public final class ConversionSteps {
+  /** What {@link Fact#ACCEPTED} is about. */
+  static final String DEFINITIONS = "definitions";
+
   private final List<ConversionStep> steps = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
   private final Certainty certainty;
@@ -19,6 +23,20 @@ public final class ConversionSteps {
   public ConversionSteps(DefinitionChoice definitions) {
     certainty = definitions.certainty();
     names = new SourceNames(definitions.outline());
+    if (!definitions.hasAllDdl()) {
+      add(ConversionPhase.NEVER, "the proof that the grants are up to date", "")
+          .provides(Fact.ACCEPTED, DEFINITIONS)
+          .leaveOut(
+              "the source's last DDL was not read, and may have revoked one. To have them, keep clients out,"
+                  + " promote again with --accept-old-grants, and then repeat that DDL");
+    }
+  }
+
+  /** Lets the steps run that wait for the operator's word. */
+  public static void acceptOldGrants(Session session) throws SQLException {
+    session.call(
+        "UPDATE tidemark.promotion_step SET done = true, failure = NULL WHERE ? = ANY (provides)",
+        Fact.ACCEPTED.of(DEFINITIONS));
   }
 
   /** Whether the rows are known to obey the checks and NOT NULL constraints of the definitions. */

@@ -13,10 +13,12 @@ import tidemark.node.io.definitions.DefinitionReading;
 /**
  * The definitions that a promotion goes by, and how far the rows are known to obey them.
  *
+ * @param hasAllDdl whether they were read after all the DDL up to the final LSN. If not, they may
+ *     have a grant that was revoked.
  * @param caveat what the operator has to know about their age
  */
 public record DefinitionChoice(
-    PromotedTables outline, Certainty certainty, Optional<String> caveat) {
+    PromotedTables outline, Certainty certainty, boolean hasAllDdl, Optional<String> caveat) {
   /** What is known of the source's DDL between the reading and the final LSN. */
   public enum Certainty {
     /** There was none. */
@@ -29,7 +31,10 @@ public record DefinitionChoice(
   /** For definitions that were read from a source which had stopped writing. */
   public static DefinitionChoice exact(Catalog catalog, String body) {
     return new DefinitionChoice(
-        new PromotedTables(catalog, Definitions.parse(body)), Certainty.EXACT, Optional.empty());
+        new PromotedTables(catalog, Definitions.parse(body)),
+        Certainty.EXACT,
+        true,
+        Optional.empty());
   }
 
   /**
@@ -45,13 +50,18 @@ public record DefinitionChoice(
         new DefinitionChoice(
             new PromotedTables(catalog, new Definitions(List.of())),
             Certainty.UNKNOWN,
+            true,
             Optional.of(
                 "The source's definitions had never been read, so the tables have only their"
                     + " columns, rows and indexes."));
     Set<String> bodies = new HashSet<>();
     int fewest = Integer.MAX_VALUE;
     for (DefinitionReading reading : readings) {
-      if (reading.isExactAt(finalLsn)) {
+      boolean hasAllDdl =
+          readings.stream()
+              .filter(each -> each.body().equals(reading.body()))
+              .anyMatch(each -> !each.snapshot().missesAny(catalog.source().definers()));
+      if (reading.isExactAt(finalLsn) && hasAllDdl) {
         return exact(catalog, reading.body());
       } else if (!bodies.add(reading.body())) {
         continue;
@@ -68,22 +78,24 @@ public record DefinitionChoice(
             new DefinitionChoice(
                 promotedTables,
                 sameTables ? Certainty.SAME_TABLES : Certainty.UNKNOWN,
-                Optional.of(caveat(reading, finalLsn, promotedTables.mismatches())));
+                hasAllDdl,
+                Optional.of(caveat(reading, finalLsn, hasAllDdl, promotedTables.mismatches())));
       }
     }
     return best;
   }
 
-  private static String caveat(DefinitionReading reading, Lsn finalLsn, List<String> mismatches) {
+  private static String caveat(
+      DefinitionReading reading, Lsn finalLsn, boolean hasAllDdl, List<String> mismatches) {
     return "Constraints, defaults, views, functions, grants and row security "
-        + age(reading, finalLsn)
+        + age(reading, finalLsn, hasAllDdl)
         + (mismatches.isEmpty()
             ? ""
             : " These tables differ from that reading, so check their definitions: %s."
                 .formatted(String.join(", ", mismatches)));
   }
 
-  private static String age(DefinitionReading reading, Lsn finalLsn) {
+  private static String age(DefinitionReading reading, Lsn finalLsn, boolean hasAllDdl) {
     if (!finalLsn.covers(reading.lsn())) {
       return "were read at LSN %s, above the final LSN. They may include changes from in between."
           .formatted(reading.lsn());
@@ -95,7 +107,9 @@ public record DefinitionChoice(
         + (outOfDate
             ? "THEY ARE OUT OF DATE: they lack the DDL that was committed at LSN %s, and any after it."
                 .formatted(reading.missedDdl())
-            : "Changes to them after that, if there were any, are missing.")
+            : hasAllDdl
+                ? "Changes to them after that, if there were any, are missing."
+                : "THEY ARE OUT OF DATE: DDL was committed after that.")
         + (reading.isExact()
             ? ""
             : " Tables were locked or altered during that reading, and may have older definitions still.")

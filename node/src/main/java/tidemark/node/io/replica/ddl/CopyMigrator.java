@@ -121,7 +121,7 @@ public final class CopyMigrator {
             "UPDATE tidemark.consistent SET waits = false; " + ReaderEviction.SHORT_LOCK_TIMEOUT);
         CopyMigrator migrator = new CopyMigrator(session, behindHead);
         Lsn since = migrator.before.since();
-        SchemaChange end = new SchemaChange.End(new TimedLsn(since, 0));
+        SchemaChange end = new SchemaChange.End(new TimedLsn(since, 0), 0);
         migrator.follow(
             end,
             since,

@@ -23,6 +23,7 @@ DECLARE
   _described record;
   _fresh boolean := current_setting('transaction_isolation') = 'read committed';
   _installed boolean;
+  _lasting boolean := true; -- It may have changed something that is not temporary.
 BEGIN
   IF current_setting('{name}.own_ddl', true) <> '' THEN
     IF {name}.is_own_ddl() THEN
@@ -109,6 +110,13 @@ BEGIN
             WHERE d.classid IN ('pg_type'::regclass, 'pg_collation'::regclass) AND deptype = 'e');
       END IF;
     END IF;
+    IF tg_event = 'sql_drop' THEN
+      PERFORM FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary LIMIT 1;
+    ELSE
+      PERFORM FROM pg_event_trigger_ddl_commands()
+      WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag <> 'REFRESH MATERIALIZED VIEW' LIMIT 1;
+    END IF;
+    _lasting := FOUND;
   EXCEPTION WHEN transaction_rollback OR lock_not_available OR insufficient_resources OR program_limit_exceeded THEN
     RAISE; -- A user can bring these about, and the locks would not show what was dropped or renamed.
   WHEN OTHERS THEN
@@ -116,16 +124,12 @@ BEGIN
   END;
   IF _named = '{}' AND num_nonnulls(_types, _schemas, _dropped, _dropped_types, _dropped_schemas) = 0
     AND _publication IS NOT TRUE THEN
-    -- No table has changed, but a grant, a policy or a function may have. This message makes capture read those
-    -- definitions (see UnreadDdl).
-    IF tg_event = 'sql_drop' THEN
-      PERFORM FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary LIMIT 1;
-    ELSE
-      PERFORM FROM pg_event_trigger_ddl_commands()
-      WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag <> 'REFRESH MATERIALIZED VIEW' LIMIT 1;
-    END IF;
-    IF FOUND THEN
-      PERFORM pg_logical_emit_message(true, '{name}', 'ddl') WHERE {is_installed};
+    -- No table has changed, but a grant, a policy or a function may have. The first message makes capture read those
+    -- definitions (see UnreadDdl), and the second tells the replica that an earlier reading is out of date.
+    IF _lasting THEN
+      PERFORM pg_logical_emit_message(true, '{name}', 'ddl'),
+        {name}.announce('DefinitionsChanged', json_build_object('transaction', pg_current_xact_id()::text::int8))
+      WHERE {is_installed};
     END IF;
     RETURN;
   END IF;
@@ -256,5 +260,8 @@ BEGIN
             SELECT json_object_agg(id::int4, (parse_ident(id::regnamespace::text))[1]) FROM unnest(_schemas) id),
           'dropped', _dropped::int4[], 'dropped_types', _dropped_types::int4[],
           'dropped_schemas', _dropped_schemas::int4[])));
+  ELSIF _lasting THEN
+    PERFORM {name}.write_message(
+      _savepoint, 'DefinitionsChanged', json_build_object('transaction', pg_current_xact_id()::text::int8));
   END IF;
 END

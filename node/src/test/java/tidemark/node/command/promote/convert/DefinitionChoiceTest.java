@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.ddl.TransactionSnapshot;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.command.promote.convert.DefinitionChoice.Certainty;
@@ -13,6 +16,7 @@ import tidemark.node.io.definitions.DefinitionReading;
 
 /** Which reading of the definitions a promotion takes, and how far it trusts it. */
 class DefinitionChoiceTest {
+  private static final TransactionSnapshot SNAPSHOT = new TransactionSnapshot(0, 100, List.of(90L));
   private static final Catalog CATALOG =
       Catalog.of(
           List.of(new Table(1, "public", "t", List.of(), List.of(), List.of(), List.of(), 0)));
@@ -35,13 +39,27 @@ class DefinitionChoiceTest {
     // It was committed at 18, but not yet visible when the catalogs were looked at.
     DefinitionReading reading =
         new DefinitionReading(
-            new Lsn(10), new Lsn(20), 0, reading(10, 20, "t").body(), new Lsn(18));
+            new Lsn(10), new Lsn(20), 0, reading(10, 20, "t").body(), new Lsn(18), SNAPSHOT);
     assertThat(choose(17, 5, reading).certainty()).isEqualTo(Certainty.EXACT);
     assertThat(choose(18, 5, reading).certainty()).isEqualTo(Certainty.SAME_TABLES);
     assertThat(choose(18, 5, reading).caveat().orElseThrow()).contains("OUT OF DATE", "0/12");
     assertThat(choose(25, 5, reading(10, 20, "t")).caveat().orElseThrow())
         .doesNotContain("OUT OF DATE", "were locked");
     assertThat(choose(25, 5, reading(10, 0, "t")).caveat().orElseThrow()).contains("were locked");
+  }
+
+  @Test
+  void aReadingHasAllDdlOnlyIfItsSnapshotSawEveryTransactionThatRanSome() {
+    assertThat(afterDdlOf(99).hasAllDdl()).isTrue();
+    assertThat(afterDdlOf(100).hasAllDdl()).isFalse();
+    // This one was in the WAL, but still waited for a standby.
+    assertThat(afterDdlOf(90).hasAllDdl()).isFalse();
+    assertThat(afterDdlOf(90).caveat().orElseThrow()).contains("OUT OF DATE");
+  }
+
+  private static DefinitionChoice afterDdlOf(long transaction) {
+    Catalog catalog = new SchemaChange.End(TimedLsn.ZERO, transaction).applyTo(CATALOG).catalog();
+    return DefinitionChoice.among(List.of(reading(10, 20, "t")), new Lsn(15), catalog, new Lsn(5));
   }
 
   @Test
@@ -72,6 +90,7 @@ class DefinitionChoiceTest {
         {"server": {"locale": ""}, "authors": [], "names": [], "indexes": [], "constraints": [], "sequences": [], "statements": [],
          "relations": [{"owner": 1, "name": "public.%s", "columns": [], "partition_key": "", "parents": [], "bound": ""}]}
         """;
-    return new DefinitionReading(new Lsn(lsn), new Lsn(until), 0, body.formatted(table));
+    return new DefinitionReading(
+        new Lsn(lsn), new Lsn(until), 0, body.formatted(table), Lsn.ZERO, SNAPSHOT);
   }
 }

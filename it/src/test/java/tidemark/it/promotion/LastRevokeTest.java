@@ -1,0 +1,94 @@
+package tidemark.it.promotion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.promotion.Promotions.awaitDefinitions;
+import static tidemark.it.promotion.Promotions.promote;
+import static tidemark.it.promotion.Promotions.whatIsLeftOut;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.node.command.promote.PromotionReport;
+
+/** The source and capture are lost together, before the replica has a new reading of the grants. */
+class LastRevokeTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE cards (id int PRIMARY KEY); CREATE TABLE again (id int PRIMARY KEY);
+      CREATE VIEW shown AS TABLE cards; GRANT SELECT ON cards, shown TO pg_monitor
+      """;
+
+  private static final String READ = "SET ROLE pg_monitor; TABLE cards";
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REVOKE SELECT ON cards FROM pg_monitor",
+        "ALTER TABLE cards ENABLE ROW LEVEL SECURITY",
+        "ALTER VIEW shown SET (security_invoker)"
+      })
+  void afterDdlThatWasNotReadTheGrantsWaitForTheOperator(String ddl) throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      PromotionReport report = promoteAfterUnread(replication, ddl);
+
+      assertThat(refusal(replication.replica(), READ)).isEqualTo("42501");
+      assertThat(report.text()).contains("OUT OF DATE", "--accept-old-grants");
+      promote(replication.cluster(), "--source-lost", "--accept-old-grants");
+      assertThat(refusal(replication.replica(), READ)).isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void withoutLastingDdlOneCommandIsEnough() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      PromotionReport report =
+          promoteAfterUnread(
+              replication,
+              """
+              BEGIN; CREATE TEMP TABLE mine (); ALTER TABLE mine ADD v int; TRUNCATE again;
+              SAVEPOINT s; REVOKE ALL ON cards FROM pg_monitor; ROLLBACK TO s; COMMIT
+              """);
+
+      assertThat(report.leftOut()).isEmpty();
+      assertThat(refusal(replication.replica(), READ)).isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatWasMadeAgainIsNotListedAsMissing() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      PromotionReport report =
+          promoteAfterUnread(
+              replication, "DROP TABLE again; CREATE TABLE again (id int PRIMARY KEY)");
+
+      assertThat(whatIsLeftOut(report)).doesNotContain("table public.again");
+    }
+  }
+
+  private static PromotionReport promoteAfterUnread(Replication replication, String statements)
+      throws SQLException {
+    Database replica = replication.replica();
+    replication.catchUp();
+    replication.source().execute("COMMENT ON TABLE cards IS 'This DDL is read in time'");
+    awaitDefinitions(replication, replica);
+    try (OpenTransaction blocker =
+        OpenTransaction.on(replica, "BEGIN; LOCK tidemark.definitions IN SHARE MODE")) {
+      replication.source().execute(statements, "INSERT INTO cards VALUES (1)");
+      replication.catchUp();
+      replication.run().kill();
+      replica.execute(
+          "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = current_database() AND application_name ~ '^tidemark '");
+      blocker.execute("COMMIT");
+    }
+    return promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
+  }
+}
