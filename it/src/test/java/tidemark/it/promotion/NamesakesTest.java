@@ -190,6 +190,28 @@ class NamesakesTest {
         });
   }
 
+  @SideBySide
+  @Test
+  void whatIsMadeAsAnotherRoleGetsNoneOfItsDefaultPrivileges() {
+    String schema =
+        MALLORY
+            + """
+            SET ROLE mallory; CREATE FUNCTION masked(int) RETURNS int RETURN $1; RESET ROLE;
+            CREATE TABLE salaries (amount int PRIMARY KEY); CREATE VIEW payroll AS SELECT masked(amount) FROM salaries
+            """;
+    onOneServer(
+        schema,
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute(
+              "SET ROLE mallory; ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO PUBLIC");
+
+          assertThat(promote(replication.cluster()).leftOut()).isEmpty();
+
+          assertThat(refusal(replica, "SET ROLE mallory; TABLE payroll")).isEqualTo("42501");
+        });
+  }
+
   private static int seenBy(String role, Database database, String relation) {
     database.execute(
         "SET ROLE %s; SELECT set_config('test.seen', count(*)::text, false) FROM %s; RESET ROLE;"

@@ -40,6 +40,7 @@ record PreFenceChecks(ReachableServers.Best best) {
       problems.addAll(new SequenceReader(source).unreadable());
     }
     problems.addAll(takenNames(tables));
+    refuseFor(problems); // What follows would use those names.
     for (SiteServer shard : best.shards()) {
       Session session = shard.session();
       Duration usual = Duration.ofMillis(session.connection().getNetworkTimeout());
@@ -64,6 +65,7 @@ record PreFenceChecks(ReachableServers.Best best) {
         .forEach((what, why) -> omissions.add(new PromotionReport.LeftOut(what, why)));
     List<String> lines = new ArrayList<>(PromotionReport.lines("To be left out", omissions));
     tables.emptied().ifPresent(lines::add);
+    lines.addAll(new ConversionCheck(firstCopy(), tables).untriedPartitions());
     return lines;
   }
 

@@ -29,6 +29,7 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.view.ReaderSchema;
 
 /**
  * Rewinds the chosen copies to the final LSN, and stores each server's steps in that server. No
@@ -84,6 +85,7 @@ final class PromotionPlanner {
         server.session().execute("BEGIN; " + Sql.load(getClass(), "step-functions.sql"));
         server.session().execute(OwnerCheck.runAsFunctions());
         server.session().execute(SourceNames.checkFunction());
+        server.session().execute(ReaderSchema.pinSearchPath());
         if (server.isHead()) {
           headLayout(setup).revertTo(server.session(), catalog, lsn);
         }

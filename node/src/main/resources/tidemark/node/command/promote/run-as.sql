@@ -38,6 +38,20 @@ BEGIN
   END IF;
 END $$;
 
+-- Takes back what the role's default privileges have granted on all that it made between two OIDs. An object may have
+-- been made on another's behalf, and only the source's grants count.
+CREATE FUNCTION tidemark.revoke_default_grants(role oid, first oid, last oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM tidemark.run(
+    format('REVOKE ALL ON %s FROM %s', target, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END))
+  FROM (
+    SELECT 'TABLE ' || oid::regclass, grantee FROM pg_class, aclexplode(relacl)
+    WHERE oid BETWEEN first AND last AND relowner = role
+    UNION SELECT 'ROUTINE ' || oid::regprocedure, grantee FROM pg_proc, aclexplode(proacl)
+    WHERE oid BETWEEN first AND last AND proowner = role AND grantee <> 0) granted(target, grantee)
+  WHERE grantee <> role;
+END $$;
+
 -- Runs a statement as the role, in such a way that the role's code cannot get our rights back.
 --
 -- SET ROLE could be undone by that code. A SECURITY DEFINER function cannot, but could leave a deferred trigger, a held
@@ -106,5 +120,7 @@ BEGIN
      CREATE MATERIALIZED VIEW %4$s.step AS SELECT tidemark.run(%2$L) WITH NO DATA;
      ALTER MATERIALIZED VIEW %4$s.step OWNER TO %1$I;
      %3$s
-     DROP MATERIALIZED VIEW %4$s.step; DROP SCHEMA %4$s;', role, statement, refresh, home), take_back));
+     DROP MATERIALIZED VIEW %4$s.step; CREATE VIEW %4$s.last AS SELECT;
+     SELECT tidemark.revoke_default_grants(%5$s, to_regnamespace(%4$L), to_regclass(''%4$s.last''));
+     DROP VIEW %4$s.last; DROP SCHEMA %4$s;', role, statement, refresh, home, id), take_back));
 END $$;

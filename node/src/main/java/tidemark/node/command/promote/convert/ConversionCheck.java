@@ -41,9 +41,7 @@ public record ConversionCheck(Session session, PromotedTables promotedTables) {
     RowProofs proofs = RowProofs.on(session, promotedTables);
     List<Problem> problems = new ArrayList<>();
     for (List<Relation> family : promotedTables.families()) {
-      // An expression may call a user's function, which only that role may run.
-      if (family.stream().allMatch(proofs::boundsHold)
-          || family.stream().anyMatch(Relation::isPartitionedByExpression)) {
+      if (family.stream().allMatch(proofs::boundsHold) || hasUsersCode(family)) {
         continue;
       }
       session.execute("BEGIN");
@@ -65,6 +63,25 @@ public record ConversionCheck(Session session, PromotedTables promotedTables) {
       }
     }
     return problems;
+  }
+
+  /** A warning for each partitioned table that {@link #misfitPartitions} has to pass over. */
+  public List<String> untriedPartitions() {
+    return promotedTables.families().stream()
+        .filter(ConversionCheck::hasUsersCode)
+        .map(
+            family ->
+                ("The partition key of %s calls a function that cannot be tried beforehand. If it fails, as it does if it"
+                        + " relies on the search_path, the partitions are plain tables until you mend it and promote again.")
+                    .formatted(family.get(0).name()))
+        .toList();
+  }
+
+  /** The replica does not have users' functions yet, and only their owners may run them. */
+  private static boolean hasUsersCode(List<Relation> family) {
+    return family.stream()
+        .filter(Relation::isPartitionedByExpression)
+        .anyMatch(relation -> !SqlText.qualifiedNames(relation.partitionKey()).isEmpty());
   }
 
   /** Partitions empty temporary tables in the same way, and tests the real rows by their bounds. */

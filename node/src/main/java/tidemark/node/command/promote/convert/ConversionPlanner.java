@@ -218,7 +218,9 @@ public final class ConversionPlanner {
       case OWNED_BY, IDENTITY -> tables.alterColumns(object, sql);
       case OWNER -> rights.handOver(object, sql);
       // PostgreSQL refreshes a materialized view as its owner.
-      case REFRESH -> "SET LOCAL search_path TO DEFAULT; " + sql;
+      case REFRESH ->
+          "SET LOCAL search_path TO DEFAULT; %s; SET LOCAL search_path = pg_catalog, pg_temp"
+              .formatted(sql);
       case FOUNDATION, LATE_OWNER, REVOCATION, GRANT, SECURITY_DEFINER, COMMENT, UNSUPPORTED -> sql;
     };
   }
