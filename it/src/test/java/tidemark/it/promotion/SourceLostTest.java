@@ -215,8 +215,8 @@ class SourceLostTest {
   }
 
   /**
-   * A session that locks {@code pg_description} stands in for a source that is lost before they can
-   * be read again.
+   * A session that locks {@code pg_largeobject_metadata} stands in for a source that is lost before
+   * they can be read again.
    */
   @SideBySide
   @ParameterizedTest
@@ -230,7 +230,7 @@ class SourceLostTest {
       Database replica = replication.replica();
       replication.catchUp();
       awaitDefinitions(replication, replica);
-      blocking.execute("BEGIN; LOCK pg_description");
+      blocking.execute("BEGIN; LOCK pg_largeobject_metadata");
       Lsn before = replication.sourceLsn();
       replication.source().execute(restriction);
       Lsn after = replication.sourceLsn();

@@ -143,7 +143,8 @@ public final class ConversionStep {
     for (List<String> name : names.in(String.join(" ", definitions))) {
       List<Name> relations =
           names.objectsNamed(name).stream()
-              .filter(each -> each.kind() == Name.Kind.RELATION && planned.contains(each.owner()))
+              .filter(
+                  each -> each.kind() == Name.Namespace.RELATION && planned.contains(each.owner()))
               .toList();
       if (!seen.add(name)) {
         continue;

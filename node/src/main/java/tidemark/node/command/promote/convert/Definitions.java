@@ -42,8 +42,8 @@ public record Definitions(List<Item> items) {
    *
    * @param role the object's owner, not quoted
    */
-  record Name(int owner, Kind kind, String name, String role) implements Item {
-    enum Kind {
+  record Name(int owner, Namespace kind, String name, String role) implements Item {
+    enum Namespace {
       SCHEMA,
       RELATION,
       TYPE,
@@ -51,7 +51,7 @@ public record Definitions(List<Item> items) {
     }
 
     Name renamed(UnaryOperator<String> tables) {
-      return kind == Kind.RELATION ? new Name(owner, kind, tables.apply(name), role) : this;
+      return kind == Namespace.RELATION ? new Name(owner, kind, tables.apply(name), role) : this;
     }
   }
 

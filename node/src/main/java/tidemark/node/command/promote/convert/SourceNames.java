@@ -26,7 +26,11 @@ public final class SourceNames {
    * @param required whether it has to exist
    */
   record Claim(
-      String schema, String name, List<Name.Kind> kinds, List<String> roles, boolean required) {}
+      String schema,
+      String name,
+      List<Name.Namespace> kinds,
+      List<String> roles,
+      boolean required) {}
 
   /** An object of the replica that has a claimed name. */
   record Holder(String description, String role, boolean stranger) {}
