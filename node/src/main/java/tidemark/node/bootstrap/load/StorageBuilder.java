@@ -17,6 +17,7 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.io.replica.layout.CatalogDiff;
@@ -78,7 +79,12 @@ final class StorageBuilder {
     loader.fenced(
         session -> {
           views().reattachAfterReplacing(session);
-          return RetiredObjects.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);
+          return RetiredObjects.sweep(
+              session,
+              Catalog.EMPTY,
+              Lsn.MAX,
+              Integer.MAX_VALUE,
+              new LastWholeRows(session).storage());
         });
     loader.execute(TypeBuilder.FINISH + "; " + CatalogVersions.begin(catalog, since));
     String replicator = loader.texts("SELECT id FROM tidemark_data.setup").get(0);

@@ -20,6 +20,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.layout.FragmentTable;
 import tidemark.node.io.replica.layout.RowArray;
 import tidemark.node.io.replica.layout.TableLayout;
@@ -61,6 +62,7 @@ public final class RewindToLsn {
     CatalogVersions catalogVersions = new CatalogVersions(session);
     List<CatalogVersions.Entry> later = catalogVersions.above(lsn);
     Catalog catalog = catalogVersions.revertTo(lsn, behindHead);
+    new LastWholeRows(session).update(lsn);
     // The storage of a table that is closed on this server may be damaged in any way, and is not
     // promoted.
     Set<Integer> quarantined =

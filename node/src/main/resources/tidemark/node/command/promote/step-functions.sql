@@ -214,6 +214,47 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Moves a table of versions, with its current rows and its undo, to a schema that no one else may use.
+CREATE FUNCTION tidemark.move_storage(versions oid, schema name) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  part regclass;
+BEGIN
+  EXECUTE format('CREATE SCHEMA IF NOT EXISTS %I', schema);
+  FOR part IN SELECT versions UNION ALL SELECT inhrelid FROM pg_inherits WHERE inhparent = versions LOOP
+    EXECUTE format('ALTER TABLE %s SET SCHEMA %I', part, schema);
+  END LOOP;
+END $$;
+
+-- Turns the storage of a closed table into an ordinary table with the rows of an earlier LSN. That takes a scan. A
+-- column that the source dropped above that LSN is among them, under its number there.
+CREATE FUNCTION tidemark.expose_rows_at(versions oid, lsn int8, schema name, called name) RETURNS void
+  LANGUAGE plpgsql AS $$
+DECLARE
+  current regclass;
+  undo regclass;
+  parked name;
+BEGIN
+  SELECT oid INTO STRICT current FROM pg_inherits JOIN pg_class ON oid = inhrelid
+  WHERE inhparent = versions AND relname ~ '^current_';
+  SELECT oid INTO STRICT undo FROM pg_inherits JOIN pg_class ON oid = inhrelid
+  WHERE inhparent = versions AND relname ~ '^undo_';
+  EXECUTE format(
+    'DELETE FROM %1$s WHERE _tm_from > %3$s; '
+    'INSERT INTO %1$s (%4$s) SELECT %4$s FROM %2$s WHERE _tm_from <= %3$s AND _tm_to > %3$s',
+    current, undo, lsn,
+    (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute
+     WHERE attrelid = versions AND attnum > 0 AND NOT attisdropped AND attgenerated = ''));
+  FOR parked IN
+  SELECT attname FROM pg_attribute
+  WHERE attrelid = versions AND substring(attname FROM '^_tm_dropped_(\d+)_')::int8 > lsn
+  LOOP
+    EXECUTE format(
+      'ALTER TABLE %s RENAME %I TO %I', versions::regclass, parked, 'dropped_column' || substring(parked FROM '_\d+$'));
+  END LOOP;
+  PERFORM tidemark.expose_storage(current, schema, called);
+  PERFORM tidemark.move_storage(versions, 'tidemark_retired_0_0_0'); -- To be tidied up.
+END $$;
+
 -- On a shard: a role as which the head reads and writes these tables (see ShardLogins). If all their code has one
 -- owner, the login also gets that owner's rights, which that code may need.
 CREATE FUNCTION tidemark.create_head_login(login name, password text, heads name, author name, tables regclass[])

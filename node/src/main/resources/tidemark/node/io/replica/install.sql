@@ -14,9 +14,13 @@ CREATE TABLE tidemark_data.full_resync AS
 CREATE TABLE tidemark_data.uncatalogued_type (name text NOT NULL);
 
 -- One row, for heads. "collected" is the LSN below which row versions may have been removed. "fence" is the epoch of
--- the one head that may read.
+-- the one head that may read. "examined" is the LSN as of which "last_whole" is complete.
 CREATE TABLE tidemark_data.shard AS
-  SELECT 0::int8 AS collected, 0::int8 AS fence, NULL::timestamptz AS fenced_at_start, NULL::oid[] AS fenced_in;
+  SELECT 0::int8 AS collected, 0::int8 AS fence, NULL::timestamptz AS fenced_at_start, NULL::oid[] AS fenced_in,
+    0::int8 AS examined;
+
+-- For each closed table, the storage that has all its rows as of an earlier LSN (see LastWholeRows).
+CREATE TABLE tidemark_data.last_whole (relation int4 PRIMARY KEY, lsn int8 NOT NULL, storage regclass NOT NULL);
 
 -- One row, once the initial sync is complete: the consistent LSN. Updating it makes whole transactions visible on all
 -- channels at once. If the site "waits" for closed tables, all channels may be durably applied beyond it, up to

@@ -26,6 +26,7 @@ import tidemark.node.io.replica.layout.SafeDrop;
 public final class ConversionPlanner {
   private static final int VIRTUAL_COLUMNS_SINCE = 18;
 
+  private final Session session;
   private final PromotedRole role;
   private final PromotedTables promotedTables;
   private final TableShards tableShards;
@@ -43,6 +44,7 @@ public final class ConversionPlanner {
       ShardLogins logins,
       ConversionSteps steps)
       throws SQLException {
+    this.session = session;
     this.role = role;
     this.promotedTables = promotedTables;
     this.tableShards = tableShards;
@@ -72,6 +74,9 @@ public final class ConversionPlanner {
     add(Stage.FOUNDATION);
     add(Stage.FUNCTION);
     tables.setAsideIncomplete();
+    if (role != PromotedRole.HEAD) {
+      new ClosedTableSteps(session, role, steps).add(promotedTables.incomplete());
+    }
     List<List<Relation>> families = promotedTables.families();
     for (List<Relation> family : families) {
       tables.convert(family);

@@ -13,7 +13,6 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
 import tidemark.node.command.promote.convert.Definitions.Column;
 import tidemark.node.command.promote.convert.Definitions.Relation;
-import tidemark.node.io.replica.layout.TableLayout;
 
 /** The steps that put tables in the place of Tidemark's views, and later let writers in. */
 record TableSteps(
@@ -132,26 +131,14 @@ record TableSteps(
       steps.leaveOut("table " + parent, "some of the table's partitions are missing or unknown");
     }
     for (Table table : outline.incomplete()) {
-      String aside = new TableLayout(table).name("incomplete");
-      String keep = call("expose_storage", new TableLayout(table).current(), "tidemark", aside);
       steps.require(
           ConversionPhase.CONVERT,
-          "setting aside " + table.qualifiedName(),
-          call("withdraw_view", Sql.name(table))
-              + (home instanceof LocalTables ? "; " + ifPresent(keep) : ""));
+          "view " + table.qualifiedName(),
+          call("withdraw_view", Sql.name(table)));
       steps.leaveOut(
           "table " + table.qualifiedName(),
-          "the table was closed, and had not been resynced. %s The rows that it had are in tidemark.%s"
-              .formatted(outline.whyClosed(table), aside));
+          "the table was closed, and had not been resynced. " + outline.whyClosed(table));
     }
-  }
-
-  /** A table may be closed because this server could not create it. */
-  private static String ifPresent(String statement) {
-    return "DO "
-        + Sql.literal(
-            "BEGIN EXECUTE %s; EXCEPTION WHEN undefined_table OR wrong_object_type OR invalid_schema_name THEN NULL; END"
-                .formatted(Sql.literal(statement)));
   }
 
   void open(List<Relation> family, ConversionPhase phase) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
@@ -21,7 +22,9 @@ import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /**
  * Removes the row versions that were replaced at or below the consistent LSN, and keeps the
@@ -44,6 +47,7 @@ public final class OldVersionCollector {
   private static final long ANALYZE_AFTER_WRITES = 1000;
 
   private static final String FIRST_ROW = "(0,0)";
+  private static final String ANY_VERSION = "true";
 
   /**
    * Further limits, beside the copy's own consistent LSN, on removing old row versions and moved
@@ -99,11 +103,12 @@ public final class OldVersionCollector {
       }
       catalogNumber = catalogVersions.latestAfter(catalogNumber.number()).orElse(catalogNumber);
       sweep(versions, bounds.handovers());
-      collect("inserted", versions);
-      collect("handover", bounds.handovers().min(consistent));
-      collect("fragment", bounds.handovers().min(consistent));
+      collect("inserted", versions, ANY_VERSION);
+      collect("handover", bounds.handovers().min(consistent), ANY_VERSION);
+      collect("fragment", bounds.handovers().min(consistent), ANY_VERSION);
+      Map<Integer, String> removable = removableWhileQuarantined();
       for (Table table : catalogNumber.catalog().tables()) {
-        maintain(new TableLayout(table), versions);
+        maintain(new TableLayout(table), versions, removable.getOrDefault(table.id(), ANY_VERSION));
       }
       // Use about half a core at most. But a long pass means that the collector is behind, and a
       // long pause would add to that.
@@ -126,10 +131,25 @@ public final class OldVersionCollector {
         });
   }
 
-  private void maintain(TableLayout layout, Lsn bound) throws SQLException, InterruptedException {
+  /**
+   * By table, a condition that spares the versions which were current just before its quarantine.
+   * They are its {@link LastWholeRows}, and workers that have not failed go on replacing them. Call
+   * this after reading the consistent LSN, which reaches a quarantine only once that is committed.
+   */
+  private Map<Integer, String> removableWhileQuarantined() throws SQLException {
+    Map<Integer, String> conditions = new HashMap<>();
+    for (QuarantinedRelation each : new QuarantineTable(session).inForce()) {
+      conditions.put(
+          each.id(), "(_tm_from >= %1$d OR _tm_to < %1$d)".formatted(each.since().lsn().bits()));
+    }
+    return conditions;
+  }
+
+  private void maintain(TableLayout layout, Lsn bound, String removable)
+      throws SQLException, InterruptedException {
     // A barrier may have renamed or retired it a moment ago.
     if (statistics.containsKey(layout.name("undo"))) {
-      collect(layout.name("undo"), bound);
+      collect(layout.name("undo"), bound, removable);
       if (statistics.get(layout.name("undo")).seemsEmpty()) {
         inflateRowEstimate(layout.undo()); // After an autovacuum.
       }
@@ -167,7 +187,7 @@ public final class OldVersionCollector {
     }
   }
 
-  private void collect(String name, Lsn bound) throws SQLException {
+  private void collect(String name, Lsn bound, String removable) throws SQLException {
     TableStatistics now = statistics.get(name);
     long known = emptyAt.getOrDefault(name, Long.MAX_VALUE);
     boolean vacuumIsDue = !snapshotWatch.isUnchanged() && unvacuumed.remove(name);
@@ -181,7 +201,7 @@ public final class OldVersionCollector {
         snapshotWatch.isUnchanged()
             ? "%s WHERE ctid >= '%s'".formatted(table, from)
             : table + " WHERE true";
-    tolerateLock("DELETE FROM " + rest + " AND _tm_to <= " + bound.bits());
+    tolerateLock("DELETE FROM " + rest + " AND _tm_to <= " + bound.bits() + " AND " + removable);
     if (snapshotWatch.isUnchanged()) {
       unvacuumed.add(name);
     } else {

@@ -156,7 +156,7 @@ public final class CatalogVersions {
 
   /** The statement that makes this the only catalog of a copy that is being built. */
   public static String begin(ReducedCatalog catalog, Lsn since) {
-    return "DELETE FROM tidemark_data.catalog; INSERT INTO tidemark_data.catalog VALUES (1, %d, ''); %s"
+    return "DELETE FROM tidemark_data.catalog; INSERT INTO tidemark_data.catalog VALUES (1, %1$d, ''); UPDATE tidemark_data.shard SET examined = %1$d; %2$s"
         .formatted(since.bits(), replaceLatest(catalog));
   }
 
@@ -281,18 +281,22 @@ public final class CatalogVersions {
   }
 
   /**
-   * Drops what the schema changes at or below {@code retired} set aside, and deletes the catalogs
-   * that were replaced at or below {@code forgotten}. Until then they are needed to rebuild lost
-   * queues. The oldest catalog that stays is one that is stored whole.
+   * Drops what the schema changes at or below {@code retired} set aside, except for {@link
+   * LastWholeRows}, and deletes the catalogs that were replaced at or below {@code forgotten}.
+   * Until then they are needed to rebuild lost queues. The oldest catalog that stays is one that is
+   * stored whole.
    */
   public void sweep(Lsn retired, Lsn forgotten) throws SQLException {
     String due = "revert <> '' AND lsn <= " + retired.bits();
     String replaced =
         "number < (SELECT max(number) FROM tidemark_data.catalog WHERE lsn <= %d AND catalog <> '' AND advanced = 0)"
             .formatted(forgotten.min(retired).bits());
+    String mayHaveOpened =
+        "lsn BETWEEN (SELECT examined FROM tidemark_data.shard) AND %d AND EXISTS (SELECT FROM tidemark_data.last_whole)"
+            .formatted(retired.bits());
     if (!session.queryBoolean(
-        "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE %s OR %s)"
-            .formatted(due, replaced))) {
+        "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE %s OR %s OR %s)"
+            .formatted(due, replaced, mayHaveOpened))) {
       return;
     }
     String forget =
@@ -308,9 +312,14 @@ public final class CatalogVersions {
     session.execute("BEGIN; SET LOCAL lock_timeout = '20ms'");
     try {
       session.execute(EXCLUSIVELY);
+      new LastWholeRows(session).update(retired);
       RetiredObjects.Remaining left =
           RetiredObjects.sweep(
-              session, latest().catalog(), retired, LockBudget.tablesOnCopy(session));
+              session,
+              latest().catalog(),
+              retired,
+              LockBudget.tablesOnCopy(session),
+              new LastWholeRows(session).storage());
       if (left == RetiredObjects.Remaining.NOTHING) {
         new QuarantineTable(session).forgetEnded(retired);
       }

@@ -133,15 +133,17 @@ public record RetiredObjects(Lsn since, long number) {
    * The caller holds off barriers.
    *
    * @param most how many objects to drop at most; each takes a dozen locks or more
+   * @param kept the OIDs of objects that must stay as they are
    */
-  public static Remaining sweep(Session session, Catalog catalog, Lsn bound, int most)
-      throws SQLException {
+  public static Remaining sweep(
+      Session session, Catalog catalog, Lsn bound, int most, List<Long> kept) throws SQLException {
     record Drop(int table, String column, String statement) {}
     List<Drop> drops =
         session.list(
             Sql.load(RetiredObjects.class, "retired.sql"),
             row -> new Drop((int) row.getLong(1), row.getString(2), row.getString(3)),
             bound.bits(),
+            kept.stream().mapToLong(Long::longValue).toArray(),
             most);
     Set<Integer> inUse = new HashSet<>();
     for (Drop drop : drops) {

@@ -90,7 +90,7 @@ public record HeadLayout(
     views.freeNames(session);
     session.execute(steps(diff, views, since).forward());
     views.reattachDependents(session);
-    RetiredObjects.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);
+    RetiredObjects.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE, List.of());
   }
 
   public ReversibleScript steps(CatalogDiff diff, ReaderViews views, Lsn since) {

@@ -1,6 +1,6 @@
 -- Statements that drop the columns, views and schemas that schema changes retired at or below an LSN, each with the
 -- table and the column that it drops, if any. Whatever a user's own object depends on stays, until a later pass finds
--- it unused.
+-- it unused. So do the objects with the given OIDs, with their columns and types.
 SELECT id, name, format('SELECT tidemark.safe_drop(%L, %L, %L)', kind, target, nullif(name, ''))
 FROM (
   SELECT *
@@ -18,4 +18,6 @@ FROM (
     SELECT 3, 0, '', substring(nspname FROM '^tidemark_retired_(\d+)_')::int8, 'SCHEMA', quote_ident(nspname)
     FROM pg_namespace WHERE nspname ~ '^tidemark_retired_\d') retired(turn, id, name, since, kind, target)
   WHERE since <= ? ORDER BY turn, id OFFSET 0) due
-WHERE tidemark.users_dependent(kind, target, nullif(name, '')) IS NULL LIMIT ?
+WHERE tidemark.users_dependent(kind, target, nullif(name, '')) IS NULL
+  AND NOT EXISTS (SELECT FROM tidemark.cascades_to(kind, target, nullif(name, '')) WHERE object = ANY (?::int8[]::oid[]))
+LIMIT ?

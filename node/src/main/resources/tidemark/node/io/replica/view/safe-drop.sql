@@ -57,7 +57,7 @@ BEGIN
 END $$;
 
 -- Returns one of the users' own tables, views or functions among those, or NULL. A type that none of them uses does not
--- count.
+-- count. The rows of closed tables that a promotion has exposed do.
 CREATE FUNCTION tidemark.users_dependent(kind text, target text, column_name name DEFAULT NULL) RETURNS text
   LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 BEGIN
@@ -69,7 +69,7 @@ BEGIN
         WHERE oid = object AND relkind NOT IN ('i', 'I', 't', 'c')
           AND (relkind <> 'v' OR NOT tidemark.is_replicated_view(oid)))
       WHEN 'pg_proc'::regclass THEN (SELECT pronamespace FROM pg_proc WHERE oid = object) END::regnamespace::text
-      !~ '^tidemark(_data|_portions|_retired_.*)?$');
+      !~ '^tidemark(_data|_portions|_retired_(?!tables$).*)?$');
 END $$;
 
 CREATE FUNCTION tidemark.exclusively_locked() RETURNS SETOF oid LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$

@@ -1,0 +1,196 @@
+package tidemark.it.promotion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Copies.currentTable;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.promotion.Promotions.promote;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Pairing;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.node.command.promote.PromotionReport;
+
+/**
+ * The rows that were published outlive a resync, and the loss of the source in the middle of it.
+ */
+class LastWholeRowsTest {
+  private static final String SCHEMA =
+      """
+      CREATE TYPE side AS ENUM ('debit', 'credit');
+      CREATE TABLE ledger (k int PRIMARY KEY, v int) PARTITION BY RANGE (k);
+      CREATE TABLE postings PARTITION OF ledger FOR VALUES FROM (0) TO (1000);
+      CREATE TABLE later PARTITION OF ledger FOR VALUES FROM (1000) TO (2000);
+      INSERT INTO ledger SELECT k, k FROM generate_series(1, 1100) k;
+      CREATE TABLE holds (k int PRIMARY KEY, s side, note text);
+      INSERT INTO holds SELECT k, 'debit', 'note ' || k FROM generate_series(1, 100) k;
+      CREATE TABLE rates (k int PRIMARY KEY, v int); INSERT INTO rates SELECT k, 1 FROM generate_series(1, 100) k;
+      CREATE FUNCTION one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+      CREATE INDEX ON holds ((k + one())); CREATE INDEX ON rates ((k + one()));
+      CREATE TABLE ticks (k serial PRIMARY KEY)
+      """;
+
+  /**
+   * Makes every resync of a table with such an index fail, since the planner calls the function.
+   */
+  private static final String UNREADABLE =
+      "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1 / 0'";
+
+  private static final String RETIRED =
+      "SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark_retired_[0-9]'";
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
+  void aPromotionExposesThemWithTheirLsn(Pairing pairing) throws SQLException {
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Pairing.Running running = pairing.start(source);
+          Connection open = source.connect();
+          Statement writer = open.createStatement()) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        // What an earlier resync kept gives way to what came after it.
+        finish(replication.cluster().command("resync", "public.postings"), 0);
+        replication.assertSameAfter("UPDATE ledger SET v = v + 1");
+        List<String> postings = source.rows("TABLE postings");
+        List<String> holds = source.rows("TABLE holds");
+        Lsn whole = replication.sourceLsn();
+
+        // An open writer keeps the table from being resynced.
+        writer.execute("BEGIN; INSERT INTO postings VALUES (0, 0)");
+        finish(replication.cluster().command("resync", "public.postings", "--no-wait"), 0);
+        Lsn closed = replication.sourceLsn();
+        source.execute(
+            """
+            BEGIN; DELETE FROM holds WHERE k < 10; UPDATE holds SET note = 'half'; ALTER TABLE holds DROP note;
+            ALTER TYPE side RENAME VALUE 'debit' TO 'soll'; %s; COMMIT
+            """
+                .formatted(UNREADABLE),
+            "ALTER TABLE holds RENAME TO reservations",
+            "UPDATE postings SET v = 0");
+        finish(replication.cluster().command("resync", "public.postings", "--no-wait"), 0);
+        awaitSwept(replication, running.copies());
+        assertThat(refusal(replication.replica(), "TABLE reservations")).isEqualTo("40001");
+        server.halt();
+
+        PromotionReport report = promote(replication.cluster(), "--source-lost");
+
+        assertThat(exposed(report, "postings", running.copies(), whole, closed))
+            .containsExactlyInAnyOrderElementsOf(postings);
+        assertThat(exposed(report, "reservations", running.copies(), closed, Lsn.MAX))
+            .containsExactlyInAnyOrderElementsOf(holds);
+        assertThat(refusal(replication.replica(), "TABLE postings")).isEqualTo("42P01");
+        assertThat(replication.replica().rows("TABLE later")).hasSize(101);
+        assertThat(report.leftOut().toString()).doesNotContain("removing", "last whole rows");
+      }
+    }
+  }
+
+  /** The workers that have not failed go on writing to such a table. */
+  @SideBySide
+  @Test
+  void soItDoesForATableThatTheReplicaHasClosed() throws SQLException {
+    try (Postgres server = Servers.small(Postgres.Version.V18)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Database replica = Servers.newDatabase();
+      try (Replication replication =
+          Replication.between(
+              source, replica, cluster -> cluster.plan(Map.of("public.rates", "0-7")))) {
+        replication.catchUp();
+        List<String> rates = source.rows("TABLE rates");
+        Lsn whole = replication.sourceLsn();
+        replica.execute(
+            "ALTER TABLE %s ADD CHECK (k <> 50 OR v = 1)"
+                .formatted(currentTable(replica, "rates")));
+        source.execute("BEGIN; UPDATE rates SET v = 2; %s; COMMIT".formatted(UNREADABLE));
+        Lsn closed = replication.sourceLsn();
+        awaitSwept(replication, List.of(replica));
+        server.halt();
+
+        PromotionReport report = promote(replication.cluster(), "--source-lost");
+
+        assertThat(exposed(report, "rates", List.of(replica), whole, closed))
+            .containsExactlyInAnyOrderElementsOf(rates);
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theyAreRemovedOnceTheTableIsOpenOrDropped() throws SQLException {
+    try (Postgres server = Servers.small(Postgres.Version.V18)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Database replica = Servers.newDatabase();
+      try (Replication replication = Replication.between(source, replica);
+          Connection open = source.connect();
+          Statement writer = open.createStatement()) {
+        replication.catchUp();
+        writer.execute("BEGIN; DELETE FROM holds WHERE k = 1; DELETE FROM rates WHERE k = 1");
+        finish(replication.cluster().command("resync", "holds", "rates", "--no-wait"), 0);
+        awaitSwept(replication, List.of(replica));
+        assertThat(replica.rows(RETIRED)).hasSize(2);
+
+        writer.execute("DROP TABLE rates; COMMIT");
+
+        replication.awaitOpen();
+        eventually(() -> assertThat(replica.rows(RETIRED)).isEmpty());
+      }
+    }
+  }
+
+  /** Waits until the copies have removed all that they are going to, of what has been replaced. */
+  private static void awaitSwept(Replication replication, List<Database> copies) {
+    Lsn now = replication.sourceLsn();
+    String swept =
+        "SELECT collected >= %1$d AND NOT EXISTS (SELECT FROM tidemark_data.catalog WHERE revert <> '' AND lsn <= %1$d) FROM tidemark_data.shard"
+            .formatted(now.bits());
+    for (Database copy : copies) {
+      eventually(
+          () -> {
+            replication.source().execute("INSERT INTO ticks DEFAULT VALUES");
+            assertThat(copy.value(swept)).as(replication.cluster()::logTails).isEqualTo("t");
+          });
+    }
+  }
+
+  /**
+   * The rows that the report names for a table, from all shards. Their LSN must be in the range.
+   */
+  private static List<String> exposed(
+      PromotionReport report, String table, List<Database> copies, Lsn lowest, Lsn above) {
+    Matcher note =
+        Pattern.compile(
+                "The last whole rows of public\\.%s\\b[^,]*, as of LSN (\\S+), are in (\\w+\\.\\w+)"
+                    .formatted(table))
+            .matcher(report.text());
+    assertThat(note.find()).as(report::text).isTrue();
+    assertThat(Lsn.parse(note.group(1))).isGreaterThanOrEqualTo(lowest).isLessThan(above);
+    List<String> rows = new ArrayList<>();
+    for (Database copy : copies) {
+      if (!report.retired().toString().contains(copy.uri())) {
+        rows.addAll(copy.rows("TABLE " + note.group(2)));
+      }
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,117 @@
+package tidemark.node.command.promote.convert;
+
+import static tidemark.node.command.promote.convert.TableSteps.call;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.ddl.LastWholeRows;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/**
+ * The steps that expose what a copy has of the closed tables. None gets its own name: beside tables
+ * of the final LSN, older rows would show half of a transaction.
+ */
+final class ClosedTableSteps {
+  /** What is in this schema counts as the users' own: see {@code users_dependent()}. */
+  private static final String SCHEMA = "tidemark_retired_tables";
+
+  private final Session session;
+  private final ConversionSteps steps;
+  private final Lsn finalLsn;
+  private final String where;
+  private final Set<Integer> closedHere;
+  private final Map<Integer, LastWholeRows.Kept> kept;
+
+  /** For a copy that has been rewound to the final LSN. */
+  ClosedTableSteps(Session session, PromotedRole role, ConversionSteps steps) throws SQLException {
+    this.session = session;
+    this.steps = steps;
+    finalLsn = new Installation(session).consistent().orElseThrow();
+    where =
+        role == PromotedRole.SHARD
+            ? " on " + session.text("SELECT place FROM tidemark_data.setup")
+            : "";
+    closedHere = new LastWholeRows(session).closedAt(finalLsn);
+    kept = new LastWholeRows(session).all();
+  }
+
+  void add(List<Table> tables) throws SQLException {
+    for (Table table : tables) {
+      add(table);
+    }
+  }
+
+  private void add(Table table) throws SQLException {
+    TableLayout layout = new TableLayout(table);
+    long present =
+        session.number("SELECT coalesce(to_regclass(?)::oid::int8, 0)", layout.versions());
+    // It may be closed only on another shard, or for a child.
+    Optional<LastWholeRows.Kept> whole =
+        closedHere.contains(table.id())
+            ? Optional.ofNullable(kept.get(table.id()))
+            : Optional.of(new LastWholeRows.Kept(finalLsn, present));
+    if (whole.isPresent()) {
+      exposeWhole(layout, whole.get());
+    } else {
+      steps.note("There is no whole state of %s%s.".formatted(table.qualifiedName(), where));
+    }
+    if (present != 0 && whole.filter(rows -> rows.storage() == present).isEmpty()) {
+      exposeIncomplete(layout);
+    }
+  }
+
+  /** The rows are first put out of the way of tidying up, in case the second step fails. */
+  private void exposeWhole(TableLayout layout, LastWholeRows.Kept rows) {
+    String table = layout.table().qualifiedName();
+    String storage = Long.toString(rows.storage());
+    steps.require(
+        ConversionPhase.CONVERT,
+        "keeping the rows of " + table + where,
+        call("move_storage", storage, SCHEMA));
+    steps.add(
+        ConversionPhase.REFRESH,
+        "the last whole rows of %s%s, whose row versions stay in schema %s"
+            .formatted(table, where, SCHEMA),
+        call(
+            "expose_rows_at",
+            storage,
+            Long.toString(rows.lsn().bits()),
+            SCHEMA,
+            layout.name("whole")));
+    steps.note(
+        "The last whole rows of %s%s, as of LSN %s, are in %s.%s.%s"
+            .formatted(
+                table,
+                where,
+                rows.lsn(),
+                SCHEMA,
+                layout.name("whole"),
+                rows.lsn().equals(finalLsn)
+                    ? ""
+                    : " They lack the table's changes above that LSN, which the other tables have."));
+  }
+
+  /** Someone may have dropped or replaced the storage, which closes a table too. */
+  private void exposeIncomplete(TableLayout layout) {
+    String name = layout.name("incomplete");
+    steps.require(
+        ConversionPhase.CONVERT,
+        "setting aside " + layout.table().qualifiedName() + where,
+        "DO "
+            + Sql.literal(
+                "BEGIN EXECUTE %s; EXCEPTION WHEN undefined_table OR wrong_object_type THEN NULL; END"
+                    .formatted(
+                        Sql.literal(call("expose_storage", layout.current(), "tidemark", name)))));
+    steps.note(
+        "The part of %s that its resync had brought%s is in tidemark.%s."
+            .formatted(layout.table().qualifiedName(), where, name));
+  }
+}
