@@ -176,7 +176,7 @@ class LastWholeRowsTest {
   /**
    * The rows that the report names for a table, from all shards. Their LSN must be in the range.
    */
-  private static List<String> exposed(
+  static List<String> exposed(
       PromotionReport report, String table, List<Database> copies, Lsn lowest, Lsn above) {
     Matcher note =
         Pattern.compile(

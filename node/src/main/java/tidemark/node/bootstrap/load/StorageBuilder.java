@@ -17,7 +17,7 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.CatalogVersions;
-import tidemark.node.io.replica.ddl.LastWholeRows;
+import tidemark.node.io.replica.ddl.FormerState;
 import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.io.replica.layout.CatalogDiff;
@@ -84,7 +84,7 @@ final class StorageBuilder {
               Catalog.EMPTY,
               Lsn.MAX,
               Integer.MAX_VALUE,
-              new LastWholeRows(session).storage());
+              new FormerState(session).keptObjects());
         });
     loader.execute(TypeBuilder.FINISH + "; " + CatalogVersions.begin(catalog, since));
     String replicator = loader.texts("SELECT id FROM tidemark_data.setup").get(0);
@@ -97,12 +97,13 @@ final class StorageBuilder {
     kept.removeAll(catalog.reductions().keySet());
     loader.pieces().forgetAllBut(kept);
     loader.executeEach(loader.fenced(views()::clear));
-    loader.executeEach(
-        loader.texts(
-            Sql.template(
-                CopyLoader.class,
-                "leftovers.sql",
-                Map.of("kept", Arrays.toString(kept.toArray())))));
+    loader.executeEach(loader.texts(leftovers(kept)));
+  }
+
+  /** The query for the statements that remove all storage but that of these tables. */
+  static String leftovers(Set<Integer> kept) {
+    return Sql.template(
+        CopyLoader.class, "leftovers.sql", Map.of("kept", Arrays.toString(kept.toArray())));
   }
 
   /** A shard has no view under the table's name, since it would return only some of the rows. */

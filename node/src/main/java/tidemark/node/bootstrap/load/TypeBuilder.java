@@ -86,9 +86,11 @@ final class TypeBuilder {
       RetiredObjects.addLabels(kept.get(type.id()).labels(), type, steps);
       return steps.forward();
     }
-    String record =
-        "INSERT INTO tidemark_data.uncatalogued_type VALUES (" + Sql.literal(key(type)) + ");\n";
-    return (type.own() ? record : "") + type.statement();
+    return (type.own() ? noteUncatalogued(type) : "") + type.statement();
+  }
+
+  static String noteUncatalogued(UserType type) {
+    return "INSERT INTO tidemark_data.uncatalogued_type VALUES (" + Sql.literal(key(type)) + ");\n";
   }
 
   private static String key(UserType type) {

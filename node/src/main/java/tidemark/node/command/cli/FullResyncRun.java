@@ -61,7 +61,7 @@ final class FullResyncRun {
       }
       new FullResync(config).check(first);
       confirmation.ask(
-          "Replace all the replica's rows with the source's? Readers are refused until that is done.",
+          "Replace all the replica's rows with the source's? Readers are refused until that is done, and the replica needs room for both.",
           "nothing was changed");
       FullResyncRequest.make(first);
     } catch (SQLException e) {

@@ -120,6 +120,11 @@ final class PromoteCommand implements Callable<Integer> {
           "Give --data-dir or --config. If the source is gone, add --source-lost.");
     }
     boolean withQueues = !sourceLost || given.filter(LocalNodes::mayHaveQueues).isPresent();
+    Optional<PromotionInputs> former = promotion.ofFormerState(sourceLost, withQueues);
+    if (former.isPresent()) {
+      confirm(String.join("\n", former.get().notes()));
+      return former.get();
+    }
     promotion.previewWarnings(withQueues).forEach(System.err::println);
     if (!withQueues) {
       confirm("No queues are left: what has not reached the replica will be lost.");

@@ -57,6 +57,32 @@ public final class Promotion {
     return storedAnywhere("basis", PromotionInputs.class).stream().findFirst();
   }
 
+  /**
+   * For a site that has no state but the one from before it began to be filled anew: the inputs
+   * with which to promote that. Empty for any other site.
+   *
+   * @param withQueues whether the operator expects what the queues hold, which a rebuild may yet
+   *     bring
+   */
+  public Optional<PromotionInputs> ofFormerState(boolean sourceLost, boolean withQueues)
+      throws SQLException {
+    FormerStates former = new FormerStates(reachable);
+    if (!former.areNeeded()) {
+      return Optional.empty();
+    }
+    Lsn lsn = former.lsn();
+    if (!sourceLost || (withQueues && !former.isResyncOfAll())) {
+      throw new ProblemException(
+          "the replica is being filled anew",
+          "Until that is done, it has only its state from before, at %s.".formatted(lsn),
+          "Let the sync finish. If it cannot, promote that state: add --source-lost, and name the replica or its head with --replica.");
+    }
+    String note =
+        "The replica was being filled anew, so it goes back to its state from before that, at %s. What the unfinished sync had brought is discarded."
+            .formatted(lsn);
+    return Optional.of(PromotionInputs.ofLostSource(Lsn.ZERO, List.of(note), 0));
+  }
+
   /** What the operator should know before agreeing. Fails if the site cannot be promoted. */
   public List<String> previewWarnings(boolean withQueues) throws SQLException {
     ReachableServers.Best best = reachable.best();
@@ -176,7 +202,7 @@ public final class Promotion {
 
   public PromotionReport run(PromotionInputs inputs) throws Exception {
     long started = System.nanoTime();
-    if (begun().isEmpty()) {
+    if (begun().isEmpty() && !new FormerStates(reachable).areNeeded()) {
       ReachableServers.Best best = reachable.best(inputs.gate());
       reachable.check(best, inputs.gate());
       new PreFenceChecks(best).beforeFencing(inputs);
@@ -230,6 +256,12 @@ public final class Promotion {
           "parts of this site have been promoted apart from each other",
           "",
           "Name the one that you mean with --replica.");
+    }
+    if (earlier.isEmpty()) {
+      FormerStates former = new FormerStates(reachable);
+      if (former.areNeeded()) {
+        former.restore();
+      }
     }
     PromotionDecision decision = earlier.isEmpty() ? reachable.decide(inputs) : earlier.get(0);
     for (SiteServer server : reachable.servers()) {

@@ -15,6 +15,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.ddl.FormerState;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.layout.RowArray;
 import tidemark.node.io.replica.view.FreedNames;
@@ -95,7 +96,8 @@ public final class Installation {
 
   /**
    * Installs the schemas if necessary, and starts a new attempt, which fences all earlier ones.
-   * What the database held becomes invalid, for its readers too.
+   * What the database held becomes invalid, for its readers too, but is kept as its {@link
+   * FormerState}.
    *
    * @param found what {@link #stored} returned when it was decided to fill the database; it must
    *     not have changed
@@ -119,6 +121,7 @@ public final class Installation {
     int last = found.map(Stored::attempt).orElse(0);
     Stored begun = new Stored(id, Math.max(least, last + 1), Optional.empty());
     session.execute("BEGIN");
+    new FormerState(session).save();
     if (!session.queryBoolean(
         "UPDATE tidemark_data.setup SET attempt = ?, place = ?, queues = NULL, setup = NULL WHERE attempt = ? RETURNING true",
         begun.attempt(),

@@ -14,13 +14,25 @@ CREATE TABLE tidemark_data.full_resync AS
 CREATE TABLE tidemark_data.uncatalogued_type (name text NOT NULL);
 
 -- One row, for heads. "collected" is the LSN below which row versions may have been removed. "fence" is the epoch of
--- the one head that may read. "examined" is the LSN as of which "last_whole" is complete.
+-- the one head that may read. "examined" is the LSN as of which "last_whole" is complete. "sweep_is_due" is
+-- set while objects that were kept are yet to be dropped.
 CREATE TABLE tidemark_data.shard AS
   SELECT 0::int8 AS collected, 0::int8 AS fence, NULL::timestamptz AS fenced_at_start, NULL::oid[] AS fenced_in,
-    0::int8 AS examined;
+    0::int8 AS examined, false AS sweep_is_due;
 
 -- For each closed table, the storage that has all its rows as of an earlier LSN (see LastWholeRows).
 CREATE TABLE tidemark_data.last_whole (relation int4 PRIMARY KEY, lsn int8 NOT NULL, storage regclass NOT NULL);
+
+-- What the copy held before it was last emptied, until its new state is published (see FormerState). At most one row.
+-- It can give any LSN from "lowest" to "resolved".
+CREATE TABLE tidemark_data.former (setup text NOT NULL, lowest int8 NOT NULL, resolved int8 NOT NULL,
+  collected int8 NOT NULL, examined int8 NOT NULL);
+
+-- The rows that Tidemark's own tables had then, as text.
+CREATE TABLE tidemark_data.former_row (relation text NOT NULL, body text NOT NULL);
+
+-- Its tables of versions, types, collations and retired schemas, with the names that they had then.
+CREATE TABLE tidemark_data.former_object (kind text NOT NULL, object oid NOT NULL, name text NOT NULL);
 
 -- One row, once the initial sync is complete: the consistent LSN. Updating it makes whole transactions visible on all
 -- channels at once. If the site "waits" for closed tables, all channels may be durably applied beyond it, up to

@@ -295,12 +295,12 @@ public final class CatalogVersions {
         "lsn BETWEEN (SELECT examined FROM tidemark_data.shard) AND %d AND EXISTS (SELECT FROM tidemark_data.last_whole)"
             .formatted(retired.bits());
     if (!session.queryBoolean(
-        "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE %s OR %s OR %s)"
-            .formatted(due, replaced, mayHaveOpened))) {
+        "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE %s OR %s OR %s) OR %s OR EXISTS (SELECT FROM tidemark_data.shard WHERE sweep_is_due)"
+            .formatted(due, replaced, mayHaveOpened, FormerState.isReplacedAt(retired)))) {
       return;
     }
     String forget =
-        "UPDATE tidemark_data.catalog SET revert = '' WHERE %s; DELETE FROM tidemark_data.catalog WHERE %s"
+        "UPDATE tidemark_data.shard SET sweep_is_due = false WHERE sweep_is_due; UPDATE tidemark_data.catalog SET revert = '' WHERE %s; DELETE FROM tidemark_data.catalog WHERE %s"
             .formatted(due, replaced);
     while (sweepSome(retired, forget) == RetiredObjects.Remaining.MORE) {
       // Each transaction takes only as many locks as the server has room for.
@@ -312,14 +312,22 @@ public final class CatalogVersions {
     session.execute("BEGIN; SET LOCAL lock_timeout = '20ms'");
     try {
       session.execute(EXCLUSIVELY);
+      if (!session.queryBoolean("SELECT setup IS NOT NULL FROM tidemark_data.setup")) {
+        session.execute("ROLLBACK"); // The copy has been emptied since the bound was chosen.
+        return RetiredObjects.Remaining.NOTHING;
+      }
       new LastWholeRows(session).update(retired);
+      FormerState former = new FormerState(session);
+      if (session.queryBoolean("SELECT " + FormerState.isReplacedAt(retired))) {
+        former.forget();
+      }
       RetiredObjects.Remaining left =
           RetiredObjects.sweep(
               session,
               latest().catalog(),
               retired,
               LockBudget.tablesOnCopy(session),
-              new LastWholeRows(session).storage());
+              former.keptObjects());
       if (left == RetiredObjects.Remaining.NOTHING) {
         new QuarantineTable(session).forgetEnded(retired);
       }

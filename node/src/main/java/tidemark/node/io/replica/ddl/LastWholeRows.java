@@ -39,7 +39,7 @@ public record LastWholeRows(Session session) {
   }
 
   /** The OIDs of the tables that must not be swept. */
-  public List<Long> storage() throws SQLException {
+  List<Long> storage() throws SQLException {
     return all().values().stream().map(Kept::storage).toList();
   }
 
@@ -57,9 +57,17 @@ public record LastWholeRows(Session session) {
     Set<Integer> closed = history.closedAt(lsn);
     keep(history.lastWhole(closed, lsn));
     session.call(
-        "DELETE FROM tidemark_data.last_whole WHERE relation <> ALL (?); UPDATE tidemark_data.shard SET examined = ?",
+        "WITH gone AS (DELETE FROM tidemark_data.last_whole WHERE relation <> ALL (?) RETURNING 1)"
+            + " UPDATE tidemark_data.shard SET examined = ?, sweep_is_due = sweep_is_due OR EXISTS (TABLE gone)",
         closed.stream().mapToInt(Integer::intValue).toArray(),
         lsn.bits());
+  }
+
+  /** Keeps the last whole rows of every table, open or not, for a copy that is to be emptied. */
+  void keepAll(Lsn lsn) throws SQLException {
+    update(lsn);
+    Set<Integer> tables = new CatalogVersions(session).at(lsn).catalog().tablesById().keySet();
+    keep(history().lastWhole(tables, lsn));
   }
 
   private void keep(Map<Integer, Lsn> wholeAt) throws SQLException {

@@ -60,7 +60,8 @@ public record RetiredObjects(Lsn since, long number) {
     return PrivateObjects.createSchema(schema) + "; " + move(type.keyword(), type.name(), schema);
   }
 
-  private static String move(String kind, String name, String schema) {
+  /** The statement that moves a table, a type or a collation to another schema. */
+  public static String move(String kind, String name, String schema) {
     if (!kind.equals("TYPE")) {
       return "ALTER %s %s SET SCHEMA %s"
           .formatted(kind.equals("TABLE") ? "TABLE IF EXISTS" : kind, name, schema);

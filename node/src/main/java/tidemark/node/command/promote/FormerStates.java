@@ -1,0 +1,113 @@
+package tidemark.node.command.promote;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.routing.Shard;
+import tidemark.node.bootstrap.load.FormerStateRestorer;
+import tidemark.node.bootstrap.setup.FullResyncRequest;
+import tidemark.node.io.replica.ddl.FormerState;
+
+/**
+ * The way out for a site in which some shard has no state, because it is being filled anew: every
+ * copy that has a {@link FormerState} goes back to it.
+ */
+final class FormerStates {
+  private final ReachableServers reachable;
+  private final Map<SiteServer, FormerState.Range> former = new LinkedHashMap<>();
+  private final Map<SiteServer, FormerState.Range> present = new LinkedHashMap<>();
+
+  /** As the servers are now. No promotion may have been decided. */
+  FormerStates(ReachableServers reachable) throws SQLException {
+    this.reachable = reachable;
+    for (SiteServer server : reachable.servers()) {
+      if (!server.isHead()) {
+        new FormerState(server.session()).range().ifPresent(range -> former.put(server, range));
+        server
+            .contents()
+            .map(contents -> new FormerState.Range(contents.collected(), contents.resolved().lsn()))
+            .ifPresent(range -> present.put(server, range));
+      }
+    }
+  }
+
+  boolean areNeeded() {
+    return former.keySet().stream().anyMatch(copy -> !hasState(copy.shard()));
+  }
+
+  private boolean hasState(Shard shard) {
+    return present.keySet().stream().anyMatch(copy -> copy.shard().equals(shard));
+  }
+
+  /** If so, the queues that these states followed are gone. */
+  boolean isResyncOfAll() throws SQLException {
+    for (SiteServer copy : former.keySet()) {
+      if (FullResyncRequest.on(copy.session()).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The LSN that the site would go back to. Fails if it could not be promoted there. */
+  Lsn lsn() throws SQLException {
+    Map<SiteServer, FormerState.Range> states = new LinkedHashMap<>(present);
+    states.putAll(former);
+    Map<Shard, FormerState.Range> furthest = new LinkedHashMap<>();
+    states.forEach(
+        (copy, range) ->
+            furthest.merge(
+                copy.shard(), range, (a, b) -> a.resolved().covers(b.resolved()) ? a : b));
+    int shards = furthest.keySet().iterator().next().count();
+    List<SiteServer> heads = reachable.servers().stream().filter(SiteServer::isHead).toList();
+    if (furthest.size() < shards || (shards > 1 && heads.isEmpty())) {
+      throw refusal("A head, or every copy of some shard, has no state or does not answer.");
+    }
+    Lsn reached =
+        furthest.values().stream().map(FormerState.Range::resolved).reduce(Lsn.MAX, Lsn::min);
+    Lsn needed =
+        furthest.values().stream().map(FormerState.Range::lowest).reduce(Lsn.ZERO, Lsn::max);
+    for (SiteServer head : heads) {
+      needed = needed.max(head.published().lsn());
+    }
+    if (!reached.covers(needed)) {
+      throw refusal(
+          "That state reaches only %s, and the site has been at %s.".formatted(reached, needed));
+    }
+    return reached;
+  }
+
+  private ProblemException refusal(String detail) {
+    List<Problem> problems = new ArrayList<>(reachable.absent());
+    problems.add(
+        new Problem(
+            "the site is being filled anew, and cannot go back to its state from before",
+            detail,
+            "Bring back the servers that are missing, or let the sync finish."));
+    return new ProblemException(problems);
+  }
+
+  /**
+   * For servers that are fenced. The shards without a state come last, so that the rest is still
+   * {@linkplain #areNeeded needed} after an interruption. Among those, the furthest copy is first.
+   */
+  void restore() throws SQLException {
+    List<SiteServer> copies = new ArrayList<>(former.keySet());
+    copies.sort(
+        Comparator.comparing((SiteServer copy) -> !hasState(copy.shard()))
+            .thenComparing(copy -> former.get(copy).resolved(), Comparator.reverseOrder()));
+    for (SiteServer copy : copies) {
+      copy.session().withNetworkTimeout(Duration.ZERO);
+      copy.begin("going back to the state from before the sync", true);
+      new FormerStateRestorer(copy.session(), copy.isBehindHead()).run();
+      copy.endWatch();
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package tidemark.node.io.replica.ddl;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.UserType;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+
+/**
+ * The whole state that a copy held when it began to be filled anew, by {@code resync --all} or a
+ * rebuild. It is kept until the new state is published, so that a promotion has something to use if
+ * the source is lost meanwhile.
+ *
+ * <p>Tidemark's own tables are copied, as far as a promotion reads them. The storage and its types
+ * are recorded by OID: the sync moves them out of its way, and no sweep drops them. All methods run
+ * in the caller's transaction.
+ */
+public record FormerState(Session session) {
+  private static final List<String> BOOKKEEPING =
+      List.of(
+          "tidemark.consistent",
+          "tidemark.definitions",
+          "tidemark_data.catalog",
+          "tidemark_data.channel",
+          "tidemark_data.fragment",
+          "tidemark_data.inserted",
+          "tidemark_data.last_whole",
+          "tidemark_data.quarantine",
+          "tidemark_data.sequences");
+
+  /**
+   * Whether the copy holds a state that should take the place of any former one. Right after a sync
+   * it does not: the other shards may not have finished theirs.
+   */
+  private static final String HOLDS_A_STATE =
+      """
+      SELECT setup IS NOT NULL AND CASE WHEN EXISTS (SELECT FROM tidemark_data.former) THEN lsn > collected
+        ELSE greatest(lsn, durable_lsn, (SELECT min(resolved_lsn) FROM tidemark_data.channel)) >= collected END
+      FROM tidemark_data.setup, tidemark_data.shard, tidemark.consistent
+      """;
+
+  /** The state can give any LSN from {@code lowest} to {@code resolved}. */
+  public record Range(Lsn lowest, Lsn resolved) {}
+
+  /** Comes just before the copy is emptied. From here to the commit, nothing changes it. */
+  public void save() throws SQLException {
+    session.execute(CatalogVersions.EXCLUSIVELY);
+    session.execute("LOCK tidemark_data.channel, tidemark.consistent IN EXCLUSIVE MODE");
+    if (!session.queryBoolean(HOLDS_A_STATE)) {
+      return;
+    }
+    session.execute(Sql.load(FormerState.class, "save-former-state.sql"));
+    for (String table : BOOKKEEPING) {
+      session.call(
+          "INSERT INTO tidemark_data.former_row SELECT ?, t::text FROM " + table + " t", table);
+    }
+    for (UserType type : new CatalogVersions(session).latest().catalog().types()) {
+      if (type.own()) {
+        session.call(
+            "INSERT INTO tidemark_data.former_object SELECT ?, object, ? FROM CAST(%s(?) AS oid) object WHERE object IS NOT NULL"
+                .formatted(lookUp(type.keyword())),
+            type.keyword(),
+            type.name(),
+            type.name());
+      }
+    }
+    // For the tables that the sync will leave closed.
+    new LastWholeRows(session)
+        .keepAll(
+            new Lsn(
+                session.number(
+                    "SELECT greatest(lsn, collected) FROM tidemark.consistent, tidemark_data.shard")));
+  }
+
+  /** The function that finds a {@code TYPE} or a {@code COLLATION} by its name. */
+  public static String lookUp(String kind) {
+    return kind.equals("TYPE") ? "to_regtype" : "to_regcollation";
+  }
+
+  /** Empty if none is kept. */
+  public Optional<Range> range() throws SQLException {
+    return session.first(
+        "SELECT lowest, resolved FROM tidemark_data.former",
+        row -> new Range(new Lsn(row.getLong(1)), new Lsn(row.getLong(2))));
+  }
+
+  /** The OIDs of all that must not be swept: its objects, and the {@link LastWholeRows}. */
+  public List<Long> keptObjects() throws SQLException {
+    List<Long> kept = new ArrayList<>(new LastWholeRows(session).storage());
+    kept.addAll(
+        session.list(
+            "SELECT object::int8 FROM tidemark_data.former_object", row -> row.getLong(1)));
+    return kept;
+  }
+
+  /** An SQL condition: the copy keeps one, though its new state is published at this LSN. */
+  static String isReplacedAt(Lsn published) {
+    return "EXISTS (SELECT FROM tidemark_data.former, tidemark_data.shard s WHERE s.collected <= %d)"
+        .formatted(published.bits());
+  }
+
+  /** Leaves its objects to the sweep. */
+  public void forget() throws SQLException {
+    session.execute(
+        "DELETE FROM tidemark_data.former; DELETE FROM tidemark_data.former_row; DELETE FROM tidemark_data.former_object;"
+            + " UPDATE tidemark_data.shard SET sweep_is_due = true");
+  }
+
+  /**
+   * Puts its rows back into Tidemark's own tables. Not all of them are kept, so a copy that has got
+   * them can be promoted, but not fed.
+   */
+  public void restoreBookkeeping() throws SQLException {
+    for (String table : BOOKKEEPING) {
+      session.call(
+          """
+          DELETE FROM %1$s;
+          WITH saved AS MATERIALIZED (SELECT body::%1$s AS t FROM tidemark_data.former_row WHERE relation = ?)
+          INSERT INTO %1$s SELECT (t).* FROM saved
+          """
+              .formatted(table),
+          table);
+    }
+    session.execute(
+        "UPDATE tidemark_data.shard SET (collected, examined) = (SELECT collected, examined FROM tidemark_data.former);"
+            + " UPDATE tidemark_data.catalog SET shown = true");
+  }
+}
