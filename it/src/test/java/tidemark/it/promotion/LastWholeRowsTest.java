@@ -13,12 +13,14 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -62,11 +64,12 @@ class LastWholeRowsTest {
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
-      try (Pairing.Running running = pairing.start(source);
+      try (Pairing.Running running = pairing.start(source, 2, UnaryOperator.identity());
           Connection open = source.connect();
           Statement writer = open.createStatement()) {
         Replication replication = running.replication();
         replication.catchUp();
+        Copies.awaitFollowing(replication.cluster());
         // What an earlier resync kept gives way to what came after it.
         finish(replication.cluster().command("resync", "public.postings"), 0);
         replication.assertSameAfter("UPDATE ledger SET v = v + 1");
@@ -89,6 +92,10 @@ class LastWholeRowsTest {
         finish(replication.cluster().command("resync", "public.postings", "--no-wait"), 0);
         awaitSwept(replication, running.copies());
         assertThat(refusal(replication.replica(), "TABLE reservations")).isEqualTo("40001");
+        if (running.site().isPresent()) {
+          // As on a copy that has been built since. Its peer has to be chosen.
+          running.copies().get(0).execute("DELETE FROM tidemark_data.last_whole");
+        }
         server.halt();
 
         PromotionReport report = promote(replication.cluster(), "--source-lost");

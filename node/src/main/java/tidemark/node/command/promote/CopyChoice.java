@@ -3,6 +3,7 @@ package tidemark.node.command.promote;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.command.promote.SiteServer.CopyContents;
+import tidemark.node.io.replica.ddl.LastWholeRows;
 
 /**
  * One copy of each shard, and the LSN at which they would be promoted. A table that is closed on a
@@ -65,16 +67,20 @@ record CopyChoice(TimedLsn resolved, List<SiteServer> shards) {
     Set<String> closed = new HashSet<>();
     for (SiteServer ahead : furthest) {
       Map<SiteServer, Set<String>> able = new LinkedHashMap<>();
+      Map<SiteServer, Long> withoutRows = new HashMap<>();
       for (Map.Entry<SiteServer, CopyContents> copy : copies.entrySet()) {
         if (copy.getKey().shard().equals(ahead.shard())
             && canGive(end.lsn(), copy.getValue(), ahead)) {
           able.put(copy.getKey(), copy.getKey().closed(end.lsn()).keySet());
+          withoutRows.put(
+              copy.getKey(), new LastWholeRows(copy.getKey().session()).countLackingAt(end.lsn()));
         }
       }
       Optional<SiteServer> chosen =
           able.keySet().stream()
               .min(
                   Comparator.comparing((SiteServer copy) -> able.get(copy).size())
+                      .thenComparing(withoutRows::get)
                       .thenComparing(copy -> !copy.equals(ahead)));
       if (chosen.isEmpty()) {
         return Optional.empty();

@@ -1,6 +1,7 @@
 package tidemark.node.io.replica.ddl;
 
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +42,20 @@ public record LastWholeRows(Session session) {
   /** The OIDs of the tables that must not be swept. */
   List<Long> storage() throws SQLException {
     return all().values().stream().map(Kept::storage).toList();
+  }
+
+  /**
+   * How many of the relations that are closed at the LSN have no earlier storage here. A copy that
+   * was built while they were closed has none, though its peer may.
+   */
+  public long countLackingAt(Lsn lsn) throws SQLException {
+    Set<Integer> stored = new HashSet<>(all().keySet());
+    ClosureHistory<SQLException> history = history();
+    Set<Integer> closed = history.closedAt(lsn);
+    if (lsn.covers(history.start())) {
+      stored.addAll(history.lastWhole(closed, lsn).keySet());
+    }
+    return closed.stream().filter(table -> !stored.contains(table)).count();
   }
 
   /** The relations whose storage on this copy lacks rows at the LSN. */
