@@ -1,15 +1,15 @@
 # With a plain role, a rebuild from the source failed for good on a newer table
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** In the timetable `given-up` of `it/promise-check`, with `--roles plain`, the second site was to be rebuilt from the source. Every
-attempt ended with "permission denied for table", so the site refused readers from then on. A single replica that returns empty fares the same.
+**How it showed.** A site was to be rebuilt from the source, with the role of `tidemark grants`. Every attempt ended with "permission denied for table", so the
+site refused readers from then on.
 
-**Cause.** `tidemark grants` gives the source's role `SELECT` on the tables that exist then. A resync of a later table first calls `grant_reading`
-(`TableResyncSource`), but `CopyRebuild.fromSource` does not, and one table's refusal fails the whole rebuild.
+**Cause.** `tidemark grants` gives the role `SELECT` on the tables that exist then. The resync of a later table first calls `grant_reading`, but a sync of all
+tables did not.
 
-**What was tried.** Nothing yet.
+**Fix.** `PostgresSnapshot` calls it for each table of the snapshot that the role may not read.
 
-**How to avoid it.** Run `tidemark grants` again after tables were created, or when a rebuild fails in this way.
+**Cost.** None.
 
-**Test.** `rebuild_with_a_plain_role_fails_on_a_newer_table` in `it/known-issues`.
+**Test.** `DatabaseAccessTest.theDocumentedRolesAreEnoughAndNoPasswordShows`

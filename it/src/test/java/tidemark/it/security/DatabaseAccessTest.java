@@ -123,6 +123,7 @@ class DatabaseAccessTest {
 
       checkSchemaChanges(tidemark, ledger);
       checkThatResyncSaysWhyTheRoleMayNotRead(tidemark, ledger);
+      checkThatARebuildReadsANewerTable(tidemark, ledger, run);
       run.stop();
       checkDestroy(tidemark, ledger);
       assertThat(tidemark.output()).doesNotContain(SECRET, "command line");
@@ -165,6 +166,22 @@ class DatabaseAccessTest {
     ledger.execute("GRANT tidemark_source_sandbox TO tidemark_source");
     finish(tidemark.start("resync", "later"), 0);
     assertThat(server.database("replica").rows("TABLE later")).containsExactly("1");
+  }
+
+  private static void checkThatARebuildReadsANewerTable(
+      Launcher tidemark, Database ledger, ChildProcess run) {
+    ledger.execute("CREATE TABLE newer (k int PRIMARY KEY)", "INSERT INTO newer VALUES (1)");
+    finish(tidemark.start("wait"), 0);
+    // As if its build had been interrupted.
+    server
+        .database("replica")
+        .execute(
+            "UPDATE tidemark_data.setup SET setup = NULL, queues = NULL",
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'tidemark_replica'");
+    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(run.log()).contains("is built, as of"));
+    assertThat(run.log()).doesNotContain("public.newer");
+    awaitReadable(run);
+    assertThat(server.database("replica").rows("TABLE newer")).containsExactly("1");
   }
 
   private static void checkSchemaChanges(Launcher tidemark, Database ledger) {

@@ -40,6 +40,10 @@ final class PostgresSnapshot implements Source.Snapshot {
 
   private static final String WAITERS = Sql.load(PostgresSnapshot.class, "snapshot-waiters.sql");
 
+  private static final String UNREADABLE =
+      "SELECT oid FROM pg_class WHERE oid = ANY (?::int4[]::oid[])"
+          + " AND NOT (has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))";
+
   private record Storage(PageRanges pages, String stamp) {}
 
   /** Its sessions end with this, and so does the snapshot. */
@@ -84,6 +88,26 @@ final class PostgresSnapshot implements Source.Snapshot {
       storage.put(table.id(), storage(session, table));
     }
     end(session);
+    synchronized (present) {
+      grantReading();
+    }
+  }
+
+  /**
+   * A plain role may not yet read the tables that are newer than its grants. One that is locked now
+   * is left to its resync, which asks again.
+   */
+  private void grantReading() throws SQLException {
+    int[] tables = catalog.tables().stream().mapToInt(Table::id).toArray();
+    for (String table : present.texts(UNREADABLE, (Object) tables)) {
+      try {
+        present.call("SELECT " + slot.name() + ".grant_reading(?::oid)", table);
+      } catch (SQLException e) {
+        if (Database.isUnavailable(e) && !Database.isLockWait(e)) {
+          throw e;
+        }
+      }
+    }
   }
 
   /**
