@@ -48,6 +48,18 @@ class FormerStateTest {
       ALTER EVENT TRIGGER hold_up ENABLE ALWAYS
       """;
 
+  private static final String FAIL_RESTORING =
+      """
+      CREATE FUNCTION public.fail() RETURNS event_trigger LANGUAGE plpgsql AS $$
+      BEGIN
+        IF current_query() ~ 'CREATE TYPE tidemark_data.write_holds' THEN
+          RAISE 'half way';
+        END IF;
+      END $$;
+      CREATE EVENT TRIGGER fail ON ddl_command_start EXECUTE FUNCTION public.fail();
+      ALTER EVENT TRIGGER fail ENABLE ALWAYS
+      """;
+
   private static final String HELD_UP =
       "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep' AND application_name = 'tidemark load'";
 
@@ -79,14 +91,21 @@ class FormerStateTest {
           source.execute(
               "UPDATE counter SET v = 1; UPDATE holds SET v = 2; INSERT INTO holds SELECT k, 2 FROM generate_series(201, 300) k");
           awaitStored(first, "holds", "k > 200");
+          source.execute(
+              "ALTER TYPE side RENAME VALUE 'debit' TO 'soll'; ALTER TABLE postings DROP note; DROP TABLE holds",
+              "CREATE TYPE fresh AS ENUM ('new'); CREATE TABLE added (k fresh PRIMARY KEY)");
+          // The shard that is not held up has even made these changes.
+          for (Database ahead : running.copies().subList(1, running.copies().size())) {
+            eventually(
+                () ->
+                    assertThat(ahead.rows("SELECT FROM pg_class WHERE relname ~ '^current_added'"))
+                        .isNotEmpty());
+          }
           replication.run().kill();
           first.execute(
               "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = current_database() AND application_name ~ '^tidemark '");
           assertThat(blocker.isValid(0)).isTrue();
         }
-        source.execute(
-            "ALTER TYPE side RENAME VALUE 'debit' TO 'soll'; ALTER TABLE postings DROP note; DROP TABLE holds",
-            "CREATE TYPE fresh AS ENUM ('new'); CREATE TABLE added (k fresh PRIMARY KEY)");
         running.copies().forEach(copy -> copy.execute(HOLD_UP_SYNC));
         first.execute("UPDATE tidemark_data.full_resync SET requested = true");
         for (int attempt = 0; attempt < 2; attempt++) {
@@ -99,6 +118,10 @@ class FormerStateTest {
         }
         finish(replication.cluster().command("promote", "--yes"), 1);
         server.halt();
+        first.execute(FAIL_RESTORING);
+        assertThat(finish(replication.cluster().command("promote", "--yes", "--source-lost"), 1))
+            .contains("half way");
+        first.execute("DROP FUNCTION fail CASCADE");
 
         PromotionReport report = promote(replication.cluster(), "--source-lost");
 

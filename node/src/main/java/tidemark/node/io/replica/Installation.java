@@ -121,7 +121,7 @@ public final class Installation {
     int last = found.map(Stored::attempt).orElse(0);
     Stored begun = new Stored(id, Math.max(least, last + 1), Optional.empty());
     session.execute("BEGIN");
-    new FormerState(session).save();
+    new FormerState(session).save(copy.place());
     if (!session.queryBoolean(
         "UPDATE tidemark_data.setup SET attempt = ?, place = ?, queues = NULL, setup = NULL WHERE attempt = ? RETURNING true",
         begun.attempt(),

@@ -55,7 +55,7 @@ final class ClosedTableSteps {
         session.number("SELECT coalesce(to_regclass(?)::oid::int8, 0)", layout.versions());
     // It may be closed only on another shard, or for a child.
     Optional<LastWholeRows.Kept> whole =
-        closedHere.contains(table.id())
+        closedHere.contains(table.id()) || present == 0
             ? Optional.ofNullable(kept.get(table.id()))
             : Optional.of(new LastWholeRows.Kept(finalLsn, present));
     if (whole.isPresent()) {

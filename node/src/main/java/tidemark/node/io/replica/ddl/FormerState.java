@@ -33,11 +33,12 @@ public record FormerState(Session session) {
 
   /**
    * Whether the copy holds a state that should take the place of any former one. Right after a sync
-   * it does not: the other shards may not have finished theirs.
+   * a shard does not: the other shards may not have finished theirs.
    */
   private static final String HOLDS_A_STATE =
       """
-      SELECT setup IS NOT NULL AND CASE WHEN EXISTS (SELECT FROM tidemark_data.former) THEN lsn > collected
+      SELECT setup IS NOT NULL AND CASE
+        WHEN place ~ '^shard ' AND EXISTS (SELECT FROM tidemark_data.former) THEN lsn > collected
         ELSE greatest(lsn, durable_lsn, (SELECT min(resolved_lsn) FROM tidemark_data.channel)) >= collected END
       FROM tidemark_data.setup, tidemark_data.shard, tidemark.consistent
       """;
@@ -45,11 +46,19 @@ public record FormerState(Session session) {
   /** The state can give any LSN from {@code lowest} to {@code resolved}. */
   public record Range(Lsn lowest, Lsn resolved) {}
 
-  /** Comes just before the copy is emptied. From here to the commit, nothing changes it. */
-  public void save() throws SQLException {
+  /**
+   * Comes just before the copy is emptied. From here to the commit, nothing changes it.
+   *
+   * @param place what it is to become. The rows of another shard would be no state of this one.
+   */
+  public void save(String place) throws SQLException {
     session.execute(CatalogVersions.EXCLUSIVELY);
     session.execute("LOCK tidemark_data.channel, tidemark.consistent IN EXCLUSIVE MODE");
-    if (!session.queryBoolean(HOLDS_A_STATE)) {
+    if (session.queryBoolean("SELECT place <> ? FROM tidemark_data.setup", place)) {
+      forget();
+      session.execute("DELETE FROM tidemark_data.last_whole");
+      return;
+    } else if (!session.queryBoolean(HOLDS_A_STATE)) {
       return;
     }
     session.execute(Sql.load(FormerState.class, "save-former-state.sql"));
