@@ -130,8 +130,18 @@ public final class Batch {
     }
   }
 
+  /** The source reports a rollback once for each savepoint in it. The lowest stands for all. */
   void add(StagedChanges.Step step) {
-    steps.add(step);
+    int last = steps.size() - 1;
+    if (step instanceof StagedChanges.RollBack back
+        && last >= 0
+        && steps.get(last) instanceof StagedChanges.RollBack before
+        && before.channel() == back.channel()
+        && before.stream() == back.stream()) {
+      steps.set(last, back.savepoint() < before.savepoint() ? back : before);
+    } else {
+      steps.add(step);
+    }
   }
 
   public List<EarlyFragment> fragments() {

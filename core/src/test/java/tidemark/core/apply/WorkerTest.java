@@ -181,6 +181,25 @@ class WorkerTest {
     assertThat(batch.steps()).contains(new StagedChanges.Arrive(0, 1, 2));
   }
 
+  @Test
+  void theRollbacksOfAllSavepointsOfAStreamAreOneStep() {
+    ByteWriter body = new ByteWriter(0);
+    for (int savepoint = 2; savepoint < 5000; savepoint++) {
+      new FrameItem.Rollback(1, savepoint).writeTo(body);
+    }
+    new FrameItem.Rollback(2, 9).writeTo(body);
+    new FrameItem.Rollback(2, 8).writeTo(body);
+    worker.receive(new Frame(0, 1, worker.received(), at(10), false, body.toArray()));
+
+    fill(10);
+
+    assertThat(batch.steps())
+        .containsExactly(
+            new StagedChanges.Clear(0),
+            new StagedChanges.RollBack(0, 1, 2),
+            new StagedChanges.RollBack(0, 2, 8));
+  }
+
   private static Change barrier(long name) {
     return new Change(Change.Kind.BARRIER, 0, 0, name, row());
   }

@@ -38,6 +38,9 @@ final class BatchScript {
       "INSERT INTO tidemark_data.stage SELECT ?, ?, coalesce(max(number), 0) + 1, 0, 2147483647, ?"
           + " FROM tidemark_data.stage WHERE channel = ? AND stream = ?";
 
+  /** The protocol allows 65,535 in one round trip. */
+  private static final int MANY_PARAMETERS = 30_000;
+
   private final SchemaChangeBarriers barriers;
   private final StringBuilder sql = new StringBuilder("BEGIN; ");
   private final List<Object> parameters = new ArrayList<>();
@@ -111,6 +114,9 @@ final class BatchScript {
         arrivals.add(arrive);
       } else {
         addStep(step);
+        if (parameters.size() > MANY_PARAMETERS) {
+          flush();
+        }
       }
     }
     if (!arrivals.isEmpty()) {
