@@ -159,6 +159,10 @@ final class ChangeSplitter {
       }
       return;
     }
+    if (!hasKey(table, before) || !hasKey(table, after)) {
+      dropMisfit(table.id(), update, into); // A channel would wait for the other half for ever.
+      return;
+    }
     Tuple oldKey = table.keyOf(before);
     long handover = after.hasUnchangedToast() ? update.at().bits() : 0;
     if (after.hasUnchangedToast()) {

@@ -7,10 +7,15 @@ import static tidemark.core.Fixtures.row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
+import tidemark.core.log.ByteReader;
+import tidemark.core.log.Change;
+import tidemark.core.log.Frame;
+import tidemark.core.log.FrameItem;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.routing.CapturePartition;
@@ -22,6 +27,8 @@ class CaptureTest {
   private static final int CAP_BYTES = 1000;
   private static final QueueOffset EMPTY = QueueOffset.start(at(100));
   private static final WalEvent.Context TRANSACTION = new WalEvent.Context(700, 0);
+
+  private final List<Frame> sent = new ArrayList<>();
 
   @Test
   void readsOnWhileTheCapIsFilledByPartsAboveTheGate() {
@@ -122,11 +129,42 @@ class CaptureTest {
     assertThat(barriers).isEmpty();
   }
 
-  private static Capture recover(QueueOffset first, QueueOffset second) {
+  @Test
+  void aMoveOfARowWhoseOldKeyDoesNotFitIsDroppedWhole() {
+    Capture capture = recover(EMPTY, EMPTY);
+
+    capture.accept(
+        new WalEvent.Update(
+            TRANSACTION,
+            7,
+            new Lsn(150),
+            Optional.of(row(Fixtures.NULL, "a", Fixtures.NULL)),
+            row("1", "b", Fixtures.KEPT)));
+    capture.accept(new WalEvent.Commit(TRANSACTION.xid(), at(200)));
+    capture.flush(true);
+
+    assertThat(capture.catalog().isClosed(7)).isTrue();
+    assertThat(sent)
+        .flatMap(CaptureTest::itemsOf)
+        .filteredOn(FrameItem.Part.class::isInstance)
+        .flatMap(part -> ((FrameItem.Part) part).changes())
+        .map(Change::kind)
+        .containsOnly(Change.Kind.BARRIER);
+  }
+
+  private static List<FrameItem> itemsOf(Frame frame) {
+    List<FrameItem> items = new ArrayList<>();
+    for (ByteReader in = new ByteReader("a frame", frame.body()); in.remaining() > 0; ) {
+      items.add(FrameItem.read(in));
+    }
+    return items;
+  }
+
+  private Capture recover(QueueOffset first, QueueOffset second) {
     return recover(first, second, Fixtures.subject(2, Map.of(7, List.of(0, 1))));
   }
 
-  private static Capture recover(QueueOffset first, QueueOffset second, Capture.Input subject) {
+  private Capture recover(QueueOffset first, QueueOffset second, Capture.Input subject) {
     ChannelWatermarks watermarks =
         new ChannelWatermarks(
             CapturePartition.whole(2),
@@ -136,6 +174,6 @@ class CaptureTest {
         new Capture.Settings(1 << 20, 1 << 20, 1 << 20, CAP_BYTES, false),
         subject,
         new Capture.Recovered(2, List.of(first, second, EMPTY), watermarks),
-        frame -> {});
+        sent::add);
   }
 }
