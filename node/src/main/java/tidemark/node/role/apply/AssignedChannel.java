@@ -130,6 +130,11 @@ final class AssignedChannel {
     }
   }
 
+  /** Whether its last turn ended in {@link #awaitOthers}. */
+  boolean isAwaitingOthers() {
+    return backoffs > 0;
+  }
+
   void setProblem(ChannelProblem.Kind kind, String reason) {
     problem = Optional.of(new ChannelProblem(id, kind, reason));
   }

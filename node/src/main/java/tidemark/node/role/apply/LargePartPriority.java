@@ -35,8 +35,9 @@ final class LargePartPriority {
     this.channels = channels;
   }
 
+  /** A channel that waits for a moved row has no priority, or its sender might never get a turn. */
   void finished(AssignedChannel channel) {
-    if (channel.consecutiveFailures == 0 && channel.isAmidPart()) {
+    if (channel.consecutiveFailures == 0 && !channel.isAwaitingOthers() && channel.isAmidPart()) {
       midPart.put(channel, channel.position().progress().ordinal());
     } else if (!midPart.isEmpty()) {
       midPart.remove(channel);
