@@ -1,7 +1,15 @@
 package tidemark.node.base.postgres;
 
+import static jdk.net.ExtendedSocketOptions.TCP_KEEPCOUNT;
+import static jdk.net.ExtendedSocketOptions.TCP_KEEPIDLE;
+import static jdk.net.ExtendedSocketOptions.TCP_KEEPINTERVAL;
+
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketAddress;
+import java.net.SocketOption;
+import java.util.List;
 import javax.net.SocketFactory;
 
 /**
@@ -10,6 +18,9 @@ import javax.net.SocketFactory;
  * instantiates it by name.
  */
 public class AbortableSockets extends SocketFactory {
+  /** The seconds before and between keepalives, and their number: a silent peer is lost in 30 s. */
+  private static final int KEEPALIVE = 5;
+
   /**
    * Reports a linger time of zero to TLS without setting it, which would reset every connection.
    */
@@ -17,6 +28,20 @@ public class AbortableSockets extends SocketFactory {
     @Override
     public int getSoLinger() {
       return 0;
+    }
+
+    /**
+     * A machine that lost power says nothing until it is asked, which the kernel does after two
+     * hours.
+     */
+    @Override
+    public void connect(SocketAddress address, int timeout) throws IOException {
+      for (SocketOption<Integer> option : List.of(TCP_KEEPIDLE, TCP_KEEPINTERVAL, TCP_KEEPCOUNT)) {
+        if (supportedOptions().contains(option)) {
+          setOption(option, KEEPALIVE);
+        }
+      }
+      super.connect(address, timeout);
     }
   }
 

@@ -30,11 +30,14 @@ public final class Database {
   /** The same, as the clauses of a {@code CREATE FUNCTION}. */
   public static final String TEXT_FORMAT_CLAUSES = String.join(" ", TEXT_FORMAT_SETTINGS);
 
-  /** Nothing that the server's or the role's defaults say may change what our statements do. */
+  /**
+   * Nothing that the server's or the role's defaults say may change what our statements do. Nobody
+   * reads notices during a {@code COPY}, so they would block it.
+   */
   private static final String SESSION =
       """
       SET search_path = pg_catalog, pg_temp; %s;
-      SET xmloption = content; SET array_nulls = on; SET standard_conforming_strings = on;
+      SET client_min_messages = error; SET xmloption = content; SET array_nulls = on; SET standard_conforming_strings = on;
       SET quote_all_identifiers = off; SET row_security = off; SET jit = off; SET constraint_exclusion = partition;
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0;
       SET idle_in_transaction_session_timeout = 0; SET default_transaction_read_only = off;
@@ -79,6 +82,7 @@ public final class Database {
     return open(scope, purpose, Map.of());
   }
 
+  /** The session has no timeout, unless the settings have a {@code socketTimeout}. */
   public Session open(Scope scope, String purpose, Map<String, String> driverSettings)
       throws SQLException {
     DriverSettings settings = DriverSettings.of(uri, "tidemark " + purpose, driverSettings);
@@ -93,7 +97,9 @@ public final class Database {
     boolean roleInUri =
         settings.properties().getProperty("options", "").matches("(.*[ -]c?)?role=.*");
     session.execute(roleInUri ? SESSION : SESSION + ";" + OWN_ROLE);
-    return session.withNetworkTimeout(Duration.ZERO);
+    return driverSettings.containsKey("socketTimeout")
+        ? session
+        : session.withNetworkTimeout(Duration.ZERO);
   }
 
   /** Whether the failure suggests a server that is temporarily down, rather than wrong settings. */

@@ -127,6 +127,7 @@ public record Session(Connection connection) {
     CopyIn copy = copy().copyIn(statement);
     copy.writeToCopy(rows, 0, length);
     copy.endCopy();
+    connection.clearWarnings(); // The driver would keep those of RAISE INFO for ever.
   }
 
   /** Runs a {@code COPY ... TO STDOUT}. A row that is too large for the heap ends the session. */

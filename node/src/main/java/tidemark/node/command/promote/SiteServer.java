@@ -89,7 +89,7 @@ final class SiteServer {
             .withNetworkTimeout(NETWORK_TIMEOUT);
     // So that a long statement does not outlive us, and keep the next promotion waiting.
     session.execute(
-        "SET client_min_messages = error; DO $$ BEGIN SET client_connection_check_interval = '1s';"
+        "DO $$ BEGIN SET client_connection_check_interval = '1s';"
             + " EXCEPTION WHEN invalid_parameter_value THEN NULL; END $$");
     Optional<String> place = place(session);
     if (place.isEmpty()) {

@@ -74,7 +74,7 @@ public final class OldVersionCollector {
     session = replica.open(scope, "collect");
     session.execute(
         SET_LOCK_TIMEOUT
-            + "; SET synchronous_commit = off; SET client_min_messages = error;"
+            + "; SET synchronous_commit = off;"
             + " SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0");
     catalogVersions = new CatalogVersions(session);
     compaction = new Compaction(session, compactWithin);

@@ -84,9 +84,7 @@ public final class CopyMigrator {
    */
   public static Set<Integer> restorable(Session session, boolean behindHead, Set<Integer> relations)
       throws SQLException {
-    session.execute(
-        "BEGIN; SET LOCAL lock_timeout = '100ms'; SET LOCAL client_min_messages = error; "
-            + CatalogVersions.EXCLUSIVELY);
+    session.execute("BEGIN; SET LOCAL lock_timeout = '100ms'; " + CatalogVersions.EXCLUSIVELY);
     CopyMigrator migrator = new CopyMigrator(session, behindHead);
     Set<Integer> restorable = new HashSet<>();
     if (migrator.catalogVersions.unshown().isEmpty()) {
@@ -115,8 +113,7 @@ public final class CopyMigrator {
     while (new ViewDeferral(session, behindHead).isPending()) {
       Scope evicting = eviction.clearWayFor(session);
       try (evicting) {
-        session.execute(
-            "BEGIN; SET LOCAL client_min_messages = error; " + CatalogVersions.EXCLUSIVELY);
+        session.execute("BEGIN; " + CatalogVersions.EXCLUSIVELY);
         session.execute(
             "UPDATE tidemark.consistent SET waits = false; " + ReaderEviction.SHORT_LOCK_TIMEOUT);
         CopyMigrator migrator = new CopyMigrator(session, behindHead);

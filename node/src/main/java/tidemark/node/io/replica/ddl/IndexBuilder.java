@@ -31,7 +31,7 @@ public final class IndexBuilder {
 
   public IndexBuilder(Session session) throws SQLException {
     this.session = session;
-    session.execute("SET maintenance_work_mem = '256MB'; SET client_min_messages = error");
+    session.execute("SET maintenance_work_mem = '256MB'");
     catalogVersions = new CatalogVersions(session);
   }
 

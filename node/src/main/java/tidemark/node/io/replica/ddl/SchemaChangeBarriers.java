@@ -198,10 +198,7 @@ public final class SchemaChangeBarriers {
   /** Runs in the transaction of a worker that has proved that it has not been replaced. */
   public void applySchemaChange(Session session, StagedChanges.MakeSchemaChange step)
       throws SQLException {
-    session.execute(
-        ReaderEviction.SHORT_LOCK_TIMEOUT
-            + "; SET LOCAL client_min_messages = error; "
-            + CatalogVersions.EXCLUSIVELY);
+    session.execute(ReaderEviction.SHORT_LOCK_TIMEOUT + "; " + CatalogVersions.EXCLUSIVELY);
     StagedChanges.Barrier first = step.run().get(0);
     BarrierArrivals arrivals = lookUp(session, first.name());
     if (!arrivals.over().isEmpty() || arrivals.commonRunLength() == 0) {

@@ -38,6 +38,7 @@ public record ForeignServer(Session session, String name) {
   private static final String SERVER_OPTIONS =
       "use_remote_estimate 'true', async_capable 'true', fetch_size '5000', updatable 'false',"
           + " parallel_commit 'true', connect_timeout '2',"
+          + " keepalives_idle '5', keepalives_interval '5', keepalives_count '5',"
           + " application_name 'tidemark reader'";
 
   /** The first names an object without which the copy refuses the connection. */

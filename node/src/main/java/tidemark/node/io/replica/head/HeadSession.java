@@ -74,7 +74,8 @@ public final class HeadSession {
         Map.of(
             "socketTimeout", Long.toString(networkTimeout.plusMillis(999).toSeconds()),
             "loginTimeout", Double.toString(networkTimeout.toMillis() / 1e3));
-    session = new Database("head", uri).open(scope, "head", timeouts);
+    session =
+        new Database("head", uri).open(scope, "head", timeouts).withNetworkTimeout(Duration.ZERO);
     beginByInstalling(session, uri, layout);
     session.withNetworkTimeout(networkTimeout).execute("COMMIT");
     PromotedCheck.refuse(session, uri, false);
@@ -101,7 +102,7 @@ public final class HeadSession {
   private static void beginByInstalling(Session session, DatabaseUri uri, HeadLayout layout)
       throws SQLException {
     session.execute(
-        "SET client_min_messages = error; BEGIN;"
+        "BEGIN;"
             // Any reader can hold this lock, so a head that has readers does without.
             + " SELECT pg_advisory_xact_lock(hashtext('tidemark head')) WHERE to_regclass('tidemark_data.head') IS NULL");
     if (!session.hasRelation("tidemark_data.head")

@@ -24,7 +24,7 @@ public final class ProbeSession {
         SchemaMarker.ready(session.text("SELECT replicator FROM tidemark_data.head"), copy.place());
     // A query that hangs would hold a snapshot, and the head's one busy row would bloat.
     session.execute(
-        "SET client_min_messages = error; SET statement_timeout = '5s'; BEGIN; "
+        "SET statement_timeout = '5s'; BEGIN; "
             + ForeignServer.create(name, marker, false)
             + (" CREATE FOREIGN TABLE IF NOT EXISTS tidemark_data.%1$s (fence int8) SERVER %1$s"
                     + " OPTIONS (schema_name 'tidemark_data', table_name 'shard'); SELECT tidemark.make_private('tidemark_data.%1$s')")

@@ -189,6 +189,7 @@ public final class SourceObjects {
    * Runs a function that gives up on a table's lock rather than hold up the source, until it can.
    */
   private static boolean retryUntilLocked(Session session, String query) throws SQLException {
+    session.execute("SET client_min_messages = warning");
     while (true) {
       try (Statement statement = session.connection().createStatement();
           ResultSet result = statement.executeQuery(query)) {
