@@ -29,6 +29,9 @@ There are two kinds of run, because the pipeline's bugs need dense faults and th
 | Election timeouts | A fifteenth of the product's, so there are false alarms too | The product's |
 | Queues | Caps from one byte; a replication factor of one can be lost altogether | Redundant |
 
+A third kind, `RESTORES`, was added later. It has the sites of `CLUSTER`. Its queues are lost, or go back to an image together with all other disks but the
+source's, and its sites begin or cease to wait for closed tables.
+
 The seed also chooses 1 to 6 channels, 1 to 3 candidates for the gate and for capture, the sizes of buffers and batches, the in-step skew, whether a
 site waits for closed tables, and which kinds of fault occur.
 

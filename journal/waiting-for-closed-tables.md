@@ -25,7 +25,7 @@ Apply is postponed only for the readers' sake, so that needs no durable state. C
 just before it. Capture lifts that limit when it sends the first rows of a resync, or when the queues are half full. Waiting until they are full would throttle the other sites.
 
 A restarted server must prove that it has all that was published, normally by publishing up to the gate. A waiting site never gets there. But it has published nothing beyond the last whole LSN, so reaching
-that LSN is proof enough. This assumes that the setting was not turned on during the present wait.
+that LSN is proof enough. That holds only for tables that the source has closed, and [from when the site began to wait](bugs/waiting-site-opened-below-what-readers-had-seen.md).
 
 ## Readable for the whole wait
 Apply resumes when the first rows of the resync arrive, and at first the closed table then refused readers for as long as the resync took. So a site that was set

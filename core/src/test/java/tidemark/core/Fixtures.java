@@ -72,7 +72,9 @@ public final class Fixtures {
         Catalog.of(tables),
         new RoutingPlan(Lsn.ZERO, channels, 1, slices),
         TRUNCATES,
-        (commit, catalog, schemaChanges) -> {});
+        (commit, catalog, schemaChanges) -> {},
+        0,
+        change -> {});
   }
 
   public static Tuple row(String... columns) {

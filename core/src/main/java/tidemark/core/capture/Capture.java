@@ -42,12 +42,16 @@ public final class Capture {
    *
    * @param catalog as it was where this attempt begins to read
    * @param history makes each new catalog durable, by its commit LSN, for the attempts to come
+   * @param queues the id of the queues that are written
+   * @param announce commits a message on the source, before it returns
    */
   public record Input(
       Catalog catalog,
       RoutingPlan plan,
       SourceMessage.Codec messageCodec,
-      CatalogHistory history) {}
+      CatalogHistory history,
+      long queues,
+      Consumer<SchemaChange> announce) {}
 
   /** Takes each new catalog, with the schema changes that lead to it from the one before. */
   @FunctionalInterface

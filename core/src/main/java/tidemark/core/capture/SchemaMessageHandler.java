@@ -10,6 +10,8 @@ import tidemark.core.log.Change;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.routing.Router;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
 import tidemark.core.source.WalEvent;
 
 /** Turns Tidemark's logical messages, and truncations, into barriers on every channel. */
@@ -106,21 +108,39 @@ final class SchemaMessageHandler {
 
   /**
    * Each worker uses the token to tell whether a later schema change has superseded this resync.
+   *
+   * <p>A resync's rows are only in the queues that it wrote to. If those are lost, a copy that has
+   * not opened the table yet keeps it closed, and the resync starts over. Other copies may have
+   * opened it, and need its changes meanwhile, so capture's own catalog does open it. The part has
+   * the same number of changes either way, since a worker may be in the middle of it.
    */
   private void open(SchemaChange.Open open, long name, Transaction into) {
-    Change replay = open.snapshot().asReplay(open.table(), open.token());
+    boolean lost =
+        open.queues() != subject.queues()
+            && schema.catalog().isResyncing(open.table(), open.token());
+    SchemaChange forCopies = open;
+    if (lost) {
+      forCopies = new SchemaChange.Close(List.of(open.table()), ClosureReason.Cause.NOT_COPIED, "");
+      subject.announce().accept(forCopies);
+    }
+    Change replay = open.snapshot().asReplay(open.table(), lost ? Catalog.STALE : open.token());
     IntStream.range(0, subject.plan().channels()).forEach(channel -> into.add(channel, replay));
-    raise(open, 0, name, into);
+    addBarrier(forCopies, 0, name, into);
+    into.draft().add(0, open);
+  }
+
+  private void raise(SchemaChange schemaChange, int savepoint, long name, Transaction into) {
+    addBarrier(schemaChange, savepoint, name, into);
+    into.draft().add(savepoint, schemaChange);
   }
 
   /** The first channel of each shard carries the schema change. The others only have to wait. */
-  private void raise(SchemaChange schemaChange, int savepoint, long name, Transaction into) {
+  private void addBarrier(SchemaChange schemaChange, int savepoint, long name, Transaction into) {
     Tuple text = Tuple.of(List.of(Optional.of(subject.messageCodec().write(schemaChange))));
     for (int channel = 0; channel < subject.plan().channels(); channel++) {
       Tuple carried = channel < subject.plan().shards() ? text : NOTHING;
       into.add(channel, new Change(Change.Kind.BARRIER, 0, savepoint, name, carried));
     }
-    into.draft().add(savepoint, schemaChange);
   }
 
   /**

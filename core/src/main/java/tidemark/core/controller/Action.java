@@ -1,5 +1,7 @@
 package tidemark.core.controller;
 
+import tidemark.core.log.Lsn;
+
 /**
  * Something that the controller wants done. None may be carried out inside {@link
  * Controller#handle}'s lock if it can block.
@@ -16,6 +18,7 @@ public sealed interface Action
         Action.ConfirmLeadership,
         Action.ReadCaptureEpochs,
         Action.PauseOutcome,
+        Action.StoreUnwaited,
         Action.Log {
   /**
    * Send every apply node its {@link Controller#applyLimits}. They are computed when a link is
@@ -55,6 +58,12 @@ public sealed interface Action
 
   /** The gate has not learned in time where the queues end, and has not been paused. */
   record RefusePause(long requestedMillis) implements PauseOutcome {}
+
+  /**
+   * Store for later terms that above this LSN, the site has published none at which the source had
+   * a closed table. A term in which the site does not wait must undo that before it begins.
+   */
+  record StoreUnwaited(String site, Lsn lsn) implements Action {}
 
   /** A line for the node's log. */
   record Log(String message) implements Action {}

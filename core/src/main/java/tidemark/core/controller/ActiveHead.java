@@ -138,7 +138,7 @@ final class ActiveHead {
     ceiling = TimedLsn.MAX;
     if (!finished.equals(Optional.of(target.since()))) {
       Optional<TimedLsn> atOnce = Optional.of(next).filter(this::isWorthPublishing);
-      atOnce.ifPresent(site::proposedToHead);
+      atOnce.ifPresent(site::proposedToReaders);
       return Optional.of(new HeadAction.FinishSchema(site.name(), target, atOnce));
     }
     return publishIfWorthIt(next);
@@ -185,7 +185,7 @@ final class ActiveHead {
     if (!isWorthPublishing(next)) {
       return Optional.empty();
     }
-    site.proposedToHead(next);
+    site.proposedToReaders(next);
     return Optional.of(new HeadAction.Publish(site.name(), next));
   }
 

@@ -1,5 +1,6 @@
 package tidemark.core.controller;
 
+import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.publish.PublishProposal;
 
@@ -31,8 +32,9 @@ public sealed interface CopyAction extends Action {
       implements CopyAction {}
 
   /**
-   * Show readers this LSN, which {@link Publish} has withheld, unless they see a higher one.
-   * Answered by {@link CopyEvent.Revealed}.
+   * Show readers this LSN, which {@link Publish} has withheld, unless they see a higher one. It
+   * changes nothing if the stored term is higher, or the server does not allow publishing. Answered
+   * by {@link CopyEvent.Revealed}.
    */
   record Reveal(String copy, TimedLsn lsn) implements CopyAction {}
 
@@ -47,8 +49,11 @@ public sealed interface CopyAction extends Action {
    * Record that the copy has all that its site has published, until its server next starts or it is
    * rebuilt. A single server answers readers only while it is so marked. Answered by {@link
    * CopyEvent.MarkedCurrent}.
+   *
+   * @param unwaited to be recorded with the mark, unless the copy has a higher one; see {@link
+   *     CopyEvent.Connected}
    */
-  record MarkCurrent(String copy) implements CopyAction {}
+  record MarkCurrent(String copy, Lsn unwaited) implements CopyAction {}
 
   /** Answered by {@link CopyEvent.Pinged}. */
   record Ping(String copy) implements CopyAction {}

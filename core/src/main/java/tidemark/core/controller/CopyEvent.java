@@ -18,9 +18,16 @@ public sealed interface CopyEvent extends Event {
    *
    * @param floor the copy has no state from before this LSN
    * @param current whether it is still {@linkplain CopyAction.MarkCurrent marked as current}
+   * @param unwaited the highest LSN that it has had under a gate whose site did not wait for closed
+   *     tables, or has been marked with
    */
   record Connected(
-      String copy, TimedLsn consistent, QueueCursors cursors, Lsn floor, boolean current)
+      String copy,
+      TimedLsn consistent,
+      QueueCursors cursors,
+      Lsn floor,
+      boolean current,
+      Lsn unwaited)
       implements Answer {}
 
   /**

@@ -42,6 +42,7 @@ final class CopyPublisher {
   private boolean newProgress;
 
   private long cursorsNanos;
+  private long revealedNanos;
   private long lastActionNanos;
 
   CopyPublisher(ClusterState cluster, SiteState site, CopyState copy) {
@@ -102,11 +103,14 @@ final class CopyPublisher {
       return copy.isBeingRebuilt() ? Optional.empty() : Optional.of(new CopyAction.Connect(name));
     } else if (copy.isTrusted() && copy.fence() < site.headEpoch()) {
       return Optional.of(new CopyAction.Fence(name, site.headEpoch()));
-    } else if (withholds() && !revealed.equals(Optional.of(site.publishable(copy.consistent())))) {
+    } else if (withholds() && isRevealDue(step)) {
       revealed = Optional.of(site.publishable(copy.consistent()));
+      revealedNanos = step.now();
+      site.proposedToReaders(revealed.get());
       return Optional.of(new CopyAction.Reveal(name, revealed.get()));
     } else if (hasRecovered()) {
-      return Optional.of(new CopyAction.MarkCurrent(name));
+      copy.markAsked(recovery.orElseThrow().unwaited());
+      return Optional.of(new CopyAction.MarkCurrent(name, recovery.orElseThrow().unwaited()));
     }
     boolean withCursors = step.since(cursorsNanos) >= CURSORS_NANOS && copy.takeCursorsMoved();
     boolean mayBeDue = newProgress || step.since(lastActionNanos) >= CURSORS_NANOS;
@@ -120,15 +124,28 @@ final class CopyPublisher {
         : Optional.empty();
   }
 
+  /** The server refuses to reveal more while its apply nodes do not allow publishing. */
+  private boolean isRevealDue(Step step) {
+    TimedLsn whole = site.publishable(copy.consistent());
+    return !revealed.equals(Optional.of(whole))
+        || (!site.consistent().covers(whole) && step.since(revealedNanos) >= CURSORS_NANOS);
+  }
+
   /**
    * A single server that was rebuilt from another site may stand at an LSN which its own site would
    * not have published, because a table is closed there. It waits until the table is open.
    */
   private boolean hasRecovered() {
+    if (recovery.isEmpty()) {
+      return false;
+    } else if (copy.isBehindHead()) {
+      return recovery.get().isReachedBy(copy.consistent());
+    }
     TimedLsn shown = site.consistent();
-    return recovery.isPresent()
-        && recovery.get().isReachedBy(copy.consistent())
-        && (copy.isBehindHead() || (site.canShow(shown) && site.publishable(shown).covers(shown)));
+    recovery.get().applied(copy.consistent());
+    return recovery.get().isReachedBy(shown)
+        && site.canShow(shown)
+        && site.publishable(shown).covers(shown);
   }
 
   /**
@@ -175,10 +192,16 @@ final class CopyPublisher {
       sessionBegan(found, step);
     } else if (answer instanceof CopyEvent.Revealed shown) {
       site.published(shown.lsn(), step);
+      if (recovery.isEmpty()) {
+        site.revealedAll();
+      }
     } else if (answer instanceof CopyEvent.Fenced fenced) {
       copy.fenced(fenced.epoch());
     } else if (answer instanceof CopyEvent.MarkedCurrent) {
       becameCurrent(step);
+      if (withholds()) {
+        site.revealedAll();
+      }
     }
   }
 

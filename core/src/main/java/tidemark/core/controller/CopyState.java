@@ -80,6 +80,9 @@ final class CopyState {
    */
   private boolean trusted;
 
+  /** Its record of {@link SiteState#unwaited}. It counts if the copy {@link #wasCurrent}. */
+  private Lsn unwaited = Lsn.ZERO;
+
   /** The copy has no state from before this LSN. */
   private Lsn floor = Lsn.ZERO;
 
@@ -222,6 +225,7 @@ final class CopyState {
     empty = false;
     trusted = false;
     floor = found.floor();
+    unwaited = unwaited.max(found.unwaited());
     published(found.consistent(), nowNanos);
     setCursors(found.cursors());
   }
@@ -240,6 +244,15 @@ final class CopyState {
 
   void trust() {
     trusted = true;
+  }
+
+  void markAsked(Lsn unwaitedAtMost) {
+    unwaited = unwaited.max(unwaitedAtMost);
+  }
+
+  /** As {@link #publishedAtMost}, for the LSNs at which the source had a closed table. */
+  Lsn unwaited() {
+    return wasCurrent ? unwaited : Lsn.MAX;
   }
 
   void isCurrent() {

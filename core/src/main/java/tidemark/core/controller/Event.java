@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.capture.Capture;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 
 /**
@@ -25,6 +26,7 @@ public sealed interface Event
         Event.CaptureEpochsRead,
         Event.PauseRequested,
         Event.PauseRestored,
+        Event.UnwaitedRestored,
         Event.Resumed {
   /**
    * Time has passed. The first tick starts the term's work, and timeouts are noticed only at a
@@ -49,6 +51,9 @@ public sealed interface Event
    * @param trimmedBytes how much has been trimmed from its channels' queues since they began
    * @param holdBefore the commit that closed a table, while the sites that wait for closed tables
    *     should not apply it; otherwise zero
+   * @param floor nothing above both this and the watermarks was published before the attempt began.
+   *     The watermarks alone do not show that, if the queues are new or may have an old disk. It is
+   *     {@link Lsn#MAX} while the source has yet to vouch for such queues.
    */
   record WatermarksReported(
       String node,
@@ -59,7 +64,8 @@ public sealed interface Event
       List<ChannelProblem> problems,
       Optional<Capture.Throttle> throttle,
       long trimmedBytes,
-      TimedLsn holdBefore)
+      TimedLsn holdBefore,
+      Lsn floor)
       implements Event {}
 
   /**
@@ -90,6 +96,9 @@ public sealed interface Event
 
   /** An earlier term has stored this pause. It must be told before any apply limit is sent. */
   record PauseRestored(Pause pause) implements Event {}
+
+  /** What {@link Action.StoreUnwaited} has stored in an earlier term, or the queues began with. */
+  record UnwaitedRestored(String site, Lsn lsn) implements Event {}
 
   /** From {@code tidemark resume}, after the stored pause has been removed. */
   record Resumed() implements Event {}

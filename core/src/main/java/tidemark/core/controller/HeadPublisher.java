@@ -214,16 +214,8 @@ final class HeadPublisher {
     return leaseIsOver || site.copies().stream().allMatch(copy -> copy.fence() >= site.headEpoch());
   }
 
-  /**
-   * A site that waits for closed tables may never publish its target. But once its copies have
-   * applied that much, it cannot have published more than the last LSN at which all tables were
-   * open.
-   */
   private boolean hasRecovered(RecoveryTarget target, TimedLsn applied) {
-    TimedLsn whole = site.publishable(applied);
-    if (target.isReachedBy(applied) && site.canShow(whole)) {
-      target.lowerTo(whole.lsn());
-    }
+    target.applied(applied);
     return target.isReachedBy(site.consistent());
   }
 

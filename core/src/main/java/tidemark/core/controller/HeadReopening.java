@@ -32,6 +32,7 @@ public final class HeadReopening {
    * @param fence the epoch of the head that it answers
    * @param catalog in force at {@code consistent}
    * @param hasQuarantine whether it has closed any table by itself, now or lately
+   * @param unwaited see {@link CopyEvent.Connected}
    */
   public record Copy(
       ClusterSpec.Copy spec,
@@ -41,7 +42,8 @@ public final class HeadReopening {
       Lsn floor,
       CatalogVersion catalog,
       ShardViews views,
-      boolean hasQuarantine) {}
+      boolean hasQuarantine,
+      Lsn unwaited) {}
 
   /**
    * Do these in order, each only while the head's gate token is unchanged, and then let the head
@@ -65,7 +67,7 @@ public final class HeadReopening {
     }
     TimedLsn applied = bound.get().consistent();
     TimedLsn target =
-        site.waitsForClosedTables() ? bound.get().catalog().catalog().lastWhole(applied) : applied;
+        site.waitsForClosedTables() ? targetOfWaitingSite(bound.get(), answered) : applied;
     if (headConsistent.covers(target)) {
       List<Copy> read = furthest(site, answered, headConsistent, headEpoch);
       return read.isEmpty() ? Optional.empty() : Optional.of(new Plan(read, Optional.empty()));
@@ -77,10 +79,28 @@ public final class HeadReopening {
         furthest(site, answered.stream().filter(Copy::current).toList(), target, headEpoch);
     boolean mustWait =
         site.waitsForClosedTables()
-            && (!target.covers(applied) || read.stream().anyMatch(Copy::hasQuarantine));
+            && (!lastWhole(bound.get()).covers(applied)
+                || read.stream().anyMatch(Copy::hasQuarantine));
     return mustWait || read.size() < site.shards()
         ? Optional.empty()
         : Optional.of(new Plan(read, bound));
+  }
+
+  /** The site may have been set to wait only after it had published LSNs with a closed table. */
+  private static TimedLsn targetOfWaitingSite(Copy bound, List<Copy> answered) {
+    Lsn unwaited =
+        answered.stream()
+            .filter(copy -> copy.spec().shard().equals(bound.spec().shard()))
+            .map(Copy::unwaited)
+            .reduce(Lsn.ZERO, Lsn::max);
+    TimedLsn whole = lastWhole(bound);
+    return whole.lsn().covers(unwaited)
+        ? whole
+        : new TimedLsn(unwaited.min(bound.consistent().lsn()), whole.micros());
+  }
+
+  private static TimedLsn lastWhole(Copy copy) {
+    return copy.catalog().catalog().lastWhole(copy.consistent());
   }
 
   /** A copy whose consistent LSN is at least all that the site has published. */

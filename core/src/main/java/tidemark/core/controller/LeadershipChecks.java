@@ -40,7 +40,10 @@ final class LeadershipChecks {
     return leadership.answered >= ticket || captures.answered >= ticket;
   }
 
-  /** Whether the gate now covers all that any site had published when the ticket was taken. */
+  /**
+   * Whether the gate, or else the captures' floor, now covers all that any site had published when
+   * the ticket was taken.
+   */
   boolean isGateCurrent(long ticket) {
     return captures.answered >= ticket && watermarks.hasHeardFrom(captureEpochs);
   }

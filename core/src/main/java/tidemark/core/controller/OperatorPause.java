@@ -2,14 +2,16 @@ package tidemark.core.controller;
 
 import java.time.Duration;
 import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 
 /**
  * Stops the gate for {@code tidemark pause}. Capture goes on filling the queues, and to the workers
  * it is as if a channel had stalled.
  *
- * <p>The gate stops only where it is known to cover all that was ever published, so that a server
- * which restarts meanwhile can use it as its {@link RecoveryTarget}. It stops before the pause is
- * stored, so a stored pause is never below an apply limit that has been sent.
+ * <p>The gate stops only once the latest captures have reported, so that a server which restarts
+ * meanwhile can reach its {@link RecoveryTarget}. It stops before the pause is stored, so a stored
+ * pause is never below an apply limit that has been sent.
  */
 final class OperatorPause {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
@@ -36,7 +38,7 @@ final class OperatorPause {
     WatermarkTracker watermarks = cluster.watermarks();
     if (cluster.leadership().isGateCurrent(request.ticket())) {
       Pause pause =
-          watermarks.pause().orElse(new Pause(watermarks.gate(), request.wallClockMillis()));
+          watermarks.pause().orElse(new Pause(stop(watermarks), request.wallClockMillis()));
       watermarks.setPause(Optional.of(pause));
       step.add(new Action.StorePause(request.wallClockMillis(), pause));
       waiting = Optional.empty();
@@ -44,5 +46,12 @@ final class OperatorPause {
       step.add(new Action.RefusePause(request.wallClockMillis()));
       waiting = Optional.empty();
     }
+  }
+
+  /** Queues that are being filled again can be behind the replica. */
+  private static TimedLsn stop(WatermarkTracker watermarks) {
+    TimedLsn gate = watermarks.gate();
+    Lsn floor = watermarks.floor();
+    return floor.equals(Lsn.MAX) ? gate : new TimedLsn(gate.lsn().max(floor), gate.micros());
   }
 }

@@ -15,8 +15,12 @@ import tidemark.core.log.TimedLsn;
  *       unless the gate and the servers have all restarted, and counts once this gate has confirmed
  *       that it still leads.
  *   <li>The gate, which can be a whole backlog higher. It counts once the latest capture has
- *       reported.
+ *       reported, and never for less than that capture's floor.
  * </ul>
+ *
+ * <p>A site that waits for closed tables may never publish that much. Its bound goes down to the
+ * last LSN at which the source had no closed table, but not below {@link SiteState#unwaited}. What
+ * a server has closed by itself lowers nothing: readers may have used another, or a later disk.
  */
 final class RecoveryTarget {
   private final ClusterState cluster;
@@ -46,11 +50,27 @@ final class RecoveryTarget {
       lowerTo(publishedAtMost);
     }
     if (cluster.leadership().isGateCurrent(ticket)) {
-      lowerTo(cluster.watermarks().gateOf(site.spec()).lsn());
+      lowerTo(cluster.watermarks().publishedAtMost(site.spec(), site.unwaited()));
     }
   }
 
-  void lowerTo(Lsn bound) {
+  /** The copies that the server reads have all applied this much. */
+  void applied(TimedLsn applied) {
+    if (site.spec().waitsForClosedTables() && isReachedBy(applied)) {
+      TimedLsn whole = site.catalogs().at(applied.lsn()).catalog().lastWhole(applied);
+      // A copy that was filled from the source since then keeps tables closed for longer.
+      if (site.canShow(whole)) {
+        lowerTo(whole.lsn().max(site.unwaited()));
+      }
+    }
+  }
+
+  /** What a copy that has reached the target is to keep as its {@link SiteState#unwaited}. */
+  Lsn unwaited() {
+    return target.min(site.unwaited());
+  }
+
+  private void lowerTo(Lsn bound) {
     target = target.min(bound);
   }
 

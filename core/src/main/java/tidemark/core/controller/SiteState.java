@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import tidemark.core.gate.CopyReport;
 import tidemark.core.gate.MaxSkew;
@@ -55,8 +56,17 @@ final class SiteState {
    */
   private boolean wasOpen;
 
-  /** The highest LSN that this gate has proposed to any head or found there. It never falls. */
-  private Lsn highestOnHeads = Lsn.ZERO;
+  /**
+   * The highest LSN that this gate has asked any server to show its readers, or has found there. It
+   * never falls.
+   */
+  private Lsn highestProposed = Lsn.ZERO;
+
+  /** Whether a single server that withholds LSNs has said what it shows, while it was current. */
+  private boolean revealedAll;
+
+  /** What ZooKeeper has, or is about to have, of {@link #unwaited}. */
+  private Lsn storedUnwaited = Lsn.MAX;
 
   private Lsn publishedAtMostAsReviewed = Lsn.MAX;
 
@@ -149,6 +159,14 @@ final class SiteState {
     open = true;
   }
 
+  void revealedAll() {
+    revealedAll = true;
+  }
+
+  void restoreUnwaited(Lsn lsn) {
+    storedUnwaited = lsn;
+  }
+
   void closed() {
     open = false;
   }
@@ -163,14 +181,14 @@ final class SiteState {
     }
     consistent = now;
     highestPublished = highestPublished.max(now);
-    proposedToHead(now);
+    proposedToReaders(now);
     observeClosedTables();
     catalogs.forgetBelow(now.lsn());
   }
 
   /** An LSN counts as published from now on: it may be committed although the answer is lost. */
-  void proposedToHead(TimedLsn lsn) {
-    highestOnHeads = highestOnHeads.max(lsn.lsn());
+  void proposedToReaders(TimedLsn lsn) {
+    highestProposed = highestProposed.max(lsn.lsn());
   }
 
   /**
@@ -184,11 +202,26 @@ final class SiteState {
    */
   Lsn publishedAtMost() {
     boolean onlyGatePublishes = spec.heads() > 1 || (hasHeads() && !cluster.hasOwnApplyNodes(spec));
-    Lsn bound = wasOpen && onlyGatePublishes ? highestOnHeads : Lsn.MAX;
+    Lsn bound = revealedAll || (wasOpen && onlyGatePublishes) ? highestProposed : Lsn.MAX;
+    return bound.min(boundFromCopies(CopyState::publishedAtMost));
+  }
+
+  /**
+   * Above this LSN, the site has published none at which the source had a closed table; {@link
+   * Lsn#MAX} if no such LSN is known. The setting alone does not show that, since it may be new.
+   */
+  Lsn unwaited() {
+    return spec.waitsForClosedTables()
+        ? storedUnwaited.min(boundFromCopies(CopyState::unwaited))
+        : Lsn.MAX;
+  }
+
+  private Lsn boundFromCopies(Function<CopyState, Lsn> boundOf) {
+    Lsn bound = Lsn.MAX;
     for (List<CopyState> shard : byShard) {
       Lsn furthest = Lsn.ZERO;
       for (CopyState copy : shard) {
-        furthest = furthest.max(copy.publishedAtMost());
+        furthest = furthest.max(boundOf.apply(copy));
       }
       bound = bound.min(furthest);
     }
@@ -202,6 +235,12 @@ final class SiteState {
 
   void review(Step step) {
     publishedAtMostAsReviewed = publishedAtMost();
+    if (spec.waitsForClosedTables()
+        && storedUnwaited.equals(Lsn.MAX)
+        && (hasHeads() ? wasOpen : revealedAll)) {
+      storedUnwaited = highestProposed;
+      step.add(new Action.StoreUnwaited(name(), storedUnwaited));
+    }
     if (history.isEmpty() || step.since(history.getLast().nanos()) > SAMPLE_NANOS) {
       history.add(new Sample(step.now(), consistent.lsn()));
       observeClosedTables();

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import tidemark.core.Invariant;
 import tidemark.core.gate.Gate;
 import tidemark.core.log.DurableWatermark;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueEnd;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
@@ -96,6 +97,27 @@ final class WatermarkTracker {
   boolean hasHeardFrom(List<Long> epochs) {
     return IntStream.range(0, captures)
         .allMatch(number -> latestAttempt(number) >= partition(number).attempt(epochs.get(number)));
+  }
+
+  /** The highest of the latest captures' floors; see {@link Event.WatermarksReported}. */
+  Lsn floor() {
+    return reports.values().stream().map(each -> each.report().floor()).reduce(Lsn.ZERO, Lsn::max);
+  }
+
+  /**
+   * An upper bound on all that a site has published, once the latest captures have reported.
+   *
+   * @param unwaited see {@link SiteState#unwaited}
+   */
+  Lsn publishedAtMost(ClusterSpec.Site site, Lsn unwaited) {
+    Lsn bound = gate().lsn().max(floor());
+    // Beyond what capture has read, the tables may have opened again.
+    boolean allRead =
+        reports.values().stream().allMatch(each -> each.report().read().lsn().covers(bound));
+    return heldAt(site)
+        .filter(held -> allRead)
+        .map(held -> bound.min(held.lsn().max(unwaited)))
+        .orElse(bound);
   }
 
   QueueEnd end(int channel) {

@@ -233,9 +233,10 @@ public sealed interface SchemaChange extends SourceMessage {
   }
 
   /**
-   * Reopens a table. All its rows, as {@code snapshot} saw them, have already been sent in pieces.
+   * Reopens a table. All its rows, as {@code snapshot} saw them, have already been sent in pieces,
+   * to the {@code queues} with this id.
    */
-  record Open(int table, long token, XidSnapshot snapshot) implements SchemaChange {
+  record Open(int table, long token, XidSnapshot snapshot, long queues) implements SchemaChange {
     @Override
     public Outcome applyTo(Catalog catalog) {
       CatalogDraft draft = new CatalogDraft(catalog);

@@ -5,10 +5,14 @@ import static tidemark.core.controller.Specs.at;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidemark.core.Fixtures;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
 
 /** Two shards of two copies, behind a head that has come back at LSN 100. */
 class HeadReopeningTest {
@@ -51,6 +55,32 @@ class HeadReopeningTest {
     assertThat(HeadReopening.plan(Specs.sharded(2, 2, 2), at(100), EPOCH, all)).isEmpty();
   }
 
+  @Test
+  void aHeadThatWaitsMustHaveWhatWasPublishedBeforeItsSiteWasSetToWait() {
+    ClusterSpec.Site site = new ClusterSpec.Site("main", 1, Specs.sharded(1, 1, 1).copies(), true);
+    Catalog closed =
+        new SchemaChange.Close(List.of(7), ClosureReason.Cause.NOT_COPIED, "")
+            .applyTo(Catalog.of(List.of(Fixtures.table(7))))
+            .catalog()
+            .committedAt(at(101));
+    LongFunction<List<HeadReopening.Copy>> waitingSince =
+        lsn ->
+            List.of(
+                new HeadReopening.Copy(
+                    site.copies().get(0),
+                    at(300),
+                    true,
+                    EPOCH,
+                    Lsn.ZERO,
+                    new CatalogVersion(1, new Lsn(101), closed, ""),
+                    new ShardViews("", ""),
+                    false,
+                    new Lsn(lsn)));
+
+    assertThat(HeadReopening.plan(site, at(100), EPOCH, waitingSince.apply(50))).isPresent();
+    assertThat(HeadReopening.plan(site, at(100), EPOCH, waitingSince.apply(200))).isEmpty();
+  }
+
   private static Optional<HeadReopening.Plan> plan(HeadReopening.Copy... answered) {
     return HeadReopening.plan(SITE, at(100), EPOCH, List.of(answered));
   }
@@ -73,6 +103,7 @@ class HeadReopeningTest {
         Lsn.ZERO,
         catalog,
         new ShardViews("", ""),
-        false);
+        false,
+        Lsn.ZERO);
   }
 }

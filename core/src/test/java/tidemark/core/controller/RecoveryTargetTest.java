@@ -5,25 +5,29 @@ import static tidemark.core.controller.Specs.at;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import tidemark.core.gate.MaxSkew;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.TimedLsn;
 import tidemark.core.publish.ResolvedLsn;
+import tidemark.core.quarantine.QuarantinedRelation;
 
 /** When a single server that has restarted is told to let readers in. */
 class RecoveryTargetTest {
   private static final String COPY = "main";
-  private static final Action OPEN = new CopyAction.MarkCurrent(COPY);
+  private static final Predicate<Action> OPENS = CopyAction.MarkCurrent.class::isInstance;
   private static final QueueCursors CURSORS = new QueueCursors(List.of(0L), List.of(0L));
   private static final long LINK = 1;
 
-  private final Controller controller =
-      new Controller(Specs.cluster(Specs.singleServer(), 1, 1, MaxSkew.UNLIMITED), 0, 0);
-
+  private Controller controller;
   private long nowNanos;
 
   RecoveryTargetTest() {
+    begin(Specs.singleServer());
+  }
+
+  private void begin(ClusterSpec.Site site) {
+    controller = new Controller(Specs.cluster(site, 1, 1, MaxSkew.UNLIMITED), 0, 0);
     post(new Event.ApplyNodeJoined(LINK, "n1"));
     post(new Event.AssignmentEpochIssued(1));
   }
@@ -32,15 +36,15 @@ class RecoveryTargetTest {
   void aNewGateWaitsForTheFirstGateThatTheLatestCaptureReports() {
     connect(100, false);
     captured(1, 100);
-    assertThat(post(new Event.LeadershipConfirmed(1))).doesNotContain(OPEN);
-    assertThat(post(new Event.CaptureEpochsRead(1, List.of(2L)))).doesNotContain(OPEN);
+    assertThat(post(new Event.LeadershipConfirmed(1))).noneMatch(OPENS);
+    assertThat(post(new Event.CaptureEpochsRead(1, List.of(2L)))).noneMatch(OPENS);
 
     captured(2, 200);
-    assertThat(post(new Event.Tick(0))).doesNotContain(OPEN);
+    assertThat(post(new Event.Tick(0))).noneMatch(OPENS);
     captured(2, 900);
     post(new Event.Tick(0));
-    assertThat(publish(199)).doesNotContain(OPEN);
-    assertThat(publish(200)).contains(OPEN);
+    assertThat(publish(199)).noneMatch(OPENS);
+    assertThat(publish(200)).anyMatch(OPENS);
   }
 
   @Test
@@ -51,9 +55,9 @@ class RecoveryTargetTest {
     assertThat(post(new Event.Tick(0))).contains(new CopyAction.Ping(COPY));
     post(new CopyEvent.Failed(COPY, "no answer"));
 
-    assertThat(connect(100, false)).doesNotContain(OPEN);
-    assertThat(post(new Event.Tick(0))).doesNotContain(OPEN);
-    assertThat(post(new Event.LeadershipConfirmed(1))).contains(OPEN);
+    assertThat(connect(100, false)).noneMatch(OPENS);
+    assertThat(post(new Event.Tick(0))).noneMatch(OPENS);
+    assertThat(post(new Event.LeadershipConfirmed(1))).anyMatch(OPENS);
   }
 
   @Test
@@ -63,15 +67,73 @@ class RecoveryTargetTest {
     post(new CopyEvent.Failed(COPY, "no answer"));
 
     connect(100, false);
-    assertThat(post(new Event.LeadershipConfirmed(1))).doesNotContain(OPEN);
-    assertThat(publish(150)).contains(OPEN);
+    assertThat(post(new Event.LeadershipConfirmed(1))).noneMatch(OPENS);
+    assertThat(publish(150)).anyMatch(OPENS);
+  }
+
+  @Test
+  void theGateOfQueuesThatAreNewOrOldCountsOnlyFromTheFloor() {
+    connect(100, false);
+    captured(1, 100, Lsn.MAX, 0);
+    assertThat(post(new Event.CaptureEpochsRead(1, List.of(1L)))).noneMatch(OPENS);
+
+    captured(1, 200, new Lsn(500), 0);
+    assertThat(post(new Event.Tick(0))).noneMatch(OPENS);
+    assertThat(publish(499)).noneMatch(OPENS);
+    assertThat(publish(500)).anyMatch(OPENS);
+  }
+
+  @Test
+  void aSiteThatWaitsOpensWhereItIsHeld() {
+    waitSince(100);
+    captured(1, 900, Lsn.ZERO, 301);
+    post(new Event.CaptureEpochsRead(1, List.of(1L)));
+
+    publish(300);
+    assertThat(post(new CopyEvent.Revealed(COPY, at(300)))).anyMatch(OPENS);
+  }
+
+  @Test
+  void aSiteThatWasSetToWaitAfterTheClosingDoesNotOpenThere() {
+    waitSince(600);
+    captured(1, 900, Lsn.ZERO, 301);
+    post(new Event.CaptureEpochsRead(1, List.of(1L)));
+
+    publish(300);
+    assertThat(post(new CopyEvent.Revealed(COPY, at(300)))).noneMatch(OPENS);
+  }
+
+  @Test
+  void aTableThatTheServerHasClosedByItselfDoesNotLowerTheTarget() {
+    waitSince(100);
+    captured(1, 900);
+    post(new Event.CaptureEpochsRead(1, List.of(1L)));
+    post(
+        new CopyEvent.QuarantineRead(
+            COPY, List.of(new QuarantinedRelation(7, at(301), Lsn.MAX, null, "failed"))));
+
+    assertThat(publish(900)).anyMatch(CopyAction.Reveal.class::isInstance);
+    assertThat(post(new CopyEvent.Revealed(COPY, at(300)))).noneMatch(OPENS);
+  }
+
+  /** Begins again with a site that waits for closed tables, and whose server is back at LSN 100. */
+  private void waitSince(long lsn) {
+    ClusterSpec.Site site = new ClusterSpec.Site(COPY, 0, Specs.singleServer().copies(), true);
+    begin(site);
+    post(new Event.UnwaitedRestored(COPY, new Lsn(lsn)));
+    connect(100, false);
+    post(new CopyEvent.Revealed(COPY, at(100)));
   }
 
   private List<Action> connect(long lsn, boolean current) {
-    return post(new CopyEvent.Connected(COPY, at(lsn), CURSORS, Lsn.ZERO, current));
+    return post(new CopyEvent.Connected(COPY, at(lsn), CURSORS, Lsn.ZERO, current, Lsn.ZERO));
   }
 
   private void captured(long attempt, long lsn) {
+    captured(attempt, lsn, Lsn.ZERO, 0);
+  }
+
+  private void captured(long attempt, long lsn, Lsn floor, long holdBefore) {
     post(
         new Event.WatermarksReported(
             "capture",
@@ -82,7 +144,8 @@ class RecoveryTargetTest {
             List.of(),
             Optional.empty(),
             0,
-            TimedLsn.ZERO));
+            at(holdBefore),
+            floor));
   }
 
   private void applied(long lsn) {

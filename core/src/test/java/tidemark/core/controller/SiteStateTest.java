@@ -49,6 +49,7 @@ class SiteStateTest {
   }
 
   private static void connect(CopyState copy, long lsn) {
-    copy.connected(new CopyEvent.Connected(copy.name(), at(lsn), CURSORS, Lsn.ZERO, false), 0);
+    copy.connected(
+        new CopyEvent.Connected(copy.name(), at(lsn), CURSORS, Lsn.ZERO, false, Lsn.ZERO), 0);
   }
 }

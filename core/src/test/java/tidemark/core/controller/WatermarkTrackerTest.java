@@ -64,7 +64,8 @@ class WatermarkTrackerTest {
             List.of(),
             Optional.empty(),
             trimmedBytes,
-            TimedLsn.ZERO),
+            TimedLsn.ZERO,
+            Lsn.ZERO),
         0);
   }
 

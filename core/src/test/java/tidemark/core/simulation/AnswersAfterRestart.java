@@ -38,7 +38,10 @@ final class AnswersAfterRestart implements Promise {
       } else if (now - Math.max(undisturbed, lastClosed.getOrDefault(site, 0L)) > NOTICED_MILLIS) {
         witnesses.put(site, term);
       }
-      if (site.isOpen() || !hasAllThatWasPublished(site) || !hasWitness(site)) {
+      if (site.isOpen()
+          || !hasAllThatWasPublished(site)
+          || !hasWitness(site)
+          || !cluster.hasKeptWitnesses()) {
         lastOpen.put(site, now);
       }
       long refusing = now - Math.max(lastOpen.getOrDefault(site, 0L), undisturbed);

@@ -61,7 +61,8 @@ final class AnswersWhenCutOff implements Promise {
   }
 
   private static boolean hasWitnesses(Cluster cluster, Site site, long since) {
-    return site.copies.stream().allMatch(CopyServer::isOriginal)
+    return cluster.hasKeptWitnesses()
+        && site.copies.stream().allMatch(CopyServer::isOriginal)
         && (site.heads.isEmpty()
             ? cluster.applyHostsOf(site).stream()
                 .allMatch(host -> cluster.processOn(host).startedAt <= since)

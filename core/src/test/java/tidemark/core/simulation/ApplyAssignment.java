@@ -170,7 +170,7 @@ final class ApplyAssignment extends Node {
     if (session != 0 && session != copy.sessions()) {
       return false; // Until it notices, it goes on reporting commits that the server may have lost.
     } else if (session == 0) {
-      if (!copy.isBuilt()) {
+      if (!copy.isAttached()) {
         return false;
       }
       found = copy.durable();

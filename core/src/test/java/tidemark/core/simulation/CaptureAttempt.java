@@ -15,6 +15,7 @@ import tidemark.core.capture.WalReleasePolicy;
 import tidemark.core.controller.ChannelEnd;
 import tidemark.core.controller.Event;
 import tidemark.core.controller.Retention;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
@@ -42,6 +43,7 @@ final class CaptureAttempt extends Node {
   private GateClient gate;
   private Retention retention = Retention.UNKNOWN;
   private TimedLsn holdLifted = TimedLsn.ZERO;
+  private Lsn floor;
   private boolean ticking;
 
   private CaptureAttempt(Node leadership, long attempt, Runnable onFailure) {
@@ -130,7 +132,11 @@ final class CaptureAttempt extends Node {
             schema.archivedAt(watermarks.lowest().lsn()),
             cluster.scenario().plan(),
             schema,
-            (commit, catalog, changes) -> schema.archive(commit, catalog));
+            (commit, catalog, changes) -> schema.archive(commit, catalog),
+            cluster.queuesForResyncs(),
+            this::announce);
+    floor =
+        cluster.scenario().redundantQueues() ? queues.madeAt() : new Lsn(cluster.history().end());
     capture = new Capture(settings, subject, recovered, this::append);
     capture.applied(trimmedBytes());
     meter.applied(trimmedBytes());
@@ -138,6 +144,11 @@ final class CaptureAttempt extends Node {
     wake();
     every(4 * TICK_MILLIS, this::resend);
     every(cluster.scenario().heartbeatMillis(), () -> meter.step(() -> capture.flush(true)));
+  }
+
+  private void announce(SchemaChange change) {
+    world.reach(Rare.RESYNC_LOST_WITH_THE_QUEUES);
+    cluster.workload().announce(change);
   }
 
   /** It ticks only while something happens, to keep long runs cheap. */
@@ -211,7 +222,8 @@ final class CaptureAttempt extends Node {
                   List.of(),
                   capture.throttle(),
                   trimmedBytes(),
-                  holdBefore());
+                  holdBefore(),
+                  cluster.sabotage() == Sabotage.ANY_QUEUES_VOUCH ? Lsn.ZERO : floor);
           link.atClient.send(() -> link.gate.watermarksReported(report));
         },
         () -> {});

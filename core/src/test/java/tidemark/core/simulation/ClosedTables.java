@@ -26,7 +26,7 @@ final class ClosedTables implements Promise {
                       .isEmpty(),
               Rare.SITE_WAITED_FOR_CLOSED_TABLE);
       Violation.unless(
-          !site.waitsForClosedTables() || catalog.closed().isEmpty(),
+          !site.waitsAt(answer.lsn()) || catalog.closed().isEmpty(),
           ClosedTables.class,
           () ->
               "%s should wait, but answers at %s, where %s are closed"

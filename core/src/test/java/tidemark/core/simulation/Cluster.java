@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.capture.Capture;
+import tidemark.core.capture.NewQueues;
+import tidemark.core.controller.CatalogVersion;
 import tidemark.core.controller.ClusterSpec;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
@@ -20,6 +22,9 @@ import tidemark.core.log.TimedLsn;
  * 0. The gate's candidates are spread over the sites.
  */
 final class Cluster {
+  /** {@code servers} each restore one disk. */
+  private record Image(Queues queues, ZooKeeper zooKeeper, Lsn released, List<Runnable> servers) {}
+
   private final World world;
   private final Scenario scenario;
   private final Sabotage sabotage;
@@ -36,7 +41,7 @@ final class Cluster {
   private final Map<Host, ApplyNode> applyNodes = new HashMap<>();
   private final List<GateClient> gateClients = new ArrayList<>();
   private final NoNeededFrameTrimmed trimming = new NoNeededFrameTrimmed();
-  private final ClusterSpec spec;
+
   private RecoveredGate recoveredGate;
   private Queues queues;
   private ZooKeeper zooKeeper;
@@ -45,6 +50,8 @@ final class Cluster {
   private Optional<CaptureAttempt> latestAttempt = Optional.empty();
   private boolean manifests;
   private long completeBeforeLoss;
+  private Optional<Image> image = Optional.empty();
+  private boolean witnessesLost;
 
   Cluster(World world, Scenario scenario, Sabotage sabotage) {
     this.world = world;
@@ -61,18 +68,6 @@ final class Cluster {
     captureHosts = hosts("capture", scenario.candidates(), 1);
     applyHosts = hosts("apply", scenario.applyNodesPerSite() * sites.size(), sites.size());
     zooKeeperHost = network.add("zookeeper", 0);
-    spec =
-        new ClusterSpec(
-            scenario.channels(),
-            1,
-            SourceSchema.version(0, Lsn.ZERO, workload.schema().first()),
-            sites.stream().map(Site::spec).toList(),
-            applyHosts.stream().map(this::applySpec).toList(),
-            scenario.skew(),
-            4,
-            scenario.giveUp(),
-            scenario.rowRetention(),
-            Duration.ofMillis(1));
   }
 
   private List<Host> hosts(String role, int count, int overSites) {
@@ -89,6 +84,7 @@ final class Cluster {
   /** Makes the initial sync, and starts all processes. */
   void start() {
     TimedLsn start = history().start();
+    makeQueues(0, start);
     for (CopyServer copy : copies()) {
       Map<Integer, ChannelProgress> positions = new HashMap<>();
       copy.channels.forEach(
@@ -97,29 +93,106 @@ final class Cluster {
       copy.fillFromSource(
           copy.beginBuilding(), history(), start.lsn(), workload.schema().first(), positions);
     }
-    startOnNewQueues(start);
+    startAll();
     workload.start();
   }
 
   /**
-   * The machine with the only copy of the queues, and with ZooKeeper, is gone. The source knows no
-   * time for its LSN.
+   * The queues and ZooKeeper are gone. As {@code ClusterBootstrap.adopt}, new ones are made for the
+   * first copy of each shard, and the others have to be rebuilt. The source knows no time for its
+   * LSN.
    */
   void loseQueues() {
     world.reach(Rare.QUEUES_LOST);
-    completeBeforeLoss = completeThrough();
-    processes().forEach(Node::kill);
-    TimedLsn start = new TimedLsn(source.released(), 0);
-    copies().forEach(copy -> copy.attachToNewQueues(start));
-    startOnNewQueues(start);
+    stopAll();
+    List<NewQueues.KnownCatalog> known = new ArrayList<>();
+    for (CopyServer copy : firstCopies()) {
+      CatalogVersion catalog = copy.stage().catalogAt(source.released());
+      known.add(new NewQueues.KnownCatalog(catalog.since(), catalog.catalog()));
+    }
+    boolean onlyFirst = sabotage == Sabotage.NEW_QUEUES_FOR_THE_FIRST_SHARD;
+    TimedLsn start =
+        new TimedLsn(
+            NewQueues.after(source.released(), onlyFirst ? known.subList(0, 1) : known).start(), 0);
+    world.reachIf(
+        !start.lsn().covers(known.get(0).since()), Rare.QUEUES_STARTED_BELOW_A_REBUILT_COPY);
+    makeQueues(queues.id() + 1, start);
+    firstCopies().forEach(copy -> copy.attachToNewQueues(start));
+    copies().stream().filter(copy -> !copy.isAttached()).forEach(trimming::diskReplaced);
+    startAll();
   }
 
-  private void startOnNewQueues(TimedLsn start) {
+  /** The copies that new queues are made for. */
+  List<CopyServer> firstCopies() {
+    Site first = sites.get(0);
+    return IntStream.range(0, first.shards())
+        .mapToObj(shard -> first.copiesOf(shard).get(0))
+        .toList();
+  }
+
+  /** Keeps an image of every disk but the source's, as if they were those of one machine. */
+  void keepImage() {
+    List<Runnable> servers = new ArrayList<>();
+    copies().forEach(copy -> servers.add(copy.keepImage()));
+    sites.forEach(site -> site.heads.forEach(head -> servers.add(head.keepImage())));
+    image = Optional.of(new Image(queues.image(), zooKeeper.image(), source.released(), servers));
+  }
+
+  /** The slot goes back too. Otherwise the product makes new queues, as {@link #loseQueues}. */
+  void restoreImage() {
+    if (image.isPresent()) {
+      world.reach(Rare.ALL_DISKS_RESTORED);
+      stopAll();
+      queues = image.get().queues().image();
+      zooKeeper = image.get().zooKeeper().image();
+      source.setBack(image.get().released());
+      image.get().servers().forEach(Runnable::run);
+      copies().forEach(trimming::diskReplaced);
+      startAll();
+    }
+  }
+
+  /** Queues that go back to before a resync's rows keep their id, and so would still end it. */
+  void resyncEnded() {
+    image = Optional.empty();
+  }
+
+  /** The operator changes {@code on-closed-table}, and restarts all nodes. */
+  void switchWaiting(Site site) {
+    site.switchWaiting(new Lsn(history().end()));
+    image = Optional.empty(); // It would have the setting of its time.
+    stopAll();
+    // Statements that are still on their way had the other setting.
+    queues = queues.image();
+    startAll();
+  }
+
+  /** Whether nothing has yet happened after which a site may have no witness of what it showed. */
+  boolean hasKeptWitnesses() {
+    return !witnessesLost;
+  }
+
+  long queuesForResyncs() {
+    return sabotage == Sabotage.RESYNC_OUTLIVES_ITS_QUEUES ? 0 : queues.id();
+  }
+
+  private void stopAll() {
+    witnessesLost = scenario.kind() == Scenario.Kind.RESTORES;
+    completeBeforeLoss = completeThrough();
+    processes().forEach(Node::kill);
+  }
+
+  private void makeQueues(long id, TimedLsn start) {
     queues =
         new Queues(
+            id,
+            new Lsn(history().end()),
             queueHosts.stream().map(host -> new Queue(world, host, sabotage, start)).toList());
-    recoveredGate = new RecoveredGate();
     zooKeeper = new ZooKeeper(world, zooKeeperHost);
+  }
+
+  private void startAll() {
+    recoveredGate = new RecoveredGate();
     gate = new Role(this, gateHosts, zooKeeper.gate, Rare.GATE_FAILOVER, GateNode::lead);
     capture =
         new Role(
@@ -252,7 +325,17 @@ final class Cluster {
   }
 
   ClusterSpec spec() {
-    return spec;
+    return new ClusterSpec(
+        scenario.channels(),
+        1,
+        SourceSchema.version(0, Lsn.ZERO, workload.schema().first()),
+        sites.stream().map(Site::spec).toList(),
+        applyHosts.stream().map(this::applySpec).toList(),
+        scenario.skew(),
+        4,
+        scenario.giveUp(),
+        scenario.rowRetention(),
+        Duration.ofMillis(1));
   }
 
   World world() {

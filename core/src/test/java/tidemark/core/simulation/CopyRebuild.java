@@ -43,6 +43,9 @@ final class CopyRebuild {
     if (action instanceof RebuildAction.CaptureState state) {
       onCaptureState.accept(state.outcome());
     } else {
+      if (action instanceof RebuildAction.FromSource) {
+        cluster.source().snapshotFollows(gate.controller.gate().lsn());
+      }
       work = new Node(gate);
       work.after(failed ? gate.world.between(20, 500) : 0, () -> begin(action));
       failed = false;
@@ -107,6 +110,7 @@ final class CopyRebuild {
   /** As {@code RetentionPin.hold}: the copies will read the queues from their present ends. */
   private void chooseStart() {
     startGate = gate.controller.gate();
+    cluster.source().snapshotFollows(startGate.lsn());
     for (CopyServer target : targets) {
       for (int channel : target.channels) {
         long frames = gate.controller.queueEnd(channel).tail().frames();

@@ -38,6 +38,8 @@ final class CopyServer extends Server {
     /** Higher than that only while the site waits for closed tables. */
     DURABLE,
     COLLECTED,
+    UNWAITED,
+    QUEUES,
     FENCE,
     TERM,
     ATTEMPT
@@ -53,6 +55,7 @@ final class CopyServer extends Server {
   final List<Integer> channels;
   final Map<Host, ServerReopener.Row> siteNodes = new HashMap<>();
   private final boolean needsPermission;
+  private final Cluster cluster;
   private final Sabotage sabotage;
   private final Disk disk = new Disk();
   private final Rows rows;
@@ -78,6 +81,7 @@ final class CopyServer extends Server {
 
   CopyServer(Cluster cluster, Host host, Site site, Shard shard) {
     super(cluster.world(), host);
+    this.cluster = cluster;
     this.site = site;
     this.shard = shard;
     sabotage = cluster.sabotage();
@@ -97,6 +101,9 @@ final class CopyServer extends Server {
     disk.erase();
     numbers.putAll(kept);
     numbers.remove(Column.TERM);
+    if (number(Column.QUEUES) != cluster.queues().id()) {
+      numbers.remove(Column.FENCE);
+    }
     numbers.put(Column.ATTEMPT, world.nextId());
     replaced();
     return number(Column.ATTEMPT);
@@ -136,6 +143,8 @@ final class CopyServer extends Server {
 
   private void attach(Lsn floor) {
     lsns.put(Column.COLLECTED, new TimedLsn(floor, 0));
+    lsns.remove(Column.UNWAITED);
+    numbers.put(Column.QUEUES, cluster.queues().id());
     numbers.put(Column.ATTEMPT, world.nextId());
     replaced();
   }
@@ -151,6 +160,7 @@ final class CopyServer extends Server {
       progress.put(channel, new ProgressRow(0, 0, next));
     }
     numbers.clear();
+    numbers.put(Column.QUEUES, cluster.queues().id());
     sync();
   }
 
@@ -190,7 +200,12 @@ final class CopyServer extends Server {
 
   /** {@code publish.sql}. Returns how far all channels are durably applied. */
   TimedLsn publish(PublishProposal proposal, int term) {
-    require(isBuilt(), "the copy is being built anew");
+    require(isAttached(), "the copy is being built anew");
+    require(
+        site.withholds()
+            || consistent().covers(durable())
+            || (mayPublish() && number(Column.TERM) <= term),
+        "it is still held as a site that waits");
     TimedLsn old = greatest(durable(), consistent());
     boolean holds = mayPublish() && isMet(proposal) && number(Column.TERM) <= term;
     world.reachIf(term != NO_TERM && number(Column.TERM) > term, Rare.ZOMBIE_GATE_REFUSED);
@@ -204,6 +219,9 @@ final class CopyServer extends Server {
     disk.put(lsns, Column.DURABLE, next);
     if (!site.withholds()) {
       disk.put(lsns, Column.CONSISTENT, next);
+    }
+    if (!site.waitsForClosedTables()) {
+      disk.put(lsns, Column.UNWAITED, next);
     }
     if (sabotage != Sabotage.PUBLISH_BEFORE_SYNC) {
       sync();
@@ -230,9 +248,11 @@ final class CopyServer extends Server {
   }
 
   /** {@code reveal.sql}. */
-  TimedLsn reveal(TimedLsn lsn) {
+  TimedLsn reveal(TimedLsn lsn, int term) {
     require(isBuilt() && durable().covers(lsn), "the replica is being built anew");
-    lsns.put(Column.CONSISTENT, greatest(consistent(), lsn));
+    if (mayPublish() && number(Column.TERM) <= term) {
+      lsns.put(Column.CONSISTENT, greatest(consistent(), lsn));
+    }
     sync();
     revision++;
     return consistent();
@@ -248,6 +268,17 @@ final class CopyServer extends Server {
 
   long fence() {
     return number(Column.FENCE);
+  }
+
+  void raiseUnwaited(Lsn lsn) {
+    if (isBuilt()) {
+      lsns.put(Column.UNWAITED, new TimedLsn(unwaited().max(lsn), 0));
+      sync();
+    }
+  }
+
+  Lsn unwaited() {
+    return lsns.getOrDefault(Column.UNWAITED, TimedLsn.ZERO).lsn();
   }
 
   void markCurrent() {
@@ -297,6 +328,16 @@ final class CopyServer extends Server {
     restart(downMillis);
   }
 
+  /** Returns how to go back to what is on its disk now. Later backups are then gone. */
+  Runnable keepImage() {
+    Disk.Image image = disk.image();
+    return () -> {
+      backups.clear();
+      backups.add(image);
+      restartWithOldDisk(1);
+    };
+  }
+
   void restartWithEmptyDisk(int downMillis) {
     disk.erase();
     replaced();
@@ -337,6 +378,11 @@ final class CopyServer extends Server {
 
   boolean isBuilt() {
     return lsns.containsKey(Column.CONSISTENT);
+  }
+
+  /** Whether it is built, and its cursors are those of the present queues. */
+  boolean isAttached() {
+    return isBuilt() && number(Column.QUEUES) == cluster.queues().id();
   }
 
   /** {@code tidemark.guard()}. */
@@ -384,7 +430,7 @@ final class CopyServer extends Server {
   }
 
   Disk.Image snapshot() {
-    require(isBuilt(), "the peer is being built anew");
+    require(isAttached(), "the peer is being built anew");
     return disk.image();
   }
 

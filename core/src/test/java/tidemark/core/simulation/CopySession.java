@@ -40,11 +40,13 @@ final class CopySession {
       copy.proposed(step.proposal().to().lsn());
       call(() -> publish(step));
     } else if (action instanceof CopyAction.Reveal step) {
-      call(() -> List.of(new CopyEvent.Revealed(name, copy.reveal(step.lsn()))));
+      call(
+          () ->
+              List.of(new CopyEvent.Revealed(name, copy.reveal(step.lsn(), gate.term().number()))));
     } else if (action instanceof CopyAction.Fence step) {
       call(() -> List.of(new CopyEvent.Fenced(name, copy.fence(step.epoch()))));
-    } else if (action instanceof CopyAction.MarkCurrent) {
-      markCurrent(PERMISSION_POLLS);
+    } else if (action instanceof CopyAction.MarkCurrent step) {
+      markCurrent(step, PERMISSION_POLLS);
     } else if (action instanceof CopyAction.Ping) {
       call(() -> List.of(new CopyEvent.Pinged(name)));
     } else if (action instanceof CopyAction.Disconnect) {
@@ -55,10 +57,11 @@ final class CopySession {
     }
   }
 
-  private void markCurrent(int pollsLeft) {
+  private void markCurrent(CopyAction.MarkCurrent step, int pollsLeft) {
     connection.call(
         () -> {
           Server.require(pollsLeft > 0, "no apply node of the site allows publishing");
+          copy.raiseUnwaited(step.unwaited());
           if (copy.mayPublish()) {
             copy.markCurrent();
           }
@@ -68,7 +71,7 @@ final class CopySession {
           if (marked) {
             gate.post(new CopyEvent.MarkedCurrent(name));
           } else {
-            connection.after(20, () -> markCurrent(pollsLeft - 1));
+            connection.after(20, () -> markCurrent(step, pollsLeft - 1));
           }
         });
   }
@@ -86,13 +89,18 @@ final class CopySession {
             .endedBy(copy::sessions);
     call(
         () -> {
-          if (!copy.isBuilt()) {
+          if (!copy.isAttached()) {
             return List.of(new CopyEvent.FoundEmpty(name, "it is empty"));
           }
           TimedLsn consistent = copy.publish(PublishProposal.NONE, gate.term().number());
           return withCatalogs(
               new CopyEvent.Connected(
-                  name, consistent, copy.cursors(), copy.floor(), copy.isMarkedCurrent()));
+                  name,
+                  consistent,
+                  copy.cursors(),
+                  copy.floor(),
+                  copy.isMarkedCurrent(),
+                  copy.unwaited()));
         });
   }
 

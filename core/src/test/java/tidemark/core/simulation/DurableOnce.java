@@ -26,10 +26,10 @@ final class DurableOnce implements Promise {
     }
   }
 
-  /** Only a single server is run on queues that are not redundant. */
   @Override
   public void check(Cluster cluster) {
-    replicated = replicated.max(cluster.history().start().lsn());
+    replicated =
+        replicated.max(cluster.history().start().lsn()).max(cluster.source().belowSnapshot());
     Lsn released = cluster.source().released();
     long safe =
         cluster.scenario().redundantQueues() ? cluster.completeThrough() : replicated.bits();

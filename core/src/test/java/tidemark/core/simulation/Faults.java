@@ -15,7 +15,7 @@ final class Faults {
   Faults(Cluster cluster) {
     this.cluster = cluster;
     world = cluster.world();
-    isCluster = cluster.scenario().kind() == Scenario.Kind.CLUSTER;
+    isCluster = cluster.scenario().kind() != Scenario.Kind.PIPELINE;
     meanGapMillis = isCluster ? world.oneOf(300, 900, 2500) : world.oneOf(30, 80, 250);
     List<Runnable> all = new ArrayList<>(pipelineFaults());
     if (isCluster) {
@@ -23,7 +23,12 @@ final class Faults {
       all.addAll(sequences());
     }
     int percent = isCluster ? world.oneOf(12, 30) : 50;
-    if (isCluster && world.percent(20)) {
+    if (cluster.scenario().kind() == Scenario.Kind.RESTORES) {
+      restores().stream().filter(kind -> world.percent(30)).forEach(kinds::add);
+      kinds.add(world.oneOf(restores()));
+      all.stream().filter(kind -> world.percent(5)).forEach(kinds::add);
+      meanGapMillis = 2000;
+    } else if (isCluster && world.percent(20)) {
       kinds.add(world.oneOf(sequences())); // Other faults would mostly spoil it.
       meanGapMillis = 4000;
     }
@@ -73,6 +78,14 @@ final class Faults {
         this::restartBehindBacklog,
         this::loseGateThenRestart,
         this::loseGateTwiceThenRestore);
+  }
+
+  private List<Runnable> restores() {
+    return List.of(
+        this::loseQueues,
+        this::rebuildShardThenLoseQueues,
+        this::restoreAllDisks,
+        this::switchWaitingThenRestore);
   }
 
   void start() {
@@ -148,6 +161,68 @@ final class Faults {
       ((HeadServer) server).restartWithEmptyDisk(down);
     } else {
       ((HeadServer) server).restartWithOldDisk(down);
+    }
+  }
+
+  /** The source has restarted too, and its slot is no further than the copies. */
+  private void loseQueues() {
+    List<CopyServer> first = cluster.firstCopies();
+    if (first.stream().allMatch(CopyServer::isAttached)) {
+      trace("loses", "the queues", 0);
+      first.forEach(copy -> cluster.source().setBack(copy.durable().lsn()));
+      cluster.loseQueues();
+    }
+  }
+
+  /** One shard stands still, and the first is rebuilt from the source meanwhile. */
+  private void rebuildShardThenLoseQueues() {
+    List<CopyServer> first = cluster.firstCopies();
+    CopyServer last = first.get(first.size() - 1);
+    last.site.copiesOf(last.shard.number()).forEach(copy -> stall(copy, 5000));
+    if (first.size() > 1) {
+      world.after(
+          world.between(100, 1000),
+          () ->
+              cluster.copies().stream()
+                  .filter(copy -> copy.shard.holds(0))
+                  .forEach(copy -> replaceDisk(copy, true)));
+    }
+    world.after(world.between(2000, 4500), this::loseQueues);
+  }
+
+  private void restoreAllDisks() {
+    if (!cluster.scenario().redundantQueues()) {
+      trace("keeps an image of", "all disks", 0);
+      cluster.keepImage();
+      world.after(
+          world.between(100, 3000),
+          () -> {
+            trace("restores", "all disks", 0);
+            cluster.restoreImage();
+          });
+    }
+  }
+
+  private void switchWaitingThenRestore() {
+    switchWaitingThenRestore(world.oneOf(cluster.sites()), world.oneOf(0, 300));
+  }
+
+  /**
+   * A site's setting changes, at best while it shows a closed table. Its readers' server may then
+   * return with an old disk.
+   */
+  private void switchWaitingThenRestore(Site site, int pollsLeft) {
+    SourceSchema schema = cluster.workload().schema();
+    if (pollsLeft > 0
+        && !site.waitsForClosedTables()
+        && site.answers().stream().allMatch(it -> schema.archivedAt(it.lsn()).closed().isEmpty())) {
+      world.after(5, () -> switchWaitingThenRestore(site, pollsLeft - 1));
+      return;
+    }
+    trace("switches the waiting of", site, 0);
+    cluster.switchWaiting(site);
+    if (world.percent(70)) {
+      world.after(world.oneOf(1, 300, 2000), () -> replaceDisk(site.readerEndpoint(), false));
     }
   }
 
@@ -302,7 +377,7 @@ final class Faults {
       site.servers().forEach(this::restart);
     }
     if (!cluster.scenario().redundantQueues() && world.percent(60)) {
-      cluster.loseQueues();
+      loseQueues();
       return;
     } else if (site.number == 0) {
       cluster.queues().all().forEach(Queue::crash);

@@ -22,6 +22,7 @@ import tidemark.core.controller.RebuildAction;
 import tidemark.core.controller.Retention;
 import tidemark.core.election.LeaderLease;
 import tidemark.core.election.Term;
+import tidemark.core.log.Lsn;
 import tidemark.core.routing.CapturePartition;
 
 /**
@@ -63,6 +64,7 @@ final class GateNode extends Node {
 
   static void lead(ElectedNode.Leadership leadership) {
     GateNode gate = new GateNode(leadership);
+    gate.restoreUnwaited();
     gate.tick();
     gate.welcome();
     gate.every((int) Event.Tick.INTERVAL.toMillis(), gate::tick);
@@ -71,6 +73,40 @@ final class GateNode extends Node {
 
   Term term() {
     return lease.term();
+  }
+
+  /** As {@code UnwaitedRecord}. Here it is one step with the beginning of the term. */
+  private void restoreUnwaited() {
+    ZooKeeper zooKeeper = cluster.zooKeeper();
+    Map<String, Lsn> kept = new HashMap<>();
+    for (Site site : cluster.sites()) {
+      Lsn stored =
+          zooKeeper
+              .unwaited
+              .map(all -> all.getOrDefault(site.name, Lsn.MAX))
+              .orElse(queues.madeAt());
+      if (site.waitsForClosedTables()) {
+        kept.put(site.name, stored);
+        boolean trusts = cluster.sabotage() == Sabotage.SETTING_PROVES_THE_WAIT;
+        inbox.add(new Event.UnwaitedRestored(site.name, trusts ? Lsn.ZERO : stored));
+      }
+    }
+    zooKeeper.unwaited = Optional.of(kept);
+  }
+
+  private void storeUnwaited(Action.StoreUnwaited store) {
+    ZooKeeper zooKeeper = cluster.zooKeeper();
+    askZooKeeper(
+        this,
+        () -> {
+          zooKeeper.gate.confirm(term());
+          Map<String, Lsn> next = new HashMap<>(zooKeeper.unwaited.orElseThrow());
+          next.put(store.site(), store.lsn());
+          zooKeeper.unwaited = Optional.of(next);
+          return true;
+        },
+        unused -> world.reach(Rare.WAITING_RECORDED),
+        () -> after(RETRY_MILLIS, () -> storeUnwaited(store)));
   }
 
   /** An action may be answered at once, and that event waits for the other actions. */
@@ -170,6 +206,8 @@ final class GateNode extends Node {
           });
     } else if (action instanceof Action.ConfirmLeadership confirm) {
       awaitProof(nanos(), new Event.LeadershipConfirmed(confirm.request()));
+    } else if (action instanceof Action.StoreUnwaited store) {
+      storeUnwaited(store);
     } else if (!(action instanceof Action.Log)) {
       throw new IllegalStateException("the simulation cannot carry out " + action);
     }

@@ -39,7 +39,7 @@ final class HeadReopener {
     session.call(
         () ->
             Optional.of(new Unattended(head.consistent(), head.epoch(), head.gateToken()))
-                .filter(unused -> head.isUnattended()),
+                .filter(unused -> head.isUnattended() && head.belongsTo(node.queues)),
         found -> found.ifPresentOrElse(this::askCopies, this::pollLater));
   }
 
@@ -79,7 +79,8 @@ final class HeadReopener {
         copy.floor(),
         catalog,
         new ShardViews("", catalog.viewsFingerprint()),
-        false);
+        false,
+        copy.unwaited());
   }
 
   /** One statement for each step, so that a gate can come between any two. */

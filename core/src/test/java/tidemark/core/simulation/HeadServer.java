@@ -16,12 +16,14 @@ final class HeadServer extends Server {
    *
    * @param epoch of its last activation
    * @param gateToken of the last session that resumed or activated it
+   * @param queues the id of the queues whose gates gave out these two
    * @param read for each shard, the copy that its foreign server points at
    */
   private record State(
       TimedLsn consistent,
       long epoch,
       long gateToken,
+      long queues,
       List<CopyServer> read,
       Lsn catalogSince,
       Catalog catalog) {}
@@ -42,7 +44,7 @@ final class HeadServer extends Server {
     List<CopyServer> first =
         IntStream.range(0, site.shards()).mapToObj(shard -> site.copiesOf(shard).get(0)).toList();
     installed =
-        new State(TimedLsn.ZERO, 0, 0, first, Lsn.ZERO, cluster.workload().schema().first());
+        new State(TimedLsn.ZERO, 0, 0, 0, first, Lsn.ZERO, cluster.workload().schema().first());
     state = installed;
   }
 
@@ -78,7 +80,15 @@ final class HeadServer extends Server {
   TimedLsn publish(long token, TimedLsn lsn) {
     requireToken(token);
     TimedLsn next = CopyServer.greatest(consistent(), lsn);
-    set(new State(next, epoch(), token, state.read(), state.catalogSince(), state.catalog()));
+    set(
+        new State(
+            next,
+            epoch(),
+            token,
+            state.queues(),
+            state.read(),
+            state.catalogSince(),
+            state.catalog()));
     return next;
   }
 
@@ -86,7 +96,15 @@ final class HeadServer extends Server {
     requireToken(token);
     List<CopyServer> read = new ArrayList<>(state.read());
     world.reachIf(!copy.equals(read.set(copy.shard.number(), copy)), Rare.READS_MOVED);
-    set(new State(consistent(), epoch(), token, read, state.catalogSince(), state.catalog()));
+    set(
+        new State(
+            consistent(),
+            epoch(),
+            token,
+            state.queues(),
+            read,
+            state.catalogSince(),
+            state.catalog()));
   }
 
   void follow(CatalogVersion target) {
@@ -96,13 +114,34 @@ final class HeadServer extends Server {
               consistent(),
               epoch(),
               state.gateToken(),
+              state.queues(),
               state.read(),
               target.since(),
               target.catalog()));
     }
   }
 
+  /** New queues begin the fencing tokens again. */
+  void adopt(Queues queues) {
+    if (!belongsTo(queues)) {
+      set(
+          new State(
+              consistent(),
+              0,
+              0,
+              queues.id(),
+              state.read(),
+              state.catalogSince(),
+              state.catalog()));
+    }
+  }
+
+  boolean belongsTo(Queues queues) {
+    return state.queues() == queues.id();
+  }
+
   void gateConnected(Connection session) {
+    adopt(session.queues);
     gateSessions.add(session);
   }
 
@@ -136,6 +175,16 @@ final class HeadServer extends Server {
     set(world.oneOf(backups));
     original = false;
     restart(downMillis);
+  }
+
+  /** Returns how to go back to what is on its disk now. Later backups are then gone. */
+  Runnable keepImage() {
+    State image = state;
+    return () -> {
+      backups.clear();
+      backups.add(image);
+      restartWithOldDisk(1);
+    };
   }
 
   /** The gate installs it again when it next connects. */
@@ -189,7 +238,15 @@ final class HeadServer extends Server {
   }
 
   private void setTokens(long epoch, long token) {
-    set(new State(consistent(), epoch, token, state.read(), state.catalogSince(), state.catalog()));
+    set(
+        new State(
+            consistent(),
+            epoch,
+            token,
+            state.queues(),
+            state.read(),
+            state.catalogSince(),
+            state.catalog()));
   }
 
   private void set(State next) {

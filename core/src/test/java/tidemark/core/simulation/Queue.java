@@ -29,6 +29,23 @@ final class Queue {
     syncMillis = world.oneOf(1, 4, 20);
   }
 
+  private Queue(Queue original) {
+    world = original.world;
+    host = original.host;
+    sabotage = original.sabotage;
+    start = original.start;
+    syncMillis = original.syncMillis;
+    frames.addAll(original.frames.subList(0, original.synced));
+    synced = original.synced;
+    trimmed = original.trimmed;
+    fence = original.fence;
+  }
+
+  /** A queue with what is on this one's disk now. */
+  Queue image() {
+    return new Queue(this);
+  }
+
   /** Takes the frames that come next, and later says how many the queue holds durably. */
   void append(List<Frame> sent, IntConsumer acknowledge) {
     if (sent.get(0).attempt() < fence && sabotage != Sabotage.NO_QUEUE_FENCE) {

@@ -62,5 +62,13 @@ enum Sabotage {
   /** A resync takes its snapshot to have all the changes that were deferred. */
   RESYNC_REPLAYS_NOTHING,
   /** A resync reopens its table before the queues hold its rows. */
-  OPEN_BEFORE_ROWS_ARE_SAFE
+  OPEN_BEFORE_ROWS_ARE_SAFE,
+  /** New queues begin at the first shard's oldest catalog, wherever the other shards are. */
+  NEW_QUEUES_FOR_THE_FIRST_SHARD,
+  /** A resync does not name its queues, so it ends although its rows were lost with them. */
+  RESYNC_OUTLIVES_ITS_QUEUES,
+  /** The gate bounds what was published, even if the queues are new or have an old disk. */
+  ANY_QUEUES_VOUCH,
+  /** A site that waits for closed tables is taken to have always done so. */
+  SETTING_PROVES_THE_WAIT
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 import static tidemark.core.simulation.Scenario.Kind.CLUSTER;
 import static tidemark.core.simulation.Scenario.Kind.PIPELINE;
+import static tidemark.core.simulation.Scenario.Kind.RESTORES;
 
 import java.util.Arrays;
 import java.util.List;
@@ -50,7 +51,11 @@ class SabotageTest {
         arguments(Sabotage.NO_REOPENING_WITHOUT_GATE, AnswersWhenCutOff.class, CLUSTER),
         arguments(Sabotage.ANY_COPY_VOUCHES, ReadsNeverGoBack.class, CLUSTER),
         arguments(Sabotage.OLD_MEMORY_VOUCHES, ReadsNeverGoBack.class, CLUSTER),
-        arguments(Sabotage.NO_REBUILD, CatchesUp.class, CLUSTER));
+        arguments(Sabotage.NO_REBUILD, CatchesUp.class, CLUSTER),
+        arguments(Sabotage.NEW_QUEUES_FOR_THE_FIRST_SHARD, Whole.class, RESTORES),
+        arguments(Sabotage.RESYNC_OUTLIVES_ITS_QUEUES, ClosedTables.class, RESTORES),
+        arguments(Sabotage.ANY_QUEUES_VOUCH, ReadsNeverGoBack.class, RESTORES),
+        arguments(Sabotage.SETTING_PROVES_THE_WAIT, ReadsNeverGoBack.class, RESTORES));
   }
 
   @ParameterizedTest(name = "{0} breaks {1}")

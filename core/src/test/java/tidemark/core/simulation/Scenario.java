@@ -60,19 +60,22 @@ record Scenario(
     /** One server, tiny buffers, and a second or so of dense faults on the way of the rows. */
     PIPELINE,
     /** Shards, copies, heads and sites, for long enough that leases and timeouts run out. */
-    CLUSTER
+    CLUSTER,
+    /** The same, but the queues are lost or go back in time, and sites begin or cease to wait. */
+    RESTORES
   }
 
   /** Without heads, a site is one server. */
   record SiteLayout(int shards, int copies, int heads, boolean waitsForClosedTables) {}
 
   static Scenario draw(World world, Kind kind) {
-    boolean cluster = kind == Kind.CLUSTER;
+    boolean cluster = kind != Kind.PIPELINE;
+    boolean restores = kind == Kind.RESTORES;
     int shards = cluster ? world.oneOf(1, 2, 2) : 1;
     int channels = cluster ? shards * world.between(1, 4 / shards) : world.between(1, 6);
     List<SiteLayout> sites = new ArrayList<>();
     for (int left = cluster ? world.oneOf(1, 1, 2) : 1; left > 0; left--) {
-      boolean waits = world.percent(20);
+      boolean waits = world.percent(restores ? 50 : 20);
       sites.add(
           cluster && world.percent(sites.isEmpty() ? 85 : 50)
               ? new SiteLayout(shards, world.oneOf(1, 2, 2), world.oneOf(1, 1, 2, 2, 2), waits)
@@ -105,17 +108,29 @@ record Scenario(
         world.percent(cluster ? 70 : 20),
         capture,
         world.percent(30),
-        cluster || world.percent(60),
+        kind == Kind.CLUSTER || world.percent(restores ? 40 : 60),
         world.oneOf(skews),
         world.oneOf(1, 200, 4000, PLENTY),
-        cluster && world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER,
+        drawGiveUp(world, kind),
         Duration.ofMillis(world.oneOf(600, 10_000)),
         cluster ? world.oneOf(0, 0, 2) : world.oneOf(0, 2, 20),
         cluster ? world.oneOf(0, 0, 1) : 3,
         world.oneOf(40, 120, 300),
-        world.oneOf(0, 0, 2, 6),
+        world.oneOf(0, restores ? 6 : 0, 2, 6),
         cluster ? world.oneOf(8000, 16_000) : world.oneOf(500, 1500),
         !cluster && world.percent(2));
+  }
+
+  /**
+   * With new queues, a shard and its head can both go back to before a moved row that is gone. Only
+   * giving the shard up ends its wait for that row.
+   */
+  private static Duration drawGiveUp(World world, Kind kind) {
+    return switch (kind) {
+      case PIPELINE -> NEVER;
+      case CLUSTER -> world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER;
+      case RESTORES -> Duration.ofSeconds(world.oneOf(1, 3, 20));
+    };
   }
 
   private static RoutingPlan drawPlan(World world, int channels, int shards) {
@@ -132,10 +147,10 @@ record Scenario(
   }
 
   ElectionTimeouts election() {
-    return kind == Kind.CLUSTER ? ElectionTimeouts.DEFAULT : HASTY;
+    return kind == Kind.PIPELINE ? HASTY : ElectionTimeouts.DEFAULT;
   }
 
   int heartbeatMillis() {
-    return kind == Kind.CLUSTER ? 1000 : 200;
+    return kind == Kind.PIPELINE ? 200 : 1000;
   }
 }

@@ -73,7 +73,7 @@ final class ServerReopener {
   }
 
   private Optional<Lsn> readIfServing() {
-    return Optional.of(server.durable().lsn())
+    return Optional.of(server.consistent().lsn())
         .filter(it -> server.isBuilt() && server.isMarkedCurrent());
   }
 

@@ -21,7 +21,11 @@ class SimulationTest {
   private static final int FEWEST_RUNS = 2;
 
   static long defaultSeeds(Scenario.Kind kind) {
-    return kind == Scenario.Kind.PIPELINE ? 8000 : 2000;
+    return switch (kind) {
+      case PIPELINE -> 8000;
+      case CLUSTER -> 2000;
+      case RESTORES -> 600;
+    };
   }
 
   @Test

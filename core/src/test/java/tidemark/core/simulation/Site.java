@@ -2,6 +2,7 @@ package tidemark.core.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tidemark.core.controller.ClusterSpec;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Shard;
@@ -21,9 +22,13 @@ final class Site {
   final List<HeadServer> heads = new ArrayList<>();
   private final Scenario.SiteLayout layout;
 
+  /** Where the WAL ended when the site was set to wait for closed tables; empty if it does not. */
+  private Optional<Lsn> waitsSince;
+
   Site(Cluster cluster, int number, Scenario.SiteLayout layout) {
     this.number = number;
     this.layout = layout;
+    waitsSince = Optional.of(Lsn.ZERO).filter(unused -> layout.waitsForClosedTables());
     name = "site" + number;
     for (int shard = 0; shard < layout.shards(); shard++) {
       for (int copy = 0; copy < layout.copies(); copy++) {
@@ -62,12 +67,21 @@ final class Site {
   }
 
   boolean waitsForClosedTables() {
-    return layout.waitsForClosedTables();
+    return waitsSince.isPresent();
+  }
+
+  /** Whether it may publish this LSN only if no table is closed there. */
+  boolean waitsAt(Lsn lsn) {
+    return waitsSince.filter(since -> !since.covers(lsn)).isPresent();
+  }
+
+  void switchWaiting(Lsn now) {
+    waitsSince = waitsSince.isPresent() ? Optional.empty() : Optional.of(now);
   }
 
   /** Whether its only server shows readers an LSN only when that is revealed. */
   boolean withholds() {
-    return layout.waitsForClosedTables() && isOneServer();
+    return waitsForClosedTables() && isOneServer();
   }
 
   /**

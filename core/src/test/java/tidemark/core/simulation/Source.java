@@ -1,8 +1,10 @@
 package tidemark.core.simulation;
 
 import java.util.HashSet;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import tidemark.core.log.Lsn;
 
 /** The source's replication slot. */
@@ -10,12 +12,15 @@ final class Source {
   private final World world;
   private final History history;
   private final Set<Integer> everStreamed = new HashSet<>();
+  private final NavigableSet<Lsn> positions = new TreeSet<>();
   private Lsn released;
+  private Lsn belowSnapshot = Lsn.ZERO;
 
   Source(World world, History history) {
     this.world = world;
     this.history = history;
     released = history.start().lsn();
+    positions.add(released);
   }
 
   /** Refuses what was released. Now and then it starts earlier than it was asked to. */
@@ -28,6 +33,21 @@ final class Source {
 
   void release(Lsn lsn) {
     released = released.max(lsn);
+    positions.add(released);
+  }
+
+  /** The source restarts, and had not saved the slot since it was at or below this LSN. */
+  void setBack(Lsn lsn) {
+    released = positions.floor(released.min(lsn));
+  }
+
+  /** A copy is to be rebuilt from a snapshot above this LSN, and needs no WAL below it. */
+  void snapshotFollows(Lsn lsn) {
+    belowSnapshot = belowSnapshot.max(lsn);
+  }
+
+  Lsn belowSnapshot() {
+    return belowSnapshot;
   }
 
   Lsn released() {

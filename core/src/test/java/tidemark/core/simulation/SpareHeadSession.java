@@ -46,6 +46,7 @@ final class SpareHeadSession {
               gate.post(new SpareHeadEvent.Failed(site, number, "no answer"));
               gate.after(RETRY_MILLIS, this::connect);
             });
-    connection.call(() -> new SpareHeadEvent.Connected(site, number), gate::post);
+    connection.execute(
+        () -> head.adopt(gate.queues), () -> gate.post(new SpareHeadEvent.Connected(site, number)));
   }
 }

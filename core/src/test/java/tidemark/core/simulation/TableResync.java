@@ -66,7 +66,10 @@ final class TableResync {
       sendPiece();
     } else if (step == Step.SENT
         && (safe.covers(announced) || cluster.sabotage() == Sabotage.OPEN_BEFORE_ROWS_ARE_SAFE)) {
-      announced = source.announce(new SchemaChange.Open(table, token, snapshot));
+      announced =
+          source.announce(
+              new SchemaChange.Open(table, token, snapshot, cluster.queuesForResyncs()));
+      cluster.resyncEnded();
       step = Step.OPENING;
     }
     return true;

@@ -5,8 +5,9 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.election.LeaderObservation;
 import tidemark.core.election.Term;
+import tidemark.core.log.Lsn;
 
-/** The whole ensemble as one server that loses nothing, but may freeze or be cut off. */
+/** The whole ensemble as one server that may freeze or be cut off. */
 final class ZooKeeper extends Server {
   /** As the product's session timeout. */
   static final int TIMEOUT_MILLIS = 2500;
@@ -48,6 +49,12 @@ final class ZooKeeper extends Server {
       return ++epoch;
     }
 
+    private void restore(Election other) {
+      term = other.term;
+      heartbeats = other.heartbeats;
+      epoch = other.epoch;
+    }
+
     long latestEpoch() {
       return epoch;
     }
@@ -58,10 +65,24 @@ final class ZooKeeper extends Server {
 
   final Election gate = new Election();
   final Election capture = new Election();
+
+  /** As {@code UnwaitedRecord}; empty until a gate has written it. */
+  Optional<Map<String, Lsn>> unwaited = Optional.empty();
+
   private final Map<String, ActiveHead> activeHeads = new HashMap<>();
 
   ZooKeeper(World world, Host host) {
     super(world, host);
+  }
+
+  /** A server with what is on this one's disk now. */
+  ZooKeeper image() {
+    ZooKeeper image = new ZooKeeper(world, host);
+    image.gate.restore(gate);
+    image.capture.restore(capture);
+    image.unwaited = unwaited;
+    image.activeHeads.putAll(activeHeads);
+    return image;
   }
 
   ActiveHead activeHead(String site) {

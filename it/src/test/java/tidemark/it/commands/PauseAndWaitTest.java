@@ -52,8 +52,9 @@ class PauseAndWaitTest {
 
       assertThat(replication.run().stop()).isZero();
       assertThat(finish(cluster.command("resume"), 1)).contains("has to be running");
-      server.restart();
       replication.run().restart();
+      assertHeld(replication, at);
+      server.restart();
       assertHeld(replication, at);
       assertThat(replica.rows("TABLE t")).isEmpty();
       assertThat(pause(cluster)).isEqualTo(at);

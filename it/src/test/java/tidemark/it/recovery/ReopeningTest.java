@@ -147,6 +147,45 @@ class ReopeningTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aServerThatWaitsForAClosedTableOpensAgainWithoutAGate() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        TABLE, "CREATE TABLE unfit (k int PRIMARY KEY)", "CREATE TABLE other (k int PRIMARY KEY)");
+    try (Site first = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Site second = Site.start("second", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication =
+            replicate(
+                source,
+                first,
+                cluster(source.uri(), first)
+                    .site(second)
+                    .shape(ClusterShape.parse("coordination+queue+capture+gate,2xapply"))
+                    .set("sites.second.on-closed-table", "wait")
+                    .set("nodes.apply2.site", "second"))) {
+      Site.Server single = second.servers().get(0);
+      awaitRows(second, "1");
+      source.execute(
+          "ALTER TABLE unfit ADD _tm_unfit int",
+          "INSERT INTO t VALUES (2)",
+          "INSERT INTO other VALUES (1)");
+      // The site has to apply beyond what it shows, or this other table could not open.
+      Commands.finish(replication.cluster().command("resync", "other"), 0);
+      awaitTrue(single, "SELECT durable_lsn > lsn + 1 FROM tidemark.consistent");
+      replication.cluster().node("queue1").kill();
+      awaitTrue(single, "SELECT count(published) = 1 FROM tidemark_data.site_node");
+
+      single.postgres().restart();
+
+      awaitRows(second, "1");
+    }
+  }
+
+  private static void awaitTrue(Site.Server server, String query) {
+    eventually(() -> assertThat(server.database().value(query)).isEqualTo("t"));
+  }
+
   private static void awaitRows(Site site, String... rows) {
     eventually(
         () ->

@@ -80,6 +80,28 @@ class SourceRestoreTest {
     }
   }
 
+  /** The replica's position is all that tells, and the new commit would be applied below it. */
+  @SideBySide
+  @Test
+  void aRestoredSourceStopsItThoughNoCommitWasLostAndTheQueuesAreGone() throws IOException {
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Pairing.NEW_TO_OLD.start(createSource(server, TABLE)).replication()) {
+      Database source = replication.source();
+      replication.catchUp();
+      keepImage(server);
+      source.execute("SELECT pg_switch_wal()");
+      Lsn idle = Lsn.parse(source.value("SELECT pg_logical_emit_message(false, '', '', true)"));
+      replication.cluster().awaitLsn(idle, TIMEOUT);
+      replication.run().kill();
+      restoreImage(server);
+      source.execute("INSERT INTO t VALUES (2)");
+      overtake(source);
+      withoutDataDirectory(replication, "HINT:");
+      assertStoppedAt(replication, "that was not there when Tidemark first read it", "1");
+    }
+  }
+
   /**
    * The server reports an unchanged start time, as if its memory had been restored with its disk.
    */
@@ -121,11 +143,11 @@ class SourceRestoreTest {
       replication.source().execute("INSERT INTO t VALUES (2)");
       Wait.until(TIMEOUT, () -> replication.replica().rows("TABLE t").size() == 2);
       replication.run().kill();
-      replica.stop();
-      restoreImage(server);
+      replica.database("postgres").execute("ALTER DATABASE replica ALLOW_CONNECTIONS false");
+restoreImage(server);
       overtake(replication.source());
       restartAndAwait(replication, "is no longer in the source's WAL");
-      replica.restart();
+      replica.database("postgres").execute("ALTER DATABASE replica ALLOW_CONNECTIONS true");
       assertStoppedAt(replication, "is no longer in the source's WAL", "1", "2");
     }
   }

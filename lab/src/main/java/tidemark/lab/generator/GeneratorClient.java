@@ -110,7 +110,13 @@ public final class GeneratorClient implements Source {
   @Override
   public Wal wal(Scope scope, Slot slot) throws IOException {
     Lsn released = released(scope, slot);
+    Lsn end = ask(scope, 'N');
     return new Wal() {
+      @Override
+      public Lsn flushed() {
+        return end;
+      }
+
       @Override
       public Incarnation incarnation() {
         return new Incarnation("", 1, Lsn.ZERO);

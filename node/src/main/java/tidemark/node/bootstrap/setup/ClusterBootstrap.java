@@ -14,6 +14,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
+import tidemark.core.capture.NewQueues;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.RoutingPlan;
@@ -46,6 +47,7 @@ public final class ClusterBootstrap {
   private final Source source;
   private final Database replica;
   private final CaptureWarnings notes;
+  private boolean madeQueues;
 
   public ClusterBootstrap(Config config, Source source, CaptureWarnings notes) {
     this.config = config;
@@ -97,8 +99,14 @@ public final class ClusterBootstrap {
               ? adopt(scope, installation, whole.get())
               : copy(scope, installation, resync, begun, leadership);
       setup.store(leadership);
+      madeQueues = true;
       return setup;
     }
+  }
+
+  /** Whether {@link #prepare} has made the queues, and did not find them. */
+  public boolean hasMadeQueues() {
+    return madeQueues;
   }
 
   /** Each shard that is being resynced records the request, in case the first loses its disk. */
@@ -244,7 +252,9 @@ public final class ClusterBootstrap {
     Setup earlier = Setup.in(stored).orElseThrow();
     Lsn released = source.released(scope, earlier.slot());
     List<Target> targets = new ArrayList<>();
+    List<NewQueues.KnownCatalog> catalogs = new ArrayList<>();
     Lsn consistent = Lsn.MAX;
+    Lsn madeAt = source.positionProbe(scope, earlier.id()).read().flushed();
     for (Copy copy : firstCopies(config)) {
       Installation each = Installation.open(scope, copy.uri(), "setup");
       Installation.Stored whole =
@@ -258,14 +268,13 @@ public final class ClusterBootstrap {
                           "List a fully synced copy as the first of its shard."));
       targets.add(new Target(copy.shard(), each, whole));
       consistent = consistent.min(each.applied());
+      madeAt = madeAt.max(each.applied());
+      CatalogVersions.Entry known = new CatalogVersions(each.session()).at(released);
+      catalogs.add(new NewQueues.KnownCatalog(known.since(), known.source()));
     }
     checkNothingLost(consistent, released);
     LOG.info("found a replica at {} but no queues; rebuilding them from the source", consistent);
-    // The slot can be behind the oldest remaining catalog, whose commit LSN is an equally good
-    // start.
-    CatalogVersions.Entry catalogNumber = new CatalogVersions(installation.session()).at(released);
-    Setup setup =
-        earlier.withNewQueues(released.max(catalogNumber.since()), catalogNumber.source());
+    Setup setup = earlier.withNewQueues(NewQueues.after(released, catalogs), madeAt);
     for (Target target : targets) {
       target.attach(setup);
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
 import tidemark.core.Problem;
+import tidemark.core.capture.NewQueues;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.VersionedFormat;
 import tidemark.core.routing.CapturePartition;
@@ -33,6 +34,7 @@ import tidemark.node.io.source.Source;
  * @param plans each applies from its LSN on; so far there is only ever one
  * @param queues distinguishes these queues from any earlier ones, whose frames had other boundaries
  * @param start the LSN from which these queues follow the WAL
+ * @param madeAt nothing above this LSN was published before these queues were made
  */
 public record Setup(
     int format,
@@ -43,7 +45,8 @@ public record Setup(
     int captures,
     List<RoutingPlan> plans,
     long queues,
-    Lsn start) {
+    Lsn start,
+    Lsn madeAt) {
   private static final String PATH = "/setup";
   private static final long WATCH_MILLIS = 500;
 
@@ -68,6 +71,7 @@ public record Setup(
         config.captures(),
         List.of(plan),
         new SecureRandom().nextLong(),
+        plan.since(),
         plan.since());
   }
 
@@ -142,9 +146,18 @@ public record Setup(
     return new CapturePartition(number, captures, channels());
   }
 
-  Setup withNewQueues(Lsn from, Catalog there) {
+  Setup withNewQueues(NewQueues next, Lsn now) {
     return new Setup(
-        format, id, slot, there, shards, captures, plans, new SecureRandom().nextLong(), from);
+        format,
+        id,
+        slot,
+        next.catalog(),
+        shards,
+        captures,
+        plans,
+        new SecureRandom().nextLong(),
+        next.start(),
+        now);
   }
 
   /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */

@@ -79,7 +79,8 @@ public sealed interface Message {
       List<ChannelProblem> problems,
       Optional<Capture.Throttle> throttle,
       long trimmedBytes,
-      TimedLsn holdBefore)
+      TimedLsn holdBefore,
+      Lsn floor)
       implements Message {}
 
   /**

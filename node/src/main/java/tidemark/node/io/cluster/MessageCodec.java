@@ -104,6 +104,7 @@ final class MessageCodec {
     watermarks.throttle().ifPresent(throttle -> out.text(throttle.name()));
     out.varint(watermarks.trimmedBytes());
     watermarks.holdBefore().writeTo(out);
+    out.int64(watermarks.floor().bits());
   }
 
   private static Message.Watermarks watermarks(ByteReader in) {
@@ -114,7 +115,8 @@ final class MessageCodec {
         problems(in),
         in.flag() ? Optional.of(constant(in, Capture.Throttle.class)) : Optional.empty(),
         in.varint(),
-        TimedLsn.read(in));
+        TimedLsn.read(in),
+        new Lsn(in.int64()));
   }
 
   private static void write(ChannelEnd end, ByteWriter out) {

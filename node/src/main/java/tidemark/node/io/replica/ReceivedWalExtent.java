@@ -12,14 +12,19 @@ import tidemark.node.base.postgres.Session;
  *
  * @param lastCommit the latest commit that any channel has applied; zero if the copy has only been
  *     loaded
+ * @param loaded the furthest commit or snapshot whose rows any channel has
+ * @param resolved the highest LSN below which any channel expects nothing more, with the latest
+ *     time that the copy knows
  */
-public record ReceivedWalExtent(TimedLsn lastCommit, Lsn furthest) {
+public record ReceivedWalExtent(TimedLsn lastCommit, Lsn furthest, Lsn loaded, TimedLsn resolved) {
   private static final String QUERY =
       """
       SELECT coalesce(last.applied_lsn, 0), coalesce(last.applied_micros, 0),
-             greatest(collected, (SELECT greatest(lsn, durable_lsn) FROM tidemark.consistent),
-                      (SELECT max(greatest(applied_lsn, resolved_lsn)) FROM tidemark_data.channel))
-      FROM tidemark_data.setup CROSS JOIN tidemark_data.shard LEFT JOIN (
+             greatest(collected, c.lsn, c.durable_lsn, channels.applied, channels.resolved), channels.applied,
+             greatest(c.lsn, c.durable_lsn, channels.resolved), greatest(c.micros, c.durable_micros, channels.micros)
+      FROM tidemark_data.setup CROSS JOIN tidemark_data.shard CROSS JOIN tidemark.consistent c CROSS JOIN (
+        SELECT max(applied_lsn), max(resolved_lsn), max(greatest(applied_micros, resolved_micros))
+        FROM tidemark_data.channel) channels(applied, resolved, micros) LEFT JOIN (
         SELECT * FROM tidemark_data.channel WHERE applied_micros > 0 ORDER BY applied_lsn DESC LIMIT 1) last ON true
       WHERE id = ? AND setup IS NOT NULL
       """;
@@ -31,7 +36,12 @@ public record ReceivedWalExtent(TimedLsn lastCommit, Lsn furthest) {
         ? Optional.empty()
         : session.first(
             QUERY,
-            row -> new ReceivedWalExtent(Session.timedLsn(row), new Lsn(row.getLong(3))),
+            row ->
+                new ReceivedWalExtent(
+                    Session.timedLsn(row),
+                    new Lsn(row.getLong(3)),
+                    new Lsn(row.getLong(4)),
+                    new TimedLsn(new Lsn(row.getLong(5)), row.getLong(6))),
             replicator);
   }
 }

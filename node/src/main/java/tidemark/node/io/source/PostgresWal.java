@@ -79,6 +79,11 @@ final class PostgresWal implements Source.Wal {
   }
 
   @Override
+  public Lsn flushed() {
+    return flushed;
+  }
+
+  @Override
   public SourceEncoding encoding() {
     return encoding;
   }

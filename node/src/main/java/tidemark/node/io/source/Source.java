@@ -106,6 +106,9 @@ public interface Source {
   interface Wal {
     Incarnation incarnation();
 
+    /** Where it ended when this connection was made. */
+    Lsn flushed();
+
     /** The encoding of the names and values in its stream. */
     default SourceEncoding encoding() {
       return new SourceEncoding.Utf8();

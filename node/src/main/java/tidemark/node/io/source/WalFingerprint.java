@@ -39,16 +39,35 @@ public record WalFingerprint(
    *
    * @param initialSyncLsn the LSN of the initial sync, where the slot began
    * @param lastCommit its time may be later than the commit's own
+   * @param loaded the furthest commit or snapshot whose rows they have
+   * @param resolved they expect nothing more up to here. No commit between {@code loaded} and this
+   *     LSN was later than its time.
    */
-  public record Copies(Lsn initialSyncLsn, TimedLsn lastCommit, Lsn furthest) {}
+  public record Copies(
+      Lsn initialSyncLsn, TimedLsn lastCommit, Lsn furthest, Lsn loaded, TimedLsn resolved) {
+    /**
+     * Whether this commit, which has changes, cannot have been in the WAL that they have passed.
+     */
+    boolean contradict(TimedLsn commit) {
+      return !loaded.covers(commit.lsn())
+          && resolved.covers(commit)
+          && commit.micros() > resolved.micros();
+    }
+  }
 
   /** Nothing above this has reached a queue or a copy. */
   Lsn furthest() {
     return queued.lsn().max(copies.furthest());
   }
 
-  /** How far the WAL has to be read again: no commit that we could recognise lies above this. */
+  /**
+   * How far the WAL has to be read again: no commit that could tell us anything lies above this.
+   */
   Lsn lastKnownLsn() {
-    return queued.lsn().max(noted.commit().lsn()).max(copies.lastCommit().lsn());
+    return queued
+        .lsn()
+        .max(noted.commit().lsn())
+        .max(copies.lastCommit().lsn())
+        .max(copies.resolved().lsn());
   }
 }

@@ -7,6 +7,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.PgOutput;
@@ -42,6 +43,7 @@ final class WalRereader implements Source.Stream {
     boolean hasNoted = from.covers(noted.lsn()) || fingerprint.noted().after().equals(noted.lsn());
     boolean hasCopied = from.max(fingerprint.queued().lsn()).covers(copied.lsn());
     TimedLsn counted = noted;
+    Optional<TimedLsn> unknown = Optional.empty();
     MonotonicCommitClock commitClock = new MonotonicCommitClock(noted);
     PgOutput decoder = new PgOutput();
     for (Lsn at = from; !at.covers(fingerprint.lastKnownLsn()); ) {
@@ -55,6 +57,13 @@ final class WalRereader implements Source.Stream {
         if (fingerprint.queued().covers(commit) && !noted.covers(commit)) {
           counted = ((WalEvent.Commit) seen.orElseThrow()).commit();
         }
+        boolean hasChanges =
+            commitClock.latest().filter(last -> last.commit().covers(commit)).isPresent();
+        if (hasChanges
+            && !fingerprint.queued().covers(commit)
+            && fingerprint.copies().contradict(commit)) {
+          unknown = unknown.or(() -> Optional.of(commit));
+        }
       } else if (event.orElse(null) instanceof WalEvent.Keepalive keepalive) {
         at = keepalive.lsn();
       }
@@ -63,6 +72,8 @@ final class WalRereader implements Source.Stream {
       throw SlotProblems.restored(
           "The commit at %s is no longer in the source's WAL."
               .formatted(hasNoted ? copied : noted));
+    } else if (unknown.isPresent()) {
+      throw wasNotThere(unknown.get());
     } else if (!from.max(noted.lsn()).covers(fingerprint.queued().lsn())) {
       checkSame(fingerprint.queued(), counted);
     }
@@ -70,14 +81,18 @@ final class WalRereader implements Source.Stream {
 
   private static void checkSame(TimedLsn queued, TimedLsn counted) {
     if (counted.micros() > queued.micros()) {
-      throw SlotProblems.restored(
-          "The source's WAL has a commit at %s that was not there when Tidemark first read it."
-              .formatted(counted));
+      throw wasNotThere(counted);
     } else if (counted.micros() < queued.micros()) {
       throw SlotProblems.restored(
           "The commit of %s is no longer in the source's WAL."
               .formatted(Instant.EPOCH.plus(queued.micros(), ChronoUnit.MICROS)));
     }
+  }
+
+  private static ProblemException wasNotThere(TimedLsn commit) {
+    return SlotProblems.restored(
+        "The source's WAL has a commit at %s that was not there when Tidemark first read it."
+            .formatted(commit));
   }
 
   private byte[] readAndKeep() throws IOException, SQLException {

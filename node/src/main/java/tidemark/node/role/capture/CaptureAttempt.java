@@ -41,6 +41,7 @@ import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.queue.QueueWriter;
 import tidemark.node.io.queue.SpillArea;
 import tidemark.node.io.replica.Installation;
+import tidemark.node.io.source.Source;
 
 /** One capture attempt's ownership of the queues of its capture partition. */
 final class CaptureAttempt {
@@ -68,6 +69,7 @@ final class CaptureAttempt {
   private static final long SMALLEST_ROLLOVER_BYTES = 256 << 10;
 
   private final Setup setup;
+  private final Source source;
   private final CapturePartition partition;
   private final long number;
   private final QueueAcknowledgements acknowledgements = new QueueAcknowledgements();
@@ -81,13 +83,19 @@ final class CaptureAttempt {
 
   /** What all attempts of a node use; {@code folder} is its data directory. */
   record Resources(
-      Config config, LedgerClient ledgers, Path folder, FramePush framePush, int partitionNumber) {}
+      Config config,
+      Source source,
+      LedgerClient ledgers,
+      Path folder,
+      FramePush framePush,
+      int partitionNumber) {}
 
   CaptureAttempt(Scope scope, Resources resources, SchemaHistory schemaHistory, long epoch)
       throws Exception {
     Config config = resources.config();
     LedgerClient ledgers = resources.ledgers();
     setup = schemaHistory.setup();
+    source = resources.source();
     partition = setup.partition(resources.partitionNumber());
     number = partition.attempt(epoch);
     framePush = resources.framePush();
@@ -152,7 +160,9 @@ final class CaptureAttempt {
                 setup.plan(),
                 SourceMessageCodec.CODEC,
                 (commit, catalog, schemaChanges) ->
-                    keep(schemaHistory, commit, catalog, schemaChanges)),
+                    keep(schemaHistory, commit, catalog, schemaChanges),
+                setup.queues(),
+                this::announce),
             recovered,
             frame -> writers.get(partition.indexOf(frame.queue())).append(frame));
     // Until the gate reports a higher figure, count what has been trimmed as applied.
@@ -177,6 +187,16 @@ final class CaptureAttempt {
       throw new CompletionException(e);
     }
   }
+
+  private void announce(SchemaChange change) {
+    try (Scope scope = new Scope()) {
+      source.tableResyncSource(scope, setup.slot()).orElseThrow().announce(change);
+    } catch (SQLException e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  
 
   CaptureLoop captureLoop() {
     return captureLoop;

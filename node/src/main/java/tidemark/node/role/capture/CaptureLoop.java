@@ -44,7 +44,8 @@ final class CaptureLoop {
       TimedLsn defaultWatermark,
       List<DurableWatermark> tails,
       Optional<Capture.Throttle> throttle,
-      TimedLsn holdBefore) {}
+      TimedLsn holdBefore,
+      Lsn floor) {}
 
   private final Capture capture;
   private final QueueAcknowledgements acknowledgements;
@@ -58,6 +59,9 @@ final class CaptureLoop {
 
   /** The commit that closed a table, once the sites that wait for closed tables must apply it. */
   private TimedLsn holdLifted = TimedLsn.ZERO;
+
+  /** See {@link tidemark.core.controller.Event.WatermarksReported#floor}. */
+  private Lsn floor = Lsn.MAX;
 
   private TimedLsn lastFlush = TimedLsn.ZERO;
   private long lastCutNanos = System.nanoTime();
@@ -141,7 +145,8 @@ final class CaptureLoop {
     CapturePartition partition = capture.partition();
     List<DurableWatermark> tails =
         IntStream.range(0, partition.size()).map(partition::queue).mapToObj(capture::tail).toList();
-    return new State(capture.read(), capture.defaultWatermark(), tails, throttle(), holdBefore());
+    return new State(
+        capture.read(), capture.defaultWatermark(), tails, throttle(), holdBefore(), floor);
   }
 
   /**
@@ -157,6 +162,12 @@ final class CaptureLoop {
       holdLifted = closing;
     }
     return closing.lsn().equals(holdLifted.lsn()) ? TimedLsn.ZERO : closing;
+  }
+
+  /** Nothing above this was published before this attempt began. The lowest such LSN counts. */
+  synchronized void setFloor(Lsn lsn) {
+    floor = floor.min(lsn);
+    watermarksChanged.raise();
   }
 
   void trimmed(long bytes) {

@@ -76,6 +76,7 @@ final class CaptureReporter implements Supplier<Message> {
         problems,
         state.throttle(),
         captureLoop.trimmedBytes(),
-        state.holdBefore());
+        state.holdBefore(),
+        state.floor());
   }
 }

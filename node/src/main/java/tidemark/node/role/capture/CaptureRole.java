@@ -110,10 +110,10 @@ public final class CaptureRole {
   private void attempt(Scope scope, Leadership leadership, Source source, CaptureWarnings warnings)
       throws Exception {
     Config selected = config.withSelection(selection.get());
+    ClusterBootstrap bootstrap = new ClusterBootstrap(selected, Source.of(selected), warnings);
     Setup setup =
         electionId.partitionNumber() == 0
-            ? new ClusterBootstrap(selected, Source.of(selected), warnings)
-                .prepare(scope, zooKeeper, leadership)
+            ? bootstrap.prepare(scope, zooKeeper, leadership)
             : Setup.await(zooKeeper).checkFits(config);
     setup.inForceFor(scope, zooKeeper);
     warnings.copied();
@@ -124,9 +124,12 @@ public final class CaptureRole {
         new CaptureAttempt(
             scope,
             new CaptureAttempt.Resources(
-                config, ledgers, self.dataDir(), framePush, electionId.partitionNumber()),
+                config, source, ledgers, self.dataDir(), framePush, electionId.partitionNumber()),
             new SchemaHistory(zooKeeper, setup),
             leadership.nextEpoch());
+    if (bootstrap.hasMadeQueues() || !config.canQueuesGoBack()) {
+      attempt.captureLoop().setFloor(setup.madeAt());
+    }
     attempt.report(scope, config, self);
     SourceDivergenceCheck divergenceCheck =
         new SourceDivergenceCheck(config, setup, zooKeeper, leadership, attempt);
@@ -144,7 +147,7 @@ public final class CaptureRole {
           source.removeEarlierAttempts(sweep, setup.id(), setup.slot());
         });
     TableResyncScheduler resyncs =
-        new TableResyncScheduler(config, source, setup.slot(), attempt.captureLoop(), warnings);
+        new TableResyncScheduler(config, source, setup, attempt.captureLoop(), warnings);
     scope.spawnWithRetry(new Retry("resyncing tables", warnings::resync), unused -> resyncs.run());
     SchemaComparison comparison =
         new SchemaComparison(source, setup.slot(), attempt.captureLoop(), selection);

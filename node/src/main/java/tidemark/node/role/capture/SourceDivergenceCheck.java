@@ -183,7 +183,11 @@ final class SourceDivergenceCheck {
     return new WalFingerprint.Copies(
         setup.plans().get(0).since(),
         extents.stream().map(ReceivedWalExtent::lastCommit).reduce(TimedLsn.ZERO, TimedLsn::max),
-        extents.stream().map(ReceivedWalExtent::furthest).reduce(Lsn.ZERO, Lsn::max));
+        extents.stream().map(ReceivedWalExtent::furthest).reduce(Lsn.ZERO, Lsn::max),
+        extents.stream().map(ReceivedWalExtent::loaded).reduce(Lsn.ZERO, Lsn::max),
+        new TimedLsn(
+            extents.stream().map(each -> each.resolved().lsn()).reduce(Lsn.ZERO, Lsn::max),
+            extents.stream().mapToLong(each -> each.resolved().micros()).max().orElse(0)));
   }
 
   private Collection<ReceivedWalExtent> extents(Scope parent) throws Exception {

@@ -76,7 +76,7 @@ final class SourceReader {
 
   /**
    * While the source is unreachable, or is not the same server as before, the attempt stays alive,
-   * so that its watermarks let the replica go on serving readers.
+   * so that the replica can apply what the queues hold.
    */
   void start(Scope attempt, boolean queuesAreRedundant) {
     attempt.spawnWithRetry(
@@ -107,6 +107,7 @@ final class SourceReader {
       Source.Wal wal = source.wal(connection, setup.slot());
       poll(); // Its warning may explain why the next step takes long.
       divergenceCheck.admit(connection, wal);
+      captureLoop.setFloor(wal.flushed());
       transcoder = new RowTranscoder(wal.encoding(), CopyDataReader.LARGEST_ROW_BYTES);
       return wal.from(captureLoop.read());
     } catch (ConfigException e) {

@@ -71,6 +71,7 @@ final class TableResync {
   record Context(
       TableResyncSource source,
       CaptureLoop captureLoop,
+      long queues,
       Lsn safe,
       TableResyncWorker small,
       TableResyncWorker large) {}
@@ -204,7 +205,10 @@ final class TableResync {
       read(context, catalog.table(relation).orElseThrow());
     } else if (step == Step.SENT && context.safe().covers(announced)) {
       announced =
-          context.source().announce(new SchemaChange.Open(relation, token, sent.join().snapshot()));
+          context
+              .source()
+              .announce(
+                  new SchemaChange.Open(relation, token, sent.join().snapshot(), context.queues()));
       step = Step.OPENING;
       LOG.info(
           "resynced {} rows of {} in {} ms",

@@ -17,6 +17,7 @@ import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.CaptureWarnings;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.TableResyncSource;
@@ -43,6 +44,7 @@ final class TableResyncScheduler {
 
   private final Source source;
   private final Source.Slot slot;
+  private final long queues;
   private final CaptureLoop captureLoop;
   private final WalReleasePolicy walRelease;
   private final CaptureWarnings warnings;
@@ -52,11 +54,12 @@ final class TableResyncScheduler {
   TableResyncScheduler(
       Config config,
       Source source,
-      Source.Slot slot,
+      Setup setup,
       CaptureLoop captureLoop,
       CaptureWarnings warnings) {
     this.source = source;
-    this.slot = slot;
+    slot = setup.slot();
+    queues = setup.queues();
     this.captureLoop = captureLoop;
     this.warnings = warnings;
     walRelease = new WalReleasePolicy(config.queue().replicationFactor() > 1);
@@ -92,7 +95,7 @@ final class TableResyncScheduler {
           walRelease.advance(
               captureLoop.lowestWatermark().lsn(), captureLoop.durable().consistent());
       TableResync.Context context =
-          new TableResync.Context(resyncSource, captureLoop, safe, small, large);
+          new TableResync.Context(resyncSource, captureLoop, queues, safe, small, large);
       for (TableResync table : closed.values()) {
         table.advance(context);
       }

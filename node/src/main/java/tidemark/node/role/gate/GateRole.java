@@ -46,6 +46,7 @@ import tidemark.node.role.gate.term.GateLinkHandler;
 import tidemark.node.role.gate.term.LeaderTerm;
 import tidemark.node.role.gate.term.LeadershipRequests;
 import tidemark.node.role.gate.term.PauseRequests;
+import tidemark.node.role.gate.term.UnwaitedRecord;
 import tidemark.node.status.StatusReport;
 
 /** Waits to lead the gate, and then serves its links. Until then it keeps them waiting. */
@@ -116,6 +117,7 @@ public final class GateRole {
       StatusBuilder statusBuilder =
           new StatusBuilder(config, setup, controller::snapshot, rebuilds, poller);
       PauseRequests pause = new PauseRequests(term);
+      new UnwaitedRecord(term).start(scope);
       startConnections(scope, term, rebuilds);
       synchronized (this) {
         open = Optional.of(new Open(scope, term, statusBuilder, pause));

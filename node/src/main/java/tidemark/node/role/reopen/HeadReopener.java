@@ -198,7 +198,8 @@ public final class HeadReopener {
                 session.floor(),
                 ClusterSpecs.version(catalog.get(), false),
                 new ShardViews(marker.get().name(), marker.get().fingerprint()),
-                !quarantined.isEmpty()),
+                !quarantined.isEmpty(),
+                session.unwaited()),
             setup.get()));
   }
 }

@@ -154,8 +154,7 @@ public final class ServerReopener {
     session.execute(WITHDRAW);
     remembered =
         session.first(
-            "SELECT greatest(lsn, durable_lsn), id FROM tidemark.consistent, tidemark_data.setup WHERE "
-                + SERVING,
+            "SELECT lsn, id FROM tidemark.consistent, tidemark_data.setup WHERE " + SERVING,
             row -> new Remembered(row.getLong(1), row.getString(2)));
   }
 

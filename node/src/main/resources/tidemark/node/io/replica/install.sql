@@ -36,11 +36,12 @@ CREATE TABLE tidemark_data.former_object (kind text NOT NULL, object oid NOT NUL
 
 -- One row, once the initial sync is complete: the consistent LSN. Updating it makes whole transactions visible on all
 -- channels at once. If the site "waits" for closed tables, all channels may be durably applied beyond it, up to
--- "durable_lsn".
+-- "durable_lsn". While the copy is current, no LSN above "unwaited_lsn" was published from it at which the source had a
+-- closed table.
 CREATE TABLE tidemark.consistent (
   lsn int8 NOT NULL, micros int8 NOT NULL, writer xid8 NOT NULL DEFAULT pg_current_xact_id(),
   durable_lsn int8 NOT NULL DEFAULT 0, durable_micros int8 NOT NULL DEFAULT 0, waits bool NOT NULL DEFAULT false,
-  gate_term int4 NOT NULL DEFAULT 0) WITH (vacuum_truncate = off);
+  gate_term int4 NOT NULL DEFAULT 0, unwaited_lsn int8 NOT NULL DEFAULT 0) WITH (vacuum_truncate = off);
 CREATE INDEX ON tidemark.consistent (writer);
 
 -- An old snapshot keeps hundreds of versions of that row for each second of its life. The index on "writer", the id of

@@ -61,6 +61,7 @@ class SchemaHistoryTest {
             1,
             List.of(),
             1,
+            Lsn.ZERO,
             Lsn.ZERO);
 
     try (Scope scope = new Scope()) {

@@ -59,7 +59,8 @@ class MessageFuzzTest {
             PROBLEMS,
             Optional.of(Capture.Throttle.QUEUES_FULL),
             1L << 40,
-            TIMED_LSN),
+            TIMED_LSN,
+            TIMED_LSN.lsn()),
         new Message.Durable(TIMED_LSN.lsn(), List.of(0L, 1L << 33), 1L << 41),
         new Message.ApplyLimits(
             List.of(

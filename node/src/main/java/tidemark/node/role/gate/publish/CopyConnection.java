@@ -135,7 +135,12 @@ public final class CopyConnection {
     highest = highest.max(first.consistent().lsn());
     controller.post(
         new CopyEvent.Connected(
-            name, first.consistent(), first.cursors(), session.floor(), session.isCurrent()));
+            name,
+            first.consistent(),
+            first.cursors(),
+            session.floor(),
+            session.isCurrent(),
+            session.unwaited()));
     return session;
   }
 
@@ -150,7 +155,8 @@ public final class CopyConnection {
       return new CopyEvent.Revealed(name, session.reveal(reveal.lsn()));
     } else if (action instanceof CopyAction.Fence fence) {
       return new CopyEvent.Fenced(name, session.fence(fence.epoch()));
-    } else if (action instanceof CopyAction.MarkCurrent) {
+    } else if (action instanceof CopyAction.MarkCurrent mark) {
+      session.raiseUnwaited(mark.unwaited());
       session.markCurrent();
       return new CopyEvent.MarkedCurrent(name);
     } else if (action instanceof CopyAction.Ping) {

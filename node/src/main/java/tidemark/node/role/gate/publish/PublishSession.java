@@ -43,7 +43,8 @@ public final class PublishSession {
   private static final String CHECKPOINT =
       statement(CURSOR.formatted("frames") + CURSOR.formatted("bytes"));
 
-  private static final String REVEAL = Sql.load(PublishSession.class, "reveal.sql");
+  private static final String REVEAL =
+      Sql.template(PublishSession.class, "reveal.sql", Map.of("allowed", ALLOWED));
 
   /** The consistent LSN, and how far each channel has durably got in its queue. */
   public record Checkpoint(TimedLsn consistent, QueueCursors cursors) {}
@@ -117,7 +118,13 @@ public final class PublishSession {
   /** Returns the LSN that readers now see. */
   public TimedLsn reveal(TimedLsn whole) throws SQLException {
     return session
-        .first(REVEAL, Session::timedLsn, whole.lsn().bits(), whole.micros())
+        .first(
+            REVEAL,
+            Session::timedLsn,
+            whole.lsn().bits(),
+            whole.micros(),
+            gateTerm,
+            !needsPermission)
         .orElseThrow(() -> new SQLException("the replica is being rebuilt", "40001"));
   }
 
@@ -160,6 +167,17 @@ public final class PublishSession {
     return session.queryBoolean(
         "SELECT EXISTS (SELECT FROM %s WHERE tidemark.holds_here(since, made_in))"
             .formatted(currentMark()));
+  }
+
+  /** See {@link tidemark.core.controller.CopyEvent.Connected}. */
+  public Lsn unwaited() throws SQLException {
+    return new Lsn(session.number("SELECT unwaited_lsn FROM tidemark.consistent"));
+  }
+
+  public void raiseUnwaited(Lsn lsn) throws SQLException {
+    session.call(
+        "UPDATE tidemark.consistent SET unwaited_lsn = greatest(unwaited_lsn, ?), writer = greatest(writer, pg_current_xact_id())",
+        lsn.bits());
   }
 
   public Lsn floor() throws SQLException {
@@ -276,7 +294,7 @@ public final class PublishSession {
 
   private static SQLException unpublishable() {
     return new SQLException(
-        "the copy is being rebuilt, or still has the views of a site that waits", "40001");
+        "the copy is being rebuilt, or is still held as a site that waits", "40001");
   }
 
   private static String statement(String cursors) {

@@ -75,7 +75,8 @@ public final class GateLinkHandler {
               next.problems(),
               next.throttle(),
               next.trimmedBytes(),
-              next.holdBefore()));
+              next.holdBefore(),
+              next.floor()));
     }
   }
 

@@ -4,18 +4,19 @@
 WITH proposal AS (
   SELECT ?::int8 AS lsn, ?::int8 AS micros, ?::int8 AS since, ?::bool AS waits, ?::bool AS withholds, ?::int4 AS term,
     (SELECT queues = ? FROM tidemark_data.setup) AS same_queues,
-    (? OR {allowed})
-      AND NOT EXISTS (
+    ? OR {allowed} AS allowed,
+    NOT EXISTS (
         SELECT FROM unnest(?::int4[], ?::int8[]) demand(channel, applied)
         WHERE (
           SELECT true FROM tidemark_data.channel
           WHERE channel = demand.channel AND applied_lsn >= demand.applied LIMIT 1) IS NULL) AS met
 )
-UPDATE tidemark.consistent c SET (durable_lsn, durable_micros, lsn, micros) = (
+UPDATE tidemark.consistent c SET (durable_lsn, durable_micros, lsn, micros, unwaited_lsn) = (
   SELECT durable.lsn, durable.micros,
-    CASE WHEN withholds THEN c.lsn ELSE durable.lsn END, CASE WHEN withholds THEN c.micros ELSE durable.micros END
+    CASE WHEN withholds THEN c.lsn ELSE durable.lsn END, CASE WHEN withholds THEN c.micros ELSE durable.micros END,
+    CASE WHEN p.waits THEN c.unwaited_lsn ELSE durable.lsn END
   FROM (
-      SELECT same_queues AND p.term >= c.gate_term AND met AND greatest(c.lsn, c.durable_lsn) >= since) proposed(holds),
+      SELECT same_queues AND p.term >= c.gate_term AND allowed AND met AND greatest(c.lsn, c.durable_lsn) >= since) proposed(holds),
     LATERAL (
       SELECT greatest(c.lsn, c.durable_lsn, CASE WHEN holds THEN p.lsn END),
         greatest(c.micros, c.durable_micros, CASE WHEN holds THEN p.micros END)) durable(lsn, micros)),
@@ -28,6 +29,8 @@ FROM proposal p
 WHERE c.writer >= (SELECT writer FROM tidemark.consistent ORDER BY writer DESC LIMIT 1)
   -- Deferred views are right only for the LSN at which a site waits.
   AND (p.waits OR NOT EXISTS (SELECT FROM tidemark_data.view_deferral))
+  -- To show what was withheld is to publish it.
+  AND (withholds OR c.durable_lsn <= c.lsn OR (allowed AND p.term >= c.gate_term))
 RETURNING c.durable_lsn, c.durable_micros,
   (SELECT number FROM tidemark_data.catalog WHERE lsn <= c.durable_lsn ORDER BY number DESC LIMIT 1),
   {quarantine} AS quarantine, c.gate_term{cursors}

@@ -1,0 +1,228 @@
+package tidemark.it.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.TIMEOUT;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.recovery.Rebuilds.cluster;
+import static tidemark.it.recovery.Rebuilds.replicate;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Disk;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.ReplicaLock;
+import tidemark.lab.rig.Site;
+import tidemark.lab.rig.Wait;
+
+/** Queues that are new, or have gone back in time, know less than the replica's readers. */
+class NewQueuesTest {
+  private static final String TABLE = "CREATE TABLE t (k int PRIMARY KEY)";
+  private static final String ROWS = "INSERT INTO t SELECT generate_series(%d, %d)";
+  private static final String COUNT = "SELECT count(*) FROM t";
+  private static final Duration STAYS_CLOSED = Duration.ofSeconds(3);
+
+  @SideBySide
+  @Test
+  void aShardThatLagsBehindARebuiltOneSkipsNothing() {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE, ROWS.formatted(1, 100));
+    try (Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
+        Replication replication =
+            replicate(source, site, cluster(source.uri(), site).plan(Map.of("public.t", "0-3")))) {
+      replication.assertSame();
+      Site.Server lagging = site.copiesOf(1).get(0);
+      try (ReplicaLock unused =
+          new ReplicaLock(lagging.database(), "LOCK tidemark_data.channel IN EXCLUSIVE MODE")) {
+        source.execute(ROWS.formatted(101, 200));
+        Rebuilds.lose(site.copiesOf(0));
+        eventually(() -> assertThat(replication.run().log()).contains(" is built"));
+        replication.run().kill();
+        lagging.postgres().halt(); // Ends the batches that wait for the lock.
+      }
+      lagging.postgres().restart();
+      dataDirectory(replication).erase();
+      replication.run().restart();
+
+      replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aMachineThatGoesBackWithQueuesAndReplicaNeverAnswersWithLess() {
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer();
+        Replication replication = start(sourceServer.createDatabase("source"), server)) {
+      List<Disk> disks = List.of(dataDirectory(replication), new Disk(server.dataFolder()));
+      replication.run().kill();
+      server.stop();
+      disks.forEach(Disk::keepImage);
+      server.restart();
+      replication.run().restart();
+      replication.assertSameAfter(ROWS.formatted(1, 10));
+
+      replication.run().kill();
+      server.stop();
+      sourceServer.stop();
+      disks.forEach(Disk::restoreImage);
+      server.restart();
+      replication.run().restart();
+      assertStaysClosedUnderAGate(replication);
+
+      sourceServer.restart();
+      finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+      eventually(() -> assertThat(refusal(replication.replica(), COUNT)).isEmpty());
+      assertThat(replication.replica().value(COUNT)).isEqualTo("10");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aServerWithAnOldDiskStaysClosedThoughItsSiteIsNowSetToWait() {
+    try (Postgres server = Site.smallServer();
+        Site other = Site.start("other", Site.Layout.ONE_SERVER, Site::smallServer)) {
+      Database source = Servers.newDatabase();
+      source.execute(TABLE, "CREATE TABLE unfit (k int PRIMARY KEY)");
+      Postgres waiting = other.servers().get(0).postgres();
+      Database replica = other.servers().get(0).database();
+      try (Replication replication =
+          Replication.between(source, server.createDatabase("replica"), it -> it.site(other))) {
+        eventually(() -> assertThat(refusal(replica, COUNT)).isEmpty());
+        waiting.stop();
+        new Disk(waiting.dataFolder()).keepImage();
+        waiting.restart();
+        source.execute("ALTER TABLE unfit ADD _tm_unfit int", ROWS.formatted(1, 10));
+        awaitCount(replication, replica, "10");
+
+        replication.run().kill();
+        waiting.stop();
+        new Disk(waiting.dataFolder()).restoreImage();
+        waiting.restart();
+        replication.cluster().set("sites.other.on-closed-table", "wait");
+        replication.run().restart();
+        replication.catchUp();
+        assertStaysClosed(replica);
+
+        source.execute("ALTER TABLE unfit DROP _tm_unfit");
+        awaitCount(replication, replica, "10");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aDataDirectoryFromAnEarlierTimeIsReplaced() {
+    try (Postgres server = Site.smallServer();
+        Replication replication = start(Servers.newDatabase(), server)) {
+      replication.run().kill();
+      dataDirectory(replication).keepImage();
+      for (int term = 1; term <= 2; term++) {
+        replication.run().restart();
+        replication.assertSameAfter(ROWS.formatted(term, term));
+        replication.run().kill();
+      }
+      dataDirectory(replication).restoreImage();
+      replication.run().restart();
+
+      replication.assertSameAfter(ROWS.formatted(3, 10));
+      assertThat(replication.run().log()).containsOnlyOnce("copying 1 table");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aReplicaFromBeforeTheQueuesWereMadeIsBuiltAgain() {
+    try (Postgres server = Site.smallServer();
+        Replication replication = start(Servers.newDatabase(), server)) {
+      goAheadOfAnImage(replication, server);
+      replication.run().kill();
+      dataDirectory(replication).erase();
+      replication.run().restart();
+      replication.assertSameAfter(ROWS.formatted(11, 20));
+
+      server.stop();
+      new Disk(server.dataFolder()).restoreImage();
+      server.restart();
+
+      replication.assertSameAfter(ROWS.formatted(21, 30));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aReplicaThatIsBehindTheSlotIsBuiltAgainThoughTheQueuesAreGone() {
+    try (Postgres server = Site.smallServer();
+        Replication replication = start(Servers.newDatabase(), server)) {
+      goAheadOfAnImage(replication, server);
+      replication.run().kill();
+      server.stop();
+      dataDirectory(replication).erase();
+      new Disk(server.dataFolder()).restoreImage();
+      server.restart();
+      replication.run().restart();
+
+      replication.assertSameAfter(ROWS.formatted(11, 20));
+    }
+  }
+
+  private static Replication start(Database source, Postgres server) {
+    source.execute(TABLE);
+    Replication replication = Replication.between(source, server.createDatabase("replica"));
+    replication.catchUp();
+    return replication;
+  }
+
+  /** Keeps an image of the replica, and goes on until the slot has passed it. */
+  private static void goAheadOfAnImage(Replication replication, Postgres server) {
+    server.stop();
+    new Disk(server.dataFolder()).keepImage();
+    server.restart();
+    replication.assertSameAfter(ROWS.formatted(1, 10));
+    Lsn passed = replication.sourceLsn();
+    eventually(
+        () ->
+            assertThat(
+                    replication
+                        .source()
+                        .value(
+                            "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots WHERE database = current_database()"
+                                .formatted(passed)))
+                .isEqualTo("t"));
+  }
+
+  private static Disk dataDirectory(Replication replication) {
+    return new Disk(replication.cluster().dataFolder("run"));
+  }
+
+  private static void awaitCount(Replication replication, Database replica, String count) {
+    eventually(
+        () -> {
+          assertThat(refusal(replica, COUNT)).as(replication.cluster()::logTails).isEmpty();
+          assertThat(replica.value(COUNT)).isEqualTo(count);
+        });
+  }
+
+  private static void assertStaysClosedUnderAGate(Replication replication) {
+    assertThat(
+            Wait.until(
+                TIMEOUT,
+                () -> !replication.cluster().status().path("gate_lsn").asText("0/0").equals("0/0")))
+        .isTrue();
+    assertStaysClosed(replication.replica());
+  }
+
+  private static void assertStaysClosed(Database replica) {
+    assertThat(Wait.until(STAYS_CLOSED, () -> !refusal(replica, COUNT).equals("40001")))
+        .as("it answers")
+        .isFalse();
+  }
+}
