@@ -21,4 +21,4 @@ bookie's repair (`QueueClient.catchUp`). Neither has a test that forces a stale 
 ## Wrong guesses, and what is left
 - The first suspect was the new dropping of writes to a lagging bookie. The fix does not touch that, though it may be what exposed the bug: the frozen bookie used to get its copy on waking.
 - Why the stall ended by itself, with correct rows, is not explained. It came 26 s after a node had restarted with an old disk.
-- `LeaderRecord.read` and `ZooKeeperSession`'s other reads still rely on `sync`. Their callers have not been checked one by one.
+- `ZooKeeperSession`'s reads [followed later](bugs/stale-zookeeper-read-let-the-gate-believe-a-deposed-capture.md). Only `LeaderRecord.read` still relies on `sync`.

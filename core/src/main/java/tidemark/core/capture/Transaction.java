@@ -1,12 +1,13 @@
 package tidemark.core.capture;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import tidemark.core.Problem;
 import tidemark.core.ddl.SchemaChange;
@@ -30,7 +31,10 @@ final class Transaction {
 
   private final long stream;
   private final FrameSenders senders;
-  private final BitSet streamedOn = new BitSet(0);
+
+  /** For each channel that has been sent chunks, the oldest savepoint with a change among them. */
+  private final NavigableMap<Integer, Integer> streamedOn = new TreeMap<>();
+
   private List<Routed> held = new ArrayList<>();
   private final UncommittedSchemaChanges schemaChanges = new UncommittedSchemaChanges();
   private final DroppedRows dropped = new DroppedRows();
@@ -117,7 +121,7 @@ final class Transaction {
     takeByChannel(
         (channel, changes) -> {
           sendChunks(channel, changes);
-          streamedOn.set(channel);
+          changes.forEach(change -> streamedOn.merge(channel, change.savepoint(), Math::min));
         });
   }
 
@@ -129,13 +133,18 @@ final class Transaction {
         names -> names.oldestSavepoints().values().removeIf(oldest -> oldest >= savepoint));
     obstacle = obstacle.filter(found -> found.savepoint() < savepoint);
     definer = definer.filter(found -> found.savepoint() < savepoint);
-    streamedOn.stream().forEach(c -> senders.add(c, new FrameItem.Rollback(stream, savepoint)));
+    // A channel with nothing left gets no part, as if the transaction had been read in one piece.
+    streamedOn.forEach(
+        (channel, oldest) ->
+            senders.add(
+                channel, new FrameItem.Rollback(stream, oldest < savepoint ? savepoint : 0)));
+    streamedOn.values().removeIf(oldest -> oldest >= savepoint);
   }
 
   void commit(TimedLsn commit, int xid) {
     takeByChannel((channel, changes) -> sendPart(channel, commit, xid, changes));
-    for (int channel = streamedOn.nextSetBit(0); channel >= 0; channel = streamedOn.nextSetBit(0)) {
-      sendPart(channel, commit, xid, List.of());
+    while (!streamedOn.isEmpty()) {
+      sendPart(streamedOn.firstKey(), commit, xid, List.of());
     }
   }
 
@@ -149,8 +158,7 @@ final class Transaction {
   }
 
   private void sendPart(int channel, TimedLsn commit, int xid, List<Change> changes) {
-    boolean streamed = streamedOn.get(channel);
-    streamedOn.clear(channel);
+    boolean streamed = streamedOn.remove(channel) != null;
     FrameItem.Part part =
         new FrameItem.Part(commit, xid, streamed ? stream : FrameItem.NO_STREAM, changes);
     if (!senders.commit(channel, part) && streamed) {

@@ -89,6 +89,35 @@ class CaptureTest {
     assertThat(capture.hasItems()).isTrue();
   }
 
+  /** A transaction that is read in one piece would have none, and would not be read again. */
+  @Test
+  void aChannelWhoseChunksAreAllRolledBackGetsNoPart() {
+    List<Frame> frames = new ArrayList<>();
+    Capture capture =
+        new Capture(
+            new Capture.Settings(1, 1 << 20, 1 << 20, 1 << 20, false),
+            Fixtures.subject(1, Map.of(7, List.of(0))),
+            new Capture.Recovered(
+                1,
+                List.of(EMPTY, EMPTY),
+                new ChannelWatermarks(
+                    CapturePartition.whole(1), List.of(EMPTY.watermark()), EMPTY.watermark())),
+            frames::add);
+    WalEvent.Context savepoint = new WalEvent.Context(TRANSACTION.xid(), 1);
+
+    capture.accept(new WalEvent.Insert(savepoint, 7, row("1", "a", "b")));
+    capture.accept(new WalEvent.Abort(savepoint));
+    capture.accept(new WalEvent.Commit(TRANSACTION.xid(), at(200)));
+    capture.flush(false);
+
+    ByteReader body = new ByteReader("a frame", frames.get(0).body());
+    List<FrameItem> items = new ArrayList<>();
+    while (body.remaining() > 0) {
+      items.add(FrameItem.read(body));
+    }
+    assertThat(items).hasExactlyElementsOfTypes(FrameItem.Chunk.class, FrameItem.Rollback.class);
+  }
+
   /** Sent whole after a restart, the transaction would not have the message at all. */
   @Test
   void namesThatARolledBackSavepointChangedMakeNoBarrier() {
@@ -112,7 +141,12 @@ class CaptureTest {
             EMPTY,
             EMPTY,
             new Capture.Input(
-                usual.catalog(), usual.plan(), codec, (commit, catalog, changes) -> {}));
+                usual.catalog(),
+                usual.plan(),
+                codec,
+                (commit, catalog, changes) -> {},
+                0,
+                change -> {}));
 
     for (String content : List.of("1 TYPE", "2 TYPE", "2 RELATION")) {
       capture.accept(new WalEvent.LogicalMessage(TRANSACTION, new Lsn(150), "", content));

@@ -52,6 +52,7 @@ final class Cluster {
   private long completeBeforeLoss;
   private Optional<Image> image = Optional.empty();
   private boolean witnessesLost;
+  private long resyncsDelayedUntil;
 
   Cluster(World world, Scenario scenario, Sabotage sabotage) {
     this.world = world;
@@ -170,6 +171,15 @@ final class Cluster {
   /** Whether nothing has yet happened after which a site may have no witness of what it showed. */
   boolean hasKeptWitnesses() {
     return !witnessesLost;
+  }
+
+  /** As if the closed tables could not be replicated as they stand. */
+  void delayResyncs(int millis) {
+    resyncsDelayedUntil = world.now() + millis;
+  }
+
+  boolean areResyncsDelayed() {
+    return world.now() < resyncsDelayedUntil;
   }
 
   long queuesForResyncs() {

@@ -85,6 +85,7 @@ final class Faults {
         this::loseQueues,
         this::rebuildShardThenLoseQueues,
         this::restoreAllDisks,
+        this::hearOnlyADeposedCapture,
         this::switchWaitingThenRestore);
   }
 
@@ -190,6 +191,37 @@ final class Faults {
     world.after(world.between(2000, 4500), this::loseQueues);
   }
 
+  /** Capture is replaced without knowing. A new gate hears only from it, and meets an old disk. */
+  private void hearOnlyADeposedCapture() {
+    Host deposed = cluster.capture().leader();
+    List<Host> others = new ArrayList<>(cluster.capture().hosts());
+    others.remove(deposed);
+    others.forEach(other -> cluster.network().cut(deposed, other, 8000));
+    cluster.network().cut(deposed, cluster.zooKeeper().host, 8000);
+    Site site = world.oneOf(cluster.sites());
+    world.after(
+        world.between(2000, 2500),
+        () -> {
+          List<Runnable> images =
+              new ArrayList<>(site.copies.stream().map(CopyServer::keepImage).toList());
+          site.heads.forEach(head -> images.add(head.keepImage()));
+          Queues before = cluster.queues();
+          world.after(
+              world.between(200, 1000),
+              () -> {
+                if (before.equals(cluster.queues())) {
+                  trace("restores all disks of", site, 0);
+                  for (Host gate : cluster.gate().hosts()) {
+                    others.forEach(other -> cluster.network().cut(other, gate, 4000));
+                    cluster.restartNode(gate, 0);
+                  }
+                  site.copies.forEach(cluster.trimming()::diskReplaced);
+                  images.forEach(Runnable::run);
+                }
+              });
+        });
+  }
+
   private void restoreAllDisks() {
     if (!cluster.scenario().redundantQueues()) {
       trace("keeps an image of", "all disks", 0);
@@ -204,7 +236,8 @@ final class Faults {
   }
 
   private void switchWaitingThenRestore() {
-    switchWaitingThenRestore(world.oneOf(cluster.sites()), world.oneOf(0, 300));
+    cluster.delayResyncs(5000);
+    switchWaitingThenRestore(world.oneOf(cluster.sites()), world.oneOf(0, 20, 20));
   }
 
   /**
@@ -216,7 +249,7 @@ final class Faults {
     if (pollsLeft > 0
         && !site.waitsForClosedTables()
         && site.answers().stream().allMatch(it -> schema.archivedAt(it.lsn()).closed().isEmpty())) {
-      world.after(5, () -> switchWaitingThenRestore(site, pollsLeft - 1));
+      world.after(world.between(5, 300), () -> switchWaitingThenRestore(site, pollsLeft - 1));
       return;
     }
     trace("switches the waiting of", site, 0);

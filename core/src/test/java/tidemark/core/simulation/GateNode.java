@@ -201,8 +201,9 @@ final class GateNode extends Node {
       keepAsking(
           () -> {
             zooKeeper.gate.confirm(term());
+            long missed = cluster.sabotage() == Sabotage.STALE_ZOOKEEPER_READS ? 1 : 0;
             return new Event.CaptureEpochsRead(
-                read.request(), List.of(zooKeeper.capture.latestEpoch()));
+                read.request(), List.of(Math.max(0, zooKeeper.capture.latestEpoch() - missed)));
           });
     } else if (action instanceof Action.ConfirmLeadership confirm) {
       awaitProof(nanos(), new Event.LeadershipConfirmed(confirm.request()));

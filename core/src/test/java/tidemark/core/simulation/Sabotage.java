@@ -70,5 +70,7 @@ enum Sabotage {
   /** The gate bounds what was published, even if the queues are new or have an old disk. */
   ANY_QUEUES_VOUCH,
   /** A site that waits for closed tables is taken to have always done so. */
-  SETTING_PROVES_THE_WAIT
+  SETTING_PROVES_THE_WAIT,
+  /** A gate reads capture's epoch from a ZooKeeper server that has missed the last change. */
+  STALE_ZOOKEEPER_READS
 }

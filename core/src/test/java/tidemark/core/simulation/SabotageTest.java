@@ -55,7 +55,8 @@ class SabotageTest {
         arguments(Sabotage.NEW_QUEUES_FOR_THE_FIRST_SHARD, Whole.class, RESTORES),
         arguments(Sabotage.RESYNC_OUTLIVES_ITS_QUEUES, ClosedTables.class, RESTORES),
         arguments(Sabotage.ANY_QUEUES_VOUCH, ReadsNeverGoBack.class, RESTORES),
-        arguments(Sabotage.SETTING_PROVES_THE_WAIT, ReadsNeverGoBack.class, RESTORES));
+        arguments(Sabotage.SETTING_PROVES_THE_WAIT, ReadsNeverGoBack.class, RESTORES),
+        arguments(Sabotage.STALE_ZOOKEEPER_READS, ReadsNeverGoBack.class, RESTORES));
   }
 
   @ParameterizedTest(name = "{0} breaks {1}")

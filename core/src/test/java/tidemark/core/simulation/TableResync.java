@@ -56,7 +56,7 @@ final class TableResync {
       return false;
     }
     boolean alone = source.openSessions().stream().noneMatch(writers::contains);
-    if (step == Step.AWAITING_EARLIER_WRITERS && alone) {
+    if (step == Step.AWAITING_EARLIER_WRITERS && alone && !cluster.areResyncsDelayed()) {
       announced = source.announce(source.schema().beginResync(table, token));
       writers = writers();
       step = Step.AWAITING_WRITERS;

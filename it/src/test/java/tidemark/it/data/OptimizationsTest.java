@@ -85,7 +85,11 @@ class OptimizationsTest {
       PublishSession session =
           new PublishSession(
               scope,
-              new Replica(config, config.copies().get(0), queues),
+              new Replica(
+                  config,
+                  config.copies().get(0),
+                  replica.value("SELECT id FROM tidemark_data.setup"),
+                  queues),
               config.sites().get(0),
               List.of(0, 1),
               catalog -> {});

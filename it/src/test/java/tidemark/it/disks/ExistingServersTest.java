@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +13,10 @@ import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.ClusterShape;
+import tidemark.lab.rig.Wait;
 
 class ExistingServersTest {
   private static final ClusterShape SHAPE =
@@ -52,6 +55,25 @@ class ExistingServersTest {
       assertThat(listing.ledgers())
           .extracting(LedgerMetadata::getLedgerId)
           .containsExactly(neighbours);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("try") // ZooKeeper's close can be interrupted.
+  void theSourceKeepsItsWalUntilTheReplicaHasIt() throws Exception {
+    try (StockServers stock = new StockServers(3);
+        LoadedCluster run = new LoadedCluster(SHAPE, settings(stock))) {
+      run.kill("gate1");
+      long committed = run.source.counts().committed();
+      run.until(() -> run.source.counts().committed() > committed + 100);
+      Lsn unapplied = run.source.end();
+
+      assertThat(Wait.until(Duration.ofSeconds(3), () -> run.source.released().covers(unapplied)))
+          .as("it is released")
+          .isFalse();
+      run.start("gate1");
+      run.awaitReleased(100);
+      run.assertNothingLost();
     }
   }
 

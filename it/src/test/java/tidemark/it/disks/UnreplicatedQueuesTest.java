@@ -16,16 +16,17 @@ import tidemark.lab.StartsEarly;
 @StartsEarly
 class UnreplicatedQueuesTest {
   @Test
-  void anOldOrEmptyQueueIsRefusedAndTheHintLeadsOn() throws Exception {
+  void anOldQueueIsReplacedAndAnEmptyOneIsRefusedWithAHintThatLeadsOn() throws Exception {
     try (LoadedCluster run = new LoadedCluster("run", "32MB")) {
       run.snapshot("run");
       run.awaitReplicated(100);
       run.kill("run");
 
       run.rollBack("run");
-      BooleanSupplier old = run.logs("run", "ERROR: .*the queues' data is older than the replica");
+      BooleanSupplier old = run.logs("run", "the queues' data is older than the replica");
       run.start("run");
       run.until(old);
+      run.awaitReplicated(100);
       run.kill("run");
 
       PathUtils.deleteDirectory(run.cluster.dataFolder("run").resolve("queue"));

@@ -144,7 +144,7 @@ class SourceRestoreTest {
       Wait.until(TIMEOUT, () -> replication.replica().rows("TABLE t").size() == 2);
       replication.run().kill();
       replica.database("postgres").execute("ALTER DATABASE replica ALLOW_CONNECTIONS false");
-restoreImage(server);
+      restoreImage(server);
       overtake(replication.source());
       restartAndAwait(replication, "is no longer in the source's WAL");
       replica.database("postgres").execute("ALTER DATABASE replica ALLOW_CONNECTIONS true");

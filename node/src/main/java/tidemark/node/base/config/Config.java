@@ -140,13 +140,18 @@ public record Config(
   }
 
   /**
+   * Whether an acknowledged frame outlives any bookie's disk, so that it needs no WAL behind it.
+   */
+  public boolean areFramesRedundant() {
+    return queue.replicationFactor() > 1 && existing.isEmpty();
+  }
+
+  /**
    * Whether one machine's old disk can take the queues back unnoticed. Only our own bookies and
    * ZooKeeper servers catch up before they answer, and only if they have peers.
    */
   public boolean canQueuesGoBack() {
-    return queue.replicationFactor() == 1
-        || existing.isPresent()
-        || membersWith(NodeConfig.Role.COORDINATION).size() == 1;
+    return !areFramesRedundant() || membersWith(NodeConfig.Role.COORDINATION).size() == 1;
   }
 
   /** The apply nodes that name this site, and so work for no other. */

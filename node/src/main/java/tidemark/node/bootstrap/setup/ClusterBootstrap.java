@@ -1,5 +1,6 @@
 package tidemark.node.bootstrap.setup;
 
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -42,6 +43,11 @@ import tidemark.node.io.source.Source;
 /** Gets from whatever state the cluster is found in to a stored {@link Setup}. */
 public final class ClusterBootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterBootstrap.class);
+
+  /** Our own gate takes a moment to notice that its queues have been discarded. */
+  private static final int FEEDING_POLLS = 50;
+
+  private static final long FEEDING_POLL_MILLIS = 100;
 
   private final Config config;
   private final Source source;
@@ -107,6 +113,13 @@ public final class ClusterBootstrap {
   /** Whether {@link #prepare} has made the queues, and did not find them. */
   public boolean hasMadeQueues() {
     return madeQueues;
+  }
+
+  /** Every role then starts again, and the next {@link #prepare} makes new queues. */
+  public void discard(Setup setup, ZooKeeperSession zooKeeper, Leadership leadership)
+      throws Exception {
+    Setup.discard(leadership);
+    new SchemaHistory(zooKeeper, setup).erase();
   }
 
   /** Each shard that is being resynced records the request, in case the first loses its disk. */
@@ -246,8 +259,11 @@ public final class ClusterBootstrap {
   /** For a complete replica whose queues are gone. The source still has the WAL that they held. */
   private Setup adopt(Scope scope, Installation installation, Installation.Stored stored)
       throws Exception {
-    if (installation.isBeingFed()) {
-      throw ReplicaAdvisoryLock.refusal(config.replica());
+    for (int polls = 0; installation.isBeingFed(); polls++) {
+      if (polls == FEEDING_POLLS) {
+        throw ReplicaAdvisoryLock.refusal(config.replica());
+      }
+      Thread.sleep(FEEDING_POLL_MILLIS);
     }
     Setup earlier = Setup.in(stored).orElseThrow();
     Lsn released = source.released(scope, earlier.slot());
@@ -271,6 +287,15 @@ public final class ClusterBootstrap {
       madeAt = madeAt.max(each.applied());
       CatalogVersions.Entry known = new CatalogVersions(each.session()).at(released);
       catalogs.add(new NewQueues.KnownCatalog(known.since(), known.source()));
+    }
+    if (!consistent.covers(released)
+        && config.queue().replicationFactor() == 1
+        && source.isIdleSlotOfReplica(scope, earlier.slot())) {
+      // No other disk has the frames, and the slot is of no use to anyone any more.
+      new FullResync(config).check(installation.session());
+      FullResyncRequest.make(installation.session());
+      throw new IOException(
+          "the queues are gone and the replica is behind the slot, so all tables are copied again");
     }
     checkNothingLost(consistent, released);
     LOG.info("found a replica at {} but no queues; rebuilding them from the source", consistent);

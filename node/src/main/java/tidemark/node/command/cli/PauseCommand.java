@@ -56,7 +56,7 @@ final class PauseCommand implements Callable<Integer> {
               ? "Paused at " + at + "."
               : "Pausing at " + at + ", which the replica has yet to reach.");
       System.err.println(
-          config.queue().replicationFactor() > 1
+          config.areFramesRedundant()
               ? "Changes pile up in the queues, and once those are full, in the source's WAL."
               : "The source retains all its WAL from here on, so do not stay paused for long.");
     }

@@ -33,9 +33,11 @@ public final class ZooKeeperSession implements AutoCloseable {
   public record Versioned<T>(T value, int version) {}
 
   private final CuratorFramework client;
+  private final boolean mayHavePeers;
 
   public ZooKeeperSession(Config config) {
     config.existing().ifPresent(ExistingTls::secureZooKeeper);
+    mayHavePeers = config.membersWith(NodeConfig.Role.COORDINATION).size() != 1;
     client =
         CuratorFrameworkFactory.builder()
             .connectString(servers(config))
@@ -133,7 +135,7 @@ public final class ZooKeeperSession implements AutoCloseable {
   }
 
   public List<String> children(String path) throws Exception {
-    client.sync().forPath(ROOT + path);
+    catchUp();
     return childrenOfPath(ROOT + path);
   }
 
@@ -171,7 +173,7 @@ public final class ZooKeeperSession implements AutoCloseable {
   }
 
   <T> Optional<Versioned<T>> versioned(String path, Class<T> type) throws Exception {
-    client.sync().forPath(ROOT + path); // A session's requests are served in order.
+    catchUp();
     try {
       Stat stat = new Stat();
       byte[] json = client.getData().decompressed().storingStatIn(stat).forPath(ROOT + path);
@@ -179,6 +181,20 @@ public final class ZooKeeperSession implements AutoCloseable {
           new Versioned<>(Json.read(new String(json, UTF_8), type), stat.getVersion()));
     } catch (KeeperException.NoNodeException e) {
       return Optional.empty();
+    }
+  }
+
+  /**
+   * Makes this session's next reads current. It takes a transaction, which a quorum has to log: a
+   * ZooKeeper leader that was replaced while it was frozen answers {@code sync} by itself.
+   */
+  private void catchUp() throws Exception {
+    try {
+      if (mayHavePeers) {
+        client.transaction().forOperations(client.transactionOp().check().forPath(ROOT));
+      }
+    } catch (KeeperException.NoNodeException e) {
+      // A transaction that fails is logged too.
     }
   }
 

@@ -31,14 +31,23 @@ public final class Replica {
   private static final String SPARSE_WAL =
       "SELECT set_config('wal_init_zero', 'off', false) WHERE has_parameter_privilege('wal_init_zero', 'SET')";
 
+  /**
+   * A copy of ours with other queues has an old disk, unless a gate is publishing there. Our own
+   * gate's sessions end as soon as they have seen those queues.
+   */
+  private static final String FED_BY_ANOTHER =
+      "EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark publish' AND pid <> pg_backend_pid() AND backend_start < now() - interval '3 s')";
+
   private final Copy copy;
+  private final String replicator;
   private final Database database;
   private final long queues;
   private final boolean onlyCopy;
   private final boolean onlySite;
 
   /** {@code queues} is the id of the queues that the copy's cursors must refer to. */
-  public Replica(Config config, Copy copy, long queues) {
+  public Replica(Config config, Copy copy, String replicator, long queues) {
+    this.replicator = replicator;
     this.copy = copy;
     this.queues = queues;
     database = Database.replica(copy.uri());
@@ -68,8 +77,11 @@ public final class Replica {
         && installed
         && session.queryBoolean(
             // After "resync --all", whoever still works on the old queues is about to start again.
-            "SELECT ? NOT IN (queues, previous_queues) FROM tidemark_data.setup, tidemark_data.full_resync",
-            queues)) {
+            "SELECT ? NOT IN (queues, previous_queues) AND (id <> ? OR "
+                + FED_BY_ANOTHER
+                + ") FROM tidemark_data.setup, tidemark_data.full_resync",
+            queues,
+            replicator)) {
       throw new ConfigException(
           "the replica is not the one that these queues were set up for",
           database.uri() + " has been set up or taken over by another Tidemark.",

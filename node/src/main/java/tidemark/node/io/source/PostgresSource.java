@@ -160,6 +160,12 @@ final class PostgresSource implements Source {
   }
 
   @Override
+  public boolean isIdleSlotOfReplica(Scope scope, Slot slot) throws SQLException {
+    return SourceObjects.isIdleAndFor(
+        database.open(scope, "check").withNetworkTimeout(NETWORK_TIMEOUT), slot.name(), replica);
+  }
+
+  @Override
   public Wal wal(Scope scope, Slot slot) throws SQLException {
     return new PostgresWal(scope, database, slot, backlogPlanner, decoderSwitch);
   }

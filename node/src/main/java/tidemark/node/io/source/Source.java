@@ -229,6 +229,14 @@ public interface Source {
    */
   Lsn released(Scope scope, Slot slot) throws IOException, SQLException;
 
+  /**
+   * Whether nobody reads the slot, and it was made for the replica at the configured address. A
+   * clone of another Tidemark's replica names the same slot.
+   */
+  default boolean isIdleSlotOfReplica(Scope scope, Slot slot) throws SQLException {
+    return false;
+  }
+
   /** Fails if this is not the source that the slot was on. */
   Wal wal(Scope scope, Slot slot) throws IOException, SQLException;
 

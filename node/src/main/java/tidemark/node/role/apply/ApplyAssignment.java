@@ -87,7 +87,8 @@ final class ApplyAssignment implements AutoCloseable {
   private void work(Scope run) throws IOException, SQLException, InterruptedException {
     Assignment placement = latest.assignment();
     Copy copy = resources.config().copy(placement.copy());
-    Replica replica = new Replica(resources.config(), copy, resources.setup().queues());
+    Replica replica =
+        new Replica(resources.config(), copy, resources.setup().id(), resources.setup().queues());
     MovedRowFetcher movedRows = run.own(new MovedRowFetcher(resources.config(), copy));
     SchemaChangeBarriers barriers = new SchemaChangeBarriers(resources.config(), copy);
     ReplicaBackends backends = new ReplicaBackends(run, replica, barriers);

@@ -12,7 +12,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.ProblemException;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.ChannelWatermarks;
 import tidemark.core.ddl.SchemaChange;
@@ -40,7 +39,6 @@ import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.queue.QueueWriter;
 import tidemark.node.io.queue.SpillArea;
-import tidemark.node.io.replica.Installation;
 import tidemark.node.io.source.Source;
 
 /** One capture attempt's ownership of the queues of its capture partition. */
@@ -79,6 +77,7 @@ final class CaptureAttempt {
 
   private final CaptureLoop captureLoop;
   private final FramePush framePush;
+  private final List<QueueOffset> ends;
   private final TimedLsn highestWatermark;
 
   /** What all attempts of a node use; {@code folder} is its data directory. */
@@ -102,12 +101,10 @@ final class CaptureAttempt {
     SpillArea spillArea = new SpillArea(resources.folder(), config.queue().reserveBytes());
     long began = System.nanoTime();
     writers = takeOver(scope, config.queue(), sharedByWriters(scope, resources, spillArea));
-    List<QueueOffset> ends = writers.stream().map(QueueWriter::end).toList();
+    ends = writers.stream().map(QueueWriter::end).toList();
     highestWatermark =
         ends.stream().map(QueueOffset::watermark).reduce(TimedLsn.ZERO, TimedLsn::max);
-    if (config.queue().replicationFactor() == 1 && config.copies().size() == 1) {
-      checkNotRolledBack(scope, config, ends);
-    }
+
     ChannelWatermarks watermarks = recoverWatermarks(ledgers, ends);
     LOG.info("took the queues over in {} ms", (System.nanoTime() - began) / 1_000_000);
     Capture capture =
@@ -202,6 +199,13 @@ final class CaptureAttempt {
     return captureLoop;
   }
 
+  /**
+   * Whether a copy that has taken so many frames of each channel is beyond what this attempt found.
+   */
+  boolean foundLessThan(List<Long> taken) {
+    return channels().anyMatch(i -> taken.get(partition.queue(i)) > ends.get(i).frames());
+  }
+
   /** The highest watermark of any queue when this attempt took the queues over. */
   TimedLsn highestWatermark() {
     return highestWatermark;
@@ -245,27 +249,6 @@ final class CaptureAttempt {
     }
     scope.runAll("recover", PARALLELISM, tasks);
     return List.of(taken);
-  }
-
-  /**
-   * Detects queues that were restored from an old disk. A single bookie has no other to catch up
-   * from. If capture went on from an old end, the workers would stop at frames that do not match
-   * their cursors. This check fails sooner, and says what to do.
-   */
-  private void checkNotRolledBack(Scope parent, Config config, List<QueueOffset> ends) {
-    try (Scope scope = parent.own(new Scope())) {
-      List<Long> taken = Installation.open(scope, config.replica(), "check").framesTaken();
-      if (!taken.isEmpty()
-          && channels().anyMatch(i -> taken.get(partition.queue(i)) > ends.get(i).frames())) {
-        throw new ProblemException(
-            "the queues' data is older than the replica",
-            "The queues end before frames that the replica has applied. Was a data directory restored from a backup?",
-            "Stop all nodes and remove their data directories. The queues are then rebuilt from"
-                + " the source, and the replica is kept.");
-      }
-    } catch (SQLException e) {
-      // Capture may go on filling the queues while the replica is unreachable.
-    }
   }
 
   private ChannelWatermarks recoverWatermarks(LedgerClient ledgers, List<QueueOffset> ends)

@@ -130,6 +130,11 @@ public final class CaptureRole {
     if (bootstrap.hasMadeQueues() || !config.canQueuesGoBack()) {
       attempt.captureLoop().setFloor(setup.madeAt());
     }
+    if (config.canQueuesGoBack() && electionId.partitionNumber() == 0) {
+      new OldQueuesCheck(
+              config, setup, source, () -> bootstrap.discard(setup, zooKeeper, leadership))
+          .start(scope, attempt);
+    }
     attempt.report(scope, config, self);
     SourceDivergenceCheck divergenceCheck =
         new SourceDivergenceCheck(config, setup, zooKeeper, leadership, attempt);
@@ -137,7 +142,7 @@ public final class CaptureRole {
     // With several captures, each knows only its own watermarks, not the gate. So it confirms the
     // slot's flush LSN only up to the consistent LSN, as with a replication factor of one.
     new SourceReader(own, setup, attempt.captureLoop(), divergenceCheck, warnings, unreadDdl)
-        .start(scope, config.queue().replicationFactor() > 1 && config.captures() == 1);
+        .start(scope, config.areFramesRedundant() && config.captures() == 1);
     // A leader that was replaced during an initial sync can wake up later and still create its
     // slot.
     scope.spawnQuietlyWithRetry(

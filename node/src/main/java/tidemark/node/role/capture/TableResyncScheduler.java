@@ -62,7 +62,7 @@ final class TableResyncScheduler {
     queues = setup.queues();
     this.captureLoop = captureLoop;
     this.warnings = warnings;
-    walRelease = new WalReleasePolicy(config.queue().replicationFactor() > 1);
+    walRelease = new WalReleasePolicy(config.areFramesRedundant());
   }
 
   void run() throws Exception {

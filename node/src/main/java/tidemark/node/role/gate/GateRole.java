@@ -189,7 +189,7 @@ public final class GateRole {
     for (int i = 0; i < trials && leading.isEmpty(); i++) {
       Copy copy = copies.get(i % copies.size());
       try (Scope trial = scope.own(new Scope())) {
-        Replica replica = new Replica(config, copy, setup.queues());
+        Replica replica = new Replica(config, copy, setup.id(), setup.queues());
         new PublishSession(
                 trial,
                 replica,

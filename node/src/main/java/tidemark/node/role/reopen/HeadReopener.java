@@ -172,7 +172,7 @@ public final class HeadReopener {
 
   private Optional<Answer> ask(Scope scope, Copy copy, Head head)
       throws SQLException, CopyNotBuiltException {
-    Replica replica = new Replica(config, copy, head.queues());
+    Replica replica = new Replica(config, copy, head.replicator(), head.queues());
     Session plain = replica.open(scope, "reopen");
     Optional<Setup> setup =
         Setup.on(new Installation(plain)).filter(found -> found.id().equals(head.replicator()));

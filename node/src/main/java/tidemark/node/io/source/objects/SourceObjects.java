@@ -384,6 +384,18 @@ public final class SourceObjects {
     return "physical " + name;
   }
 
+  /** Whether nobody reads the slot of this name, and it was made for this replica. */
+  public static boolean isIdleAndFor(Session session, String name, DatabaseUri replica)
+      throws SQLException {
+    return session.queryBoolean(
+        "SELECT NOT active AND pg_catalog.obj_description(n.oid, 'pg_namespace') = ?"
+            + " AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = ?)"
+            + " FROM pg_replication_slots JOIN pg_namespace n ON nspname = slot_name WHERE slot_name = ?",
+        purpose(replica),
+        "tidemark " + physicalReader(name),
+        name);
+  }
+
   private static List<Matcher> all(Session session) throws SQLException {
     return session
         .texts(

@@ -53,7 +53,7 @@ public final class CopyConnection {
     this.copy = copy;
     name = copy.name();
     controller = term.controller();
-    replica = new Replica(term.config(), copy, term.setup().queues());
+    replica = new Replica(term.config(), copy, term.setup().id(), term.setup().queues());
   }
 
   /** Its thread starts now, and its work once {@code go} is open. */

@@ -119,7 +119,8 @@ final class CopyRebuild {
    */
   boolean fromPeer(Scope scope, Copy copy, Copy peer, Consumer<SyncProgress> progress)
       throws Exception {
-    PeerSnapshot snapshot = new PeerSnapshot(scope, new Replica(config, peer, setup.queues()));
+    PeerSnapshot snapshot =
+        new PeerSnapshot(scope, new Replica(config, peer, setup.id(), setup.queues()));
     LOG.info("building copy {} from {}", copy.name(), peer.name());
     Target target = begin(scope, copy);
     CopyLoader loader = new CopyLoader(scope, copy, target.attempt().attempt());

@@ -176,7 +176,8 @@ public final class QuarantineRecovery {
   /** A copy that is busy or down must not hold up the others, and its own publisher reports it. */
   private Set<Integer> restorable(Scope scope, ClusterSnapshot.Copy copy, Set<Integer> sample) {
     Copy configured = term.config().copy(copy.spec().name());
-    Replica replica = new Replica(term.config(), configured, term.setup().queues());
+    Replica replica =
+        new Replica(term.config(), configured, term.setup().id(), term.setup().queues());
     try {
       Session session = replica.open(scope, "reopen").withNetworkTimeout(TRIAL_TIMEOUT);
       return CopyMigrator.restorable(session, configured.behindHead(), sample);
