@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
@@ -143,12 +144,18 @@ class SourceRestoreTest {
       replication.source().execute("INSERT INTO t VALUES (2)");
       Wait.until(TIMEOUT, () -> replication.replica().rows("TABLE t").size() == 2);
       replication.run().kill();
-      replica.database("postgres").execute("ALTER DATABASE replica ALLOW_CONNECTIONS false");
+      replica.stop();
       restoreImage(server);
       overtake(replication.source());
       restartAndAwait(replication, "is no longer in the source's WAL");
-      replica.database("postgres").execute("ALTER DATABASE replica ALLOW_CONNECTIONS true");
-      assertStoppedAt(replication, "is no longer in the source's WAL", "1", "2");
+      replica.restart();
+      replication.assertStoppedBecause("is no longer in the source's WAL", "DETAIL:", "HINT:");
+      // Node and replica have both restarted, and this source cannot vouch for them.
+      Copies.awaitFollowing(replication.cluster());
+      Database copy = replication.replica();
+      assertThat(refusal(copy, "TABLE t")).isEqualTo("40001");
+      assertThat(copy.rows("SELECT k FROM " + Copies.currentTable(copy, "t")))
+          .containsExactlyInAnyOrder("1", "2");
     }
   }
 

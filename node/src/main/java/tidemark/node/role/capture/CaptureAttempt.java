@@ -193,8 +193,6 @@ final class CaptureAttempt {
     }
   }
 
-  
-
   CaptureLoop captureLoop() {
     return captureLoop;
   }

@@ -196,6 +196,11 @@ final class CaptureLoop {
 
   synchronized void offer(SourceMessage.Piece piece, ResyncPiece load) {
     capture.offered().put(piece, load);
+    liftHold();
+  }
+
+  /** A resync needs the sites that wait for closed tables to go on applying. */
+  synchronized void liftHold() {
     holdLifted = capture.catalog().incompleteSince();
   }
 

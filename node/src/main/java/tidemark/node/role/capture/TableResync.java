@@ -243,6 +243,7 @@ final class TableResync {
     }
     try {
       announced = announced.max(sent.get().lastPiece());
+      context.captureLoop().liftHold(); // An empty table has sent no piece.
       step = Step.SENT;
     } catch (ExecutionException e) {
       if (e.getCause() instanceof TableTransfer.OvertakenException) {

@@ -50,7 +50,7 @@ class WalRereaderTest {
             Optional.empty(),
             WalFingerprint.KnownCommit.at(START),
             new TimedLsn(new Lsn(end), 0),
-            new WalFingerprint.Copies(START, TimedLsn.ZERO, Lsn.ZERO),
+            new WalFingerprint.Copies(START, TimedLsn.ZERO, Lsn.ZERO, Lsn.ZERO, TimedLsn.ZERO),
             false));
     return rereader;
   }
