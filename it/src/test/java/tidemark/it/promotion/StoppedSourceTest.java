@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,7 +85,7 @@ class StoppedSourceTest {
 
   @SideBySide
   @Test
-  void aWriterThatCannotBeKeptOutMakesItRefuse() throws SQLException {
+  void aWriterThatCannotBeKeptOutMakesItRefuse() throws Exception {
     try (Postgres server = Postgres.start(Map.of("max_prepared_transactions", "1"));
         Replication replication = replicate(server)) {
       Database source = replication.source();
@@ -93,6 +94,11 @@ class StoppedSourceTest {
         writers.awaitCommits();
         assertRefused(replication, access, "is still being written to");
       }
+
+      String reopen = "BEGIN READ WRITE; GRANT CONNECT ON DATABASE source TO teller; COMMIT";
+      assertThat(finish(holdAfterTheStop(replication, unused -> source.execute(reopen)), 1))
+          .contains("opened the source to its clients again");
+      assertThat(source.rows(ACCESS)).isEqualTo(access);
 
       source.execute(
           "CREATE SUBSCRIPTION feed CONNECTION 'host=127.0.0.1 port=1' PUBLICATION p WITH (connect = false)",
@@ -115,7 +121,7 @@ class StoppedSourceTest {
         Replication replication = replicate(server)) {
       Database source = replication.source();
       List<String> access = source.rows(ACCESS);
-      killAfterTheStop(replication);
+      holdAfterTheStop(replication, ChildProcess::kill);
       replication.run().pause();
 
       ChildProcess second = replication.cluster().command("promote", "--yes");
@@ -189,8 +195,9 @@ class StoppedSourceTest {
     }
   }
 
-  /** The command cannot get any further, since a session that it has to end is frozen. */
-  private static void killAfterTheStop(Replication replication) throws Exception {
+  /** Meanwhile the command cannot get any further, since a session that it has to end is frozen. */
+  private static ChildProcess holdAfterTheStop(
+      Replication replication, Consumer<ChildProcess> meanwhile) throws Exception {
     Database source = replication.source();
     try (OpenTransaction client = OpenTransaction.on(source, "SET application_name = frozen")) {
       String pid =
@@ -199,7 +206,8 @@ class StoppedSourceTest {
       try {
         ChildProcess command = replication.cluster().command("promote", "--yes");
         eventually(() -> assertThat(refusal(source, WRITE)).isEqualTo("25006"));
-        command.kill();
+        meanwhile.accept(command);
+        return command;
       } finally {
         new ProcessBuilder("sh", "-c", "kill -CONT " + pid).start().waitFor();
       }

@@ -56,7 +56,7 @@ final class OldSource implements AutoCloseable {
   private final String role;
   private final ReachableServers site;
   private final ProgressListener listener;
-  private final Thread onSignal = new Thread(this::release);
+  private final Thread onSignal = new Thread(this::interrupted);
   private String stoppedAt = "infinity";
 
   /** Present while there are changes of ours to undo. */
@@ -103,7 +103,7 @@ final class OldSource implements AutoCloseable {
             .filter(earlier -> !earlier.equals(now));
   }
 
-  boolean isStopped() throws SQLException {
+  private boolean isStopped() throws SQLException {
     return SourceAccess.read(session).isStoppedFor(role);
   }
 
@@ -190,10 +190,10 @@ final class OldSource implements AutoCloseable {
       before = Optional.of(original);
       listener.say(
           "If this command is killed, run it again. Or, to give up, run on the source: " + undo());
-      session
-          .withNetworkTimeout(DDL_TIMEOUT)
-          .execute(inTransaction(change(now, SourceAccess.stopped(role))));
-      session.withNetworkTimeout(Duration.ZERO);
+      // A statement that we had given up on could still stop the source later.
+      session.withNetworkTimeout(DDL_TIMEOUT).execute("SET lock_timeout = '10s'");
+      session.execute(inTransaction(change(now, SourceAccess.stopped(role))));
+      session.withNetworkTimeout(Duration.ZERO).execute("SET lock_timeout = 0");
     }
   }
 
@@ -228,9 +228,14 @@ final class OldSource implements AutoCloseable {
     }
   }
 
-  /** Fails if a transaction has written, and may yet commit. */
-  void checkNoOpenWriter() throws SQLException {
-    if (!session.texts(CLIENTS + "AND backend_xid IS NOT NULL").isEmpty()) {
+  /** Fails if clients have been let in again, or a transaction has written and may yet commit. */
+  void checkStillStopped() throws SQLException {
+    if (!isStopped()) {
+      throw new ProblemException(
+          "somebody has opened the source to its clients again",
+          "The database's read-only default or its CONNECT privileges have been changed.",
+          "Find out what changed them, and try again.");
+    } else if (!session.texts(CLIENTS + "AND backend_xid IS NOT NULL").isEmpty()) {
       throw stillWrites();
     }
     checkOnlyClientsWrite();
@@ -268,6 +273,13 @@ final class OldSource implements AutoCloseable {
       Runtime.getRuntime().removeShutdownHook(onSignal);
     } catch (IllegalStateException ending) {
       // The hook is running, and finds nothing left to do.
+    }
+  }
+
+  private synchronized void interrupted() {
+    release();
+    if (fenced) {
+      listener.say("The source stays stopped. Run \"tidemark promote\" again to finish.");
     }
   }
 

@@ -88,7 +88,7 @@ final class ReplicationDrain {
   private Lsn proveStopped(OldSource source, Lsn end, Duration watch)
       throws SQLException, InterruptedException {
     Thread.sleep(watch.toMillis());
-    source.checkNoOpenWriter();
+    source.checkStillStopped();
     Lsn last = source.endOfWal();
     awaitWithResyncs(last);
     for (SiteServer shard : reachable.best(last).shards()) {
