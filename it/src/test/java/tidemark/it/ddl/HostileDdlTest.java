@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tidemark.core.ddl.SourceMessage;
+import tidemark.core.log.Lsn;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.WatchedSource;
@@ -114,6 +115,26 @@ class HostileDdlTest {
       assertThat(source.messages()).noneMatch(SourceMessage.Obstacle.class::isInstance);
       assertThat(SourceObjects.isIntact(source.session(), source.name())).isTrue();
       assertTimeoutPreemptively(TIMEOUT, source::remove);
+    }
+  }
+
+  /**
+   * An interrupted initial sync keeps its rows only if the source was not restored to before it.
+   */
+  @Test
+  void aSchemaWithTheNameOfALaterAttemptProvesNoHistory() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server)) {
+      String replicator = SourceObjects.find(source.session()).get(0).replicator();
+      source.execute(
+          "CREATE SCHEMA %s AUTHORIZATION mallory".formatted(SourceObjects.name(replicator, 9999)));
+      assertThat(
+              SourceObjects.hasSlotHistory(
+                  source.session(), SourceObjects.name(replicator, 9998), Lsn.ZERO))
+          .isFalse();
+      assertThat(
+              SourceObjects.hasSlotHistory(
+                  source.session(), SourceObjects.name(replicator, 0), Lsn.ZERO))
+          .isTrue();
     }
   }
 

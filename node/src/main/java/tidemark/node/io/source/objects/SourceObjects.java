@@ -33,7 +33,7 @@ import tidemark.node.base.postgres.Sql;
  */
 public final class SourceObjects {
   private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(5);
-  private static final Pattern NAME = Pattern.compile("tidemark_([0-9a-f]{12})_(\\d+)");
+  private static final Pattern NAME = Pattern.compile("tidemark_([0-9a-f]{12})_(\\d{1,9})");
 
   private static final Logger LOG = LoggerFactory.getLogger(SourceObjects.class);
   private static final RateLimitedLog BUSY = new RateLimitedLog(LOG);
@@ -291,8 +291,12 @@ public final class SourceObjects {
     if (!made.matches()) {
       return false;
     }
-    return all(session).stream()
-            .filter(name -> name.group(1).equals(made.group(1)))
+    // Unlike a schema or a publication, an event trigger cannot be an ordinary role's.
+    String watching =
+        "SELECT pronamespace::regnamespace FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid";
+    return session.texts(watching).stream()
+            .map(NAME::matcher)
+            .filter(name -> name.matches() && name.group(1).equals(made.group(1)))
             .anyMatch(name -> Integer.parseInt(name.group(2)) > Integer.parseInt(made.group(2)))
         || session.queryBoolean(
             "SELECT confirmed_flush_lsn = ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
