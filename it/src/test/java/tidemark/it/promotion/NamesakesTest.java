@@ -212,6 +212,31 @@ class NamesakesTest {
         });
   }
 
+  @SideBySide
+  @Test
+  void aSchemaWithTheReplicasOwnObjectsIsNotHandedToAnOrdinaryRole() {
+    String schema =
+        MALLORY
+            + """
+            CREATE SCHEMA reports AUTHORIZATION mallory; CREATE SCHEMA hers AUTHORIZATION mallory;
+            SET ROLE mallory; CREATE TABLE reports.t (id int PRIMARY KEY); CREATE TABLE hers.t (id int PRIMARY KEY)
+            """;
+    onOneServer(
+        schema,
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute("CREATE TABLE reports.totals ()");
+
+          assertThat(whatIsLeftOut(promote(replication.cluster())))
+              .containsExactly("the owner of reports");
+
+          assertThat(refusal(replica, "SET ROLE mallory; DROP TABLE reports.totals"))
+              .isEqualTo("42501");
+          replica.execute(
+              "SET ROLE mallory; INSERT INTO reports.t VALUES (1); DROP SCHEMA hers CASCADE");
+        });
+  }
+
   private static int seenBy(String role, Database database, String relation) {
     database.execute(
         "SET ROLE %s; SELECT set_config('test.seen', count(*)::text, false) FROM %s; RESET ROLE;"

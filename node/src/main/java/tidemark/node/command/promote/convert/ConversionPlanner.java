@@ -35,6 +35,7 @@ public final class ConversionPlanner {
   private final TableSteps tables;
   private final IndexSteps indexes;
   private final RowProofs proofs;
+  private final SharedSchemas sharedSchemas;
 
   public ConversionPlanner(
       Session session,
@@ -54,6 +55,7 @@ public final class ConversionPlanner {
         role == PromotedRole.HEAD
             ? new ForeignTables(session, tableShards, rights, logins)
             : new LocalTables(session, tableShards);
+    sharedSchemas = new SharedSchemas(session, promotedTables);
     proofs = RowProofs.on(session, promotedTables);
     tables = new TableSteps(promotedTables, tableConversion, rights, proofs, steps);
     List<Index> wanted =
@@ -170,7 +172,7 @@ public final class ConversionPlanner {
             case TUNING -> holds(statement.owner());
             default -> role != PromotedRole.SHARD;
           };
-      if (statement.stage() != stage || !here) {
+      if (statement.stage() != stage || !here || sharedSchemas.replace(statement, steps)) {
         continue;
       }
       if (stage == Stage.REFRESH && rights.usesOthersCode(statement.owner())) {
