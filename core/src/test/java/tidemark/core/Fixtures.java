@@ -73,7 +73,7 @@ public final class Fixtures {
         new RoutingPlan(Lsn.ZERO, channels, 1, slices),
         TRUNCATES,
         (commit, catalog, schemaChanges) -> {},
-        0,
+        open -> true,
         change -> {});
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tidemark.core.Problem;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
@@ -42,7 +43,8 @@ public final class Capture {
    *
    * @param catalog as it was where this attempt begins to read
    * @param history makes each new catalog durable, by its commit LSN, for the attempts to come
-   * @param queues the id of the queues that are written
+   * @param hasRows whether the queues have had the rows of that resync. Every attempt must give the
+   *     same answer.
    * @param announce commits a message on the source, before it returns
    */
   public record Input(
@@ -50,7 +52,7 @@ public final class Capture {
       RoutingPlan plan,
       SourceMessage.Codec messageCodec,
       CatalogHistory history,
-      long queues,
+      Predicate<SchemaChange.Open> hasRows,
       Consumer<SchemaChange> announce) {}
 
   /** Takes each new catalog, with the schema changes that lead to it from the one before. */

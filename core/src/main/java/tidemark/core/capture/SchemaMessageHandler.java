@@ -116,8 +116,7 @@ final class SchemaMessageHandler {
    */
   private void open(SchemaChange.Open open, long name, Transaction into) {
     boolean lost =
-        open.queues() != subject.queues()
-            && schema.catalog().isResyncing(open.table(), open.token());
+        !subject.hasRows().test(open) && schema.catalog().isResyncing(open.table(), open.token());
     SchemaChange forCopies = open;
     if (lost) {
       forCopies = new SchemaChange.Close(List.of(open.table()), ClosureReason.Cause.NOT_COPIED, "");

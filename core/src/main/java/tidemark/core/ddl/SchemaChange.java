@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
@@ -234,9 +235,10 @@ public sealed interface SchemaChange extends SourceMessage {
 
   /**
    * Reopens a table. All its rows, as {@code snapshot} saw them, have already been sent in pieces,
-   * to the {@code queues} with this id.
+   * to the {@code queues} with this id. The last piece is at or below {@code rowsEnd}.
    */
-  record Open(int table, long token, XidSnapshot snapshot, long queues) implements SchemaChange {
+  record Open(int table, long token, XidSnapshot snapshot, long queues, Lsn rowsEnd)
+      implements SchemaChange {
     @Override
     public Outcome applyTo(Catalog catalog) {
       CatalogDraft draft = new CatalogDraft(catalog);

@@ -145,7 +145,7 @@ class CaptureTest {
                 usual.plan(),
                 codec,
                 (commit, catalog, changes) -> {},
-                0,
+                open -> true,
                 change -> {}));
 
     for (String content : List.of("1 TYPE", "2 TYPE", "2 RELATION")) {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.ChannelWatermarks;
+import tidemark.core.capture.ResyncedRows;
 import tidemark.core.capture.WalReleasePolicy;
 import tidemark.core.controller.ChannelEnd;
 import tidemark.core.controller.Event;
@@ -133,7 +134,7 @@ final class CaptureAttempt extends Node {
             cluster.scenario().plan(),
             schema,
             (commit, catalog, changes) -> schema.archive(commit, catalog),
-            cluster.queuesForResyncs(),
+            this::hasRows,
             this::announce);
     floor =
         cluster.scenario().redundantQueues() ? queues.madeAt() : new Lsn(cluster.history().end());
@@ -144,6 +145,18 @@ final class CaptureAttempt extends Node {
     wake();
     every(4 * TICK_MILLIS, this::resend);
     every(cluster.scenario().heartbeatMillis(), () -> meter.step(() -> capture.flush(true)));
+  }
+
+  /** As {@code ResyncRecord}. */
+  private boolean hasRows(SchemaChange.Open open) {
+    if (new ResyncedRows(queues.id(), cluster.zooKeeper().resyncedThrough).lack(open)
+        && cluster.sabotage() != Sabotage.RESYNC_OUTLIVES_AN_OLD_DISK) {
+      world.reach(Rare.RESYNC_REVEALED_OLD_QUEUES);
+      fail();
+      world.after(0, cluster::loseQueuesIfCopiesAreBuilt);
+    }
+    return open.queues() == queues.id()
+        || cluster.sabotage() == Sabotage.RESYNC_OUTLIVES_ITS_QUEUES;
   }
 
   private void announce(SchemaChange change) {
@@ -278,6 +291,9 @@ final class CaptureAttempt extends Node {
   }
 
   private void transmit(int queue, List<Frame> frames) {
+    if (!isAlive()) {
+      return;
+    }
     Network network = cluster.network();
     Host there = queues.of(queue).host;
     network.send(

@@ -22,8 +22,13 @@ import tidemark.core.log.TimedLsn;
  * 0. The gate's candidates are spread over the sites.
  */
 final class Cluster {
-  /** {@code servers} each restore one disk. */
-  private record Image(Queues queues, ZooKeeper zooKeeper, Lsn released, List<Runnable> servers) {}
+  /** {@code servers} each restore one disk. It is complete if new queues could be made for it. */
+  private record Image(
+      Queues queues,
+      ZooKeeper zooKeeper,
+      Lsn released,
+      List<Runnable> servers,
+      boolean isComplete) {}
 
   private final World world;
   private final Scenario scenario;
@@ -52,6 +57,7 @@ final class Cluster {
   private long completeBeforeLoss;
   private Optional<Image> image = Optional.empty();
   private boolean witnessesLost;
+  private boolean restoredBeforeAResync;
   private long resyncsDelayedUntil;
 
   Cluster(World world, Scenario scenario, Sabotage sabotage) {
@@ -103,7 +109,7 @@ final class Cluster {
    * first copy of each shard, and the others have to be rebuilt. The source knows no time for its
    * LSN.
    */
-  void loseQueues() {
+  private void loseQueues() {
     world.reach(Rare.QUEUES_LOST);
     stopAll();
     List<NewQueues.KnownCatalog> known = new ArrayList<>();
@@ -123,6 +129,14 @@ final class Cluster {
     startAll();
   }
 
+  /** The source may have restarted too: its slot is no further than the copies. */
+  void loseQueuesIfCopiesAreBuilt() {
+    if (firstCopies().stream().allMatch(CopyServer::isAttached)) {
+      firstCopies().forEach(copy -> source.setBack(copy.durable().lsn()));
+      loseQueues();
+    }
+  }
+
   /** The copies that new queues are made for. */
   List<CopyServer> firstCopies() {
     Site first = sites.get(0);
@@ -136,26 +150,30 @@ final class Cluster {
     List<Runnable> servers = new ArrayList<>();
     copies().forEach(copy -> servers.add(copy.keepImage()));
     sites.forEach(site -> site.heads.forEach(head -> servers.add(head.keepImage())));
-    image = Optional.of(new Image(queues.image(), zooKeeper.image(), source.released(), servers));
+    image =
+        Optional.of(
+            new Image(
+                queues.image(),
+                zooKeeper.image(),
+                source.released(),
+                servers,
+                firstCopies().stream().allMatch(CopyServer::isAttached)));
   }
 
   /** The slot goes back too. Otherwise the product makes new queues, as {@link #loseQueues}. */
   void restoreImage() {
-    if (image.isPresent()) {
+    if (image.filter(Image::isComplete).isPresent()) {
       world.reach(Rare.ALL_DISKS_RESTORED);
       stopAll();
       queues = image.get().queues().image();
+      restoredBeforeAResync |=
+          !image.get().zooKeeper().resyncedThrough.covers(zooKeeper.resyncedThrough);
       zooKeeper = image.get().zooKeeper().image();
       source.setBack(image.get().released());
       image.get().servers().forEach(Runnable::run);
       copies().forEach(trimming::diskReplaced);
       startAll();
     }
-  }
-
-  /** Queues that go back to before a resync's rows keep their id, and so would still end it. */
-  void resyncEnded() {
-    image = Optional.empty();
   }
 
   /** The operator changes {@code on-closed-table}, and restarts all nodes. */
@@ -173,6 +191,13 @@ final class Cluster {
     return !witnessesLost;
   }
 
+  /**
+   * If a first copy were lost too, the product would repeat the initial sync, which is not here.
+   */
+  boolean areQueuesAboutToBeReplaced() {
+    return restoredBeforeAResync;
+  }
+
   /** As if the closed tables could not be replicated as they stand. */
   void delayResyncs(int millis) {
     resyncsDelayedUntil = world.now() + millis;
@@ -180,10 +205,6 @@ final class Cluster {
 
   boolean areResyncsDelayed() {
     return world.now() < resyncsDelayedUntil;
-  }
-
-  long queuesForResyncs() {
-    return sabotage == Sabotage.RESYNC_OUTLIVES_ITS_QUEUES ? 0 : queues.id();
   }
 
   private void stopAll() {
@@ -199,6 +220,7 @@ final class Cluster {
             new Lsn(history().end()),
             queueHosts.stream().map(host -> new Queue(world, host, sabotage, start)).toList());
     zooKeeper = new ZooKeeper(world, zooKeeperHost);
+    restoredBeforeAResync = false;
   }
 
   private void startAll() {

@@ -150,6 +150,9 @@ final class Faults {
   }
 
   private void replaceDisk(Server server, boolean empty) {
+    if (cluster.areQueuesAboutToBeReplaced()) {
+      return;
+    }
     int down = downtime();
     trace(empty ? "empties the disk of" : "restores an old disk of", server, down);
     world.reach(empty ? Rare.DISK_EMPTIED : Rare.OLD_DISK_RESTORED);
@@ -165,14 +168,9 @@ final class Faults {
     }
   }
 
-  /** The source has restarted too, and its slot is no further than the copies. */
   private void loseQueues() {
-    List<CopyServer> first = cluster.firstCopies();
-    if (first.stream().allMatch(CopyServer::isAttached)) {
-      trace("loses", "the queues", 0);
-      first.forEach(copy -> cluster.source().setBack(copy.durable().lsn()));
-      cluster.loseQueues();
-    }
+    trace("loses", "the queues", 0);
+    cluster.loseQueuesIfCopiesAreBuilt();
   }
 
   /** One shard stands still, and the first is rebuilt from the source meanwhile. */

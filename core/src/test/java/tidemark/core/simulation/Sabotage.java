@@ -67,6 +67,8 @@ enum Sabotage {
   NEW_QUEUES_FOR_THE_FIRST_SHARD,
   /** A resync does not name its queues, so it ends although its rows were lost with them. */
   RESYNC_OUTLIVES_ITS_QUEUES,
+  /** A resync ends although its queues have gone back to before its rows. */
+  RESYNC_OUTLIVES_AN_OLD_DISK,
   /** The gate bounds what was published, even if the queues are new or have an old disk. */
   ANY_QUEUES_VOUCH,
   /** A site that waits for closed tables is taken to have always done so. */

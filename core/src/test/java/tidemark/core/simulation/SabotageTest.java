@@ -54,6 +54,7 @@ class SabotageTest {
         arguments(Sabotage.NO_REBUILD, CatchesUp.class, CLUSTER),
         arguments(Sabotage.NEW_QUEUES_FOR_THE_FIRST_SHARD, Whole.class, RESTORES),
         arguments(Sabotage.RESYNC_OUTLIVES_ITS_QUEUES, ClosedTables.class, RESTORES),
+        arguments(Sabotage.RESYNC_OUTLIVES_AN_OLD_DISK, ClosedTables.class, RESTORES),
         arguments(Sabotage.ANY_QUEUES_VOUCH, ReadsNeverGoBack.class, RESTORES),
         arguments(Sabotage.SETTING_PROVES_THE_WAIT, ReadsNeverGoBack.class, RESTORES),
         arguments(Sabotage.STALE_ZOOKEEPER_READS, ReadsNeverGoBack.class, RESTORES));

@@ -66,10 +66,10 @@ final class TableResync {
       sendPiece();
     } else if (step == Step.SENT
         && (safe.covers(announced) || cluster.sabotage() == Sabotage.OPEN_BEFORE_ROWS_ARE_SAFE)) {
+      cluster.zooKeeper().resyncedThrough = cluster.zooKeeper().resyncedThrough.max(announced);
       announced =
           source.announce(
-              new SchemaChange.Open(table, token, snapshot, cluster.queuesForResyncs()));
-      cluster.resyncEnded();
+              new SchemaChange.Open(table, token, snapshot, cluster.queues().id(), announced));
       step = Step.OPENING;
     }
     return true;

@@ -66,6 +66,9 @@ final class ZooKeeper extends Server {
   final Election gate = new Election();
   final Election capture = new Election();
 
+  /** As {@code ResyncRecord}. */
+  Lsn resyncedThrough = Lsn.ZERO;
+
   /** As {@code UnwaitedRecord}; empty until a gate has written it. */
   Optional<Map<String, Lsn>> unwaited = Optional.empty();
 
@@ -81,6 +84,7 @@ final class ZooKeeper extends Server {
     image.gate.restore(gate);
     image.capture.restore(capture);
     image.unwaited = unwaited;
+    image.resyncedThrough = resyncedThrough;
     image.activeHeads.putAll(activeHeads);
     return image;
   }

@@ -68,6 +68,7 @@ final class CaptureAttempt {
 
   private final Setup setup;
   private final Source source;
+  private final ResyncRecord resyncRecord;
   private final CapturePartition partition;
   private final long number;
   private final QueueAcknowledgements acknowledgements = new QueueAcknowledgements();
@@ -89,12 +90,18 @@ final class CaptureAttempt {
       FramePush framePush,
       int partitionNumber) {}
 
-  CaptureAttempt(Scope scope, Resources resources, SchemaHistory schemaHistory, long epoch)
+  CaptureAttempt(
+      Scope scope,
+      Resources resources,
+      SchemaHistory schemaHistory,
+      ResyncRecord resyncRecord,
+      long epoch)
       throws Exception {
     Config config = resources.config();
     LedgerClient ledgers = resources.ledgers();
     setup = schemaHistory.setup();
     source = resources.source();
+    this.resyncRecord = resyncRecord;
     partition = setup.partition(resources.partitionNumber());
     number = partition.attempt(epoch);
     framePush = resources.framePush();
@@ -158,7 +165,7 @@ final class CaptureAttempt {
                 SourceMessageCodec.CODEC,
                 (commit, catalog, schemaChanges) ->
                     keep(schemaHistory, commit, catalog, schemaChanges),
-                setup.queues(),
+                resyncRecord::hasRows,
                 this::announce),
             recovered,
             frame -> writers.get(partition.indexOf(frame.queue())).append(frame));

@@ -11,6 +11,7 @@ import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.ClusterBootstrap;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
@@ -120,20 +121,22 @@ public final class CaptureRole {
     SequenceWatch.start(scope, config, setup.queues());
     UnreadDdl unreadDdl = new UnreadDdl(setup.slot().name());
     DefinitionWatch.start(scope, config, setup.queues(), unreadDdl);
+    Task discardQueues = () -> bootstrap.discard(setup, zooKeeper, leadership);
+    ResyncRecord resyncRecord =
+        new ResyncRecord(zooKeeper, leadership, setup.queues(), discardQueues);
     CaptureAttempt attempt =
         new CaptureAttempt(
             scope,
             new CaptureAttempt.Resources(
                 config, source, ledgers, self.dataDir(), framePush, electionId.partitionNumber()),
             new SchemaHistory(zooKeeper, setup),
+            resyncRecord,
             leadership.nextEpoch());
     if (bootstrap.hasMadeQueues() || !config.canQueuesGoBack()) {
       attempt.captureLoop().setFloor(setup.madeAt());
     }
     if (config.canQueuesGoBack() && electionId.partitionNumber() == 0) {
-      new OldQueuesCheck(
-              config, setup, source, () -> bootstrap.discard(setup, zooKeeper, leadership))
-          .start(scope, attempt);
+      new OldQueuesCheck(config, setup, source, discardQueues).start(scope, attempt);
     }
     attempt.report(scope, config, self);
     SourceDivergenceCheck divergenceCheck =
@@ -152,7 +155,8 @@ public final class CaptureRole {
           source.removeEarlierAttempts(sweep, setup.id(), setup.slot());
         });
     TableResyncScheduler resyncs =
-        new TableResyncScheduler(config, source, setup, attempt.captureLoop(), warnings);
+        new TableResyncScheduler(
+            config, source, setup.slot(), resyncRecord, attempt.captureLoop(), warnings);
     scope.spawnWithRetry(new Retry("resyncing tables", warnings::resync), unused -> resyncs.run());
     SchemaComparison comparison =
         new SchemaComparison(source, setup.slot(), attempt.captureLoop(), selection);

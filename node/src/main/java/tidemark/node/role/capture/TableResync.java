@@ -71,7 +71,7 @@ final class TableResync {
   record Context(
       TableResyncSource source,
       CaptureLoop captureLoop,
-      long queues,
+      ResyncRecord resyncRecord,
       Lsn safe,
       TableResyncWorker small,
       TableResyncWorker large) {}
@@ -197,7 +197,7 @@ final class TableResync {
     }
   }
 
-  private void proceed(Context context) throws SQLException {
+  private void proceed(Context context) throws IOException, SQLException, InterruptedException {
     Catalog catalog = context.captureLoop().catalog();
     if (!catalog.isResyncing(relation, token)) {
       backOff("", SHORT_BACKOFF);
@@ -208,7 +208,7 @@ final class TableResync {
           context
               .source()
               .announce(
-                  new SchemaChange.Open(relation, token, sent.join().snapshot(), context.queues()));
+                  context.resyncRecord().end(relation, token, sent.join().snapshot(), announced));
       step = Step.OPENING;
       LOG.info(
           "resynced {} rows of {} in {} ms",

@@ -17,7 +17,6 @@ import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.task.Scope;
-import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.CaptureWarnings;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.TableResyncSource;
@@ -44,7 +43,7 @@ final class TableResyncScheduler {
 
   private final Source source;
   private final Source.Slot slot;
-  private final long queues;
+  private final ResyncRecord resyncRecord;
   private final CaptureLoop captureLoop;
   private final WalReleasePolicy walRelease;
   private final CaptureWarnings warnings;
@@ -54,12 +53,13 @@ final class TableResyncScheduler {
   TableResyncScheduler(
       Config config,
       Source source,
-      Setup setup,
+      Source.Slot slot,
+      ResyncRecord resyncRecord,
       CaptureLoop captureLoop,
       CaptureWarnings warnings) {
     this.source = source;
-    slot = setup.slot();
-    queues = setup.queues();
+    this.slot = slot;
+    this.resyncRecord = resyncRecord;
     this.captureLoop = captureLoop;
     this.warnings = warnings;
     walRelease = new WalReleasePolicy(config.areFramesRedundant());
@@ -95,7 +95,7 @@ final class TableResyncScheduler {
           walRelease.advance(
               captureLoop.lowestWatermark().lsn(), captureLoop.durable().consistent());
       TableResync.Context context =
-          new TableResync.Context(resyncSource, captureLoop, queues, safe, small, large);
+          new TableResync.Context(resyncSource, captureLoop, resyncRecord, safe, small, large);
       for (TableResync table : closed.values()) {
         table.advance(context);
       }

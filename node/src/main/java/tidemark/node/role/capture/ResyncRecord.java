@@ -1,0 +1,61 @@
+package tidemark.node.role.capture;
+
+import java.io.IOException;
+import java.util.concurrent.CompletionException;
+import tidemark.core.capture.ResyncedRows;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.XidSnapshot;
+import tidemark.node.base.task.Task;
+import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.ZooKeeperSession;
+
+/** Keeps the {@link ResyncedRows} in ZooKeeper, for one capture attempt. */
+final class ResyncRecord {
+  private static final String PATH = "/resynced";
+
+  private final Leadership leadership;
+  private final Task discardQueues;
+  private volatile ResyncedRows stored;
+
+  ResyncRecord(ZooKeeperSession zooKeeper, Leadership leadership, long queues, Task discardQueues)
+      throws Exception {
+    this.discardQueues = discardQueues;
+    this.leadership = leadership;
+    stored =
+        zooKeeper
+            .read(PATH, ResyncedRows.class)
+            .filter(found -> found.queues() == queues)
+            .orElse(new ResyncedRows(queues, Lsn.ZERO));
+  }
+
+  /** Queues that turn out to have an old disk are discarded, and this fails. */
+  boolean hasRows(SchemaChange.Open open) {
+    if (stored.lack(open)) {
+      try {
+        discardQueues.run();
+      } catch (Exception e) {
+        throw new CompletionException(e);
+      }
+      throw new CompletionException(
+          new IOException(
+              "the queues' data is older than a resync, so they are rebuilt from the source"));
+    }
+    return open.queues() == stored.queues();
+  }
+
+  /** Records that a resync's rows are safe, and returns the message that may now end it. */
+  SchemaChange.Open end(int table, long token, XidSnapshot snapshot, Lsn rowsEnd)
+      throws IOException, InterruptedException {
+    ResyncedRows next = stored.with(rowsEnd);
+    try {
+      leadership.write(PATH, next);
+    } catch (InterruptedException | RuntimeException e) {
+      throw e;
+    } catch (Exception e) {
+      throw new IOException("cannot record the end of a resync: " + e.getMessage(), e);
+    }
+    stored = next;
+    return new SchemaChange.Open(table, token, snapshot, next.queues(), rowsEnd);
+  }
+}
