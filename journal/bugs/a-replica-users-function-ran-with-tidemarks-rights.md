@@ -6,15 +6,17 @@ Fixed. Security.
 names, and became a superuser when Tidemark built the index or wrote a row.
 
 **Cause.** The source's text was run against whatever had its names on the replica. Operators and domains were the same hole: even parsing
-`'{1}'::d[]` runs the check of the domain `d`.
+`'{1}'::d[]` runs the check of the domain `d`. So were the `=` of a key, the view that `verify` reads, and a head's foreign server, whose
+owner would have been sent the password.
 
 **Fix.** `TrustedNames` takes the functions, operators and types from the text, and `require-trusted.sql` looks them up before the text is
-parsed. Each object of such a name, and all that it is built from, must belong to a role with Tidemark's rights, and so must the schema of a
-function or operator. Otherwise the index is left out, or the table is closed, and the message names the object and its owner. Column types
-are checked in the same way, on heads too.
+parsed. Each object of such a name, and all that it is built from, must belong to a role with Tidemark's rights. So must the schema of a
+function or operator, and no other role may create there, since it could add an overload after the check. Otherwise the index is left out,
+or the table is closed, and the message names the object and the role. `verify` reads only Tidemark's views, and a head refuses another
+role's server.
 
-**Cost.** An index whose function belongs to an ordinary role on the replica is left out. If an ordinary role owns the replica's database,
-and so its schema `public`, that holds for all functions there. One more statement for each index or table that names something outside
-`pg_catalog`.
+**Cost.** An index that calls a function outside `pg_catalog` is left out if an ordinary role owns that function or its schema on the
+replica, or may create in that schema. The database's owner owns `public`. One more statement for each index or table that names something
+outside `pg_catalog`.
 
 **Test.** `ReplicaUsersCodeTest`

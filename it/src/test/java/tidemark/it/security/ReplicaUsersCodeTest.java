@@ -1,14 +1,23 @@
 package tidemark.it.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.core.routing.Shard;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
+import tidemark.node.io.replica.head.HeadLayout;
 
 /** A user of the replica gets none of its code run by giving it a name that the source uses. */
 class ReplicaUsersCodeTest {
@@ -24,13 +33,16 @@ class ReplicaUsersCodeTest {
       EXCEPTION WHEN duplicate_object THEN RETURN $1; END $$;
       CREATE FUNCTION "it's ""odd"".x"(int) RETURNS int IMMUTABLE RETURN trap($1);
       CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = trap);
-      RESET ROLE;
+      RESET ROLE; REVOKE CREATE ON SCHEMA public FROM pg_checkpoint;
+      CREATE SCHEMA shared; GRANT CREATE ON SCHEMA shared TO PUBLIC;
+      CREATE FUNCTION shared.exposed(anyelement) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1';
       CREATE FUNCTION wrapper(int) RETURNS int IMMUTABLE RETURN trap($1)
       """;
 
   private static final String NAMESAKES =
       """
-      CREATE SCHEMA hers;
+      CREATE SCHEMA hers; CREATE SCHEMA shared;
+      CREATE FUNCTION shared.exposed(anyelement) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1';
       CREATE FUNCTION sound(int) RETURNS int IMMUTABLE RETURN $1;
       CREATE FUNCTION hers.lodged(int) RETURNS int IMMUTABLE RETURN $1;
       CREATE FUNCTION trap(int) RETURNS int IMMUTABLE RETURN $1;
@@ -47,9 +59,11 @@ class ReplicaUsersCodeTest {
       CREATE INDEX ON %1$s ("it's ""odd"".x"(k)); CREATE INDEX ON %1$s ((### k));
       CREATE INDEX ON %1$s (wrapper(k)); CREATE INDEX ON %1$s (hers.lodged(k));
       CREATE INDEX ON %1$s (k) WHERE k = ANY ('{1}'::checked[]);
+      CREATE INDEX ON %1$s (shared.exposed(k));
       CREATE INDEX ON %1$s (sound(k)) WHERE note <> 'public.trap(k)'
       """;
 
+  @SideBySide
   @Test
   void inAnIndexOrAGeneratedColumn() {
     Database source = Servers.newDatabase(Postgres.Version.V15);
@@ -59,18 +73,14 @@ class ReplicaUsersCodeTest {
     try (Replication replication = Replication.between(source, replica)) {
       replication.catchUp();
       replica.execute(
-          "SET ROLE pg_checkpoint; CREATE DOMAIN checked AS int CHECK (trap(VALUE) > 0)");
+          "CREATE DOMAIN checked AS int CHECK (trap(VALUE) > 0); ALTER DOMAIN checked OWNER TO pg_checkpoint");
       replication.assertSameAfter(INDEXED.formatted("later"));
       source.execute(
           "CREATE TABLE computed (k int PRIMARY KEY, g int GENERATED ALWAYS AS (k + trap(1)) STORED)",
           "INSERT INTO early VALUES (2); INSERT INTO later VALUES (2)");
       replication.catchUp();
 
-      assertThat(
-              replica.rows(
-                  "SELECT slot_name FROM pg_replication_slots WHERE slot_name = '%s_sprung'"
-                      .formatted(replica.name())))
-          .isEmpty();
+      assertNotSprung(replica);
       assertThat(refusal(replica, "TABLE computed")).isEqualTo("40001");
       eventually(
           () ->
@@ -82,5 +92,68 @@ class ReplicaUsersCodeTest {
       assertThat(replication.run().log())
           .contains("function public.trap(integer) belongs to pg_checkpoint");
     }
+  }
+
+  /** The replica lacks the source's operator class, and so its {@code =} too. */
+  @SideBySide
+  @Test
+  void asTheOperatorOfAKey() {
+    try (Replication replication =
+        Replication.of("CREATE TYPE mood AS ENUM ('calm', 'wild'); CREATE TABLE first (m mood)")) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute(
+          TRAPS,
+          "CREATE FUNCTION same(mood, mood) RETURNS bool RETURN trap(1) = 1; ALTER FUNCTION same OWNER TO pg_checkpoint",
+          "CREATE OPERATOR = (LEFTARG = mood, RIGHTARG = mood, FUNCTION = same); ALTER OPERATOR = (mood, mood) OWNER TO pg_checkpoint");
+      replication
+          .source()
+          .execute(
+              """
+          CREATE FUNCTION order_of(mood, mood) RETURNS int IMMUTABLE RETURN enum_cmp($1, $2);
+          CREATE FUNCTION same(mood, mood) RETURNS bool IMMUTABLE RETURN enum_eq($1, $2);
+          CREATE OPERATOR = (LEFTARG = mood, RIGHTARG = mood, FUNCTION = same);
+          CREATE OPERATOR CLASS moods DEFAULT FOR TYPE mood USING btree AS OPERATOR 3 =, FUNCTION 1 order_of(mood, mood);
+          CREATE TABLE keyed (m mood PRIMARY KEY, v int); INSERT INTO keyed VALUES ('calm', 1)
+          """);
+      replication.catchUp();
+      replication.source().execute("UPDATE keyed SET v = 2");
+      replication.catchUp();
+      assertNotSprung(replica);
+      assertThat(refusal(replica, "TABLE keyed")).isEqualTo("40001");
+    }
+  }
+
+  /** A schema's owner can do that. */
+  @SideBySide
+  @Test
+  void inAViewThatVerifyTakesForTidemarks() {
+    try (Replication replication = Replication.of("CREATE TABLE swapped AS SELECT 1 AS k")) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute(
+          TRAPS,
+          "DROP VIEW swapped; CREATE VIEW swapped AS SELECT trap(1) AS k; ALTER VIEW swapped OWNER TO pg_checkpoint");
+      assertThat(finish(replication.cluster().command("verify"), 1)).contains("is missing from");
+      assertNotSprung(replica);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void norIsAHeadsLoginGivenToAUsersForeignServer() {
+    Database head = Servers.newDatabase();
+    head.execute(
+        "CREATE EXTENSION postgres_fdw; GRANT USAGE ON FOREIGN DATA WRAPPER postgres_fdw TO pg_checkpoint",
+        "SET ROLE pg_checkpoint; CREATE SERVER tidemark_0 FOREIGN DATA WRAPPER postgres_fdw");
+    Copy copy = new Copy("main", new Shard(0, 1), 0, DatabaseUri.parse(head.uri()), true);
+    Site site = new Site("main", List.of(copy.uri()), List.of(copy), false);
+    String install = new HeadLayout(site, null, "0123456789ab", 1, Duration.ZERO).install();
+    assertThat(refusal(head, install)).isEqualTo("42710");
+  }
+
+  private static void assertNotSprung(Database replica) {
+    assertThat(replica.rows("SELECT slot_name FROM pg_replication_slots"))
+        .doesNotContain(replica.name() + "_sprung");
   }
 }

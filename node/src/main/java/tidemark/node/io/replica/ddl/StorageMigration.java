@@ -178,7 +178,9 @@ final class StorageMigration {
     TableLayout old = new TableLayout(before);
     TableLayout layout = new TableLayout(after);
     String checks =
-        TrustedNames.inTypesOf(after.columns()) + new GeneratedColumnCheck(after).ofAll();
+        TrustedNames.inTypesOf(after.columns())
+            + TrustedNames.inKeyOf(after)
+            + new GeneratedColumnCheck(after).ofAll();
     if (!checks.isEmpty()) {
       steps.add(checks, "");
     }

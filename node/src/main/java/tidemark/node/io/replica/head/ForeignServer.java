@@ -107,6 +107,7 @@ public record ForeignServer(Session session, String name) {
 
   static String create(String name, String marker, boolean hasSpare) {
     return ("CREATE SERVER IF NOT EXISTS %1$s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (%2$s, tcp_user_timeout '%3$d', options '%4$s');"
+            + " SELECT tidemark_data.require_own_server('%1$s');"
             + " CREATE USER MAPPING IF NOT EXISTS FOR CURRENT_USER SERVER %1$s;")
         .formatted(
             name,

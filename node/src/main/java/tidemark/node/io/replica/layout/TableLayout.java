@@ -66,6 +66,7 @@ public record TableLayout(Table table) {
     values.put(
         "storage", Sql.list(stored(TableLayout::generated), "CHECK (_tm_to < 0) NO INHERIT"));
     return TrustedNames.inTypesOf(table.columns())
+        + TrustedNames.inKeyOf(table)
         + new GeneratedColumnCheck(table).ofAll()
         + Sql.template(TableLayout.class, "table.sql", values);
   }

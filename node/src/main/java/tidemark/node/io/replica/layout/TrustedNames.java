@@ -46,6 +46,27 @@ public final class TrustedNames {
         names.add(row("function", token.group("schema"), token.group("name")));
       }
     }
+    return require(names);
+  }
+
+  /** The operators by which rows are found. They are looked up again whenever a worker plans. */
+  public static String inKeyOf(Table table) {
+    Set<String> names = new LinkedHashSet<>();
+    for (Table.KeyColumn key : table.key()) {
+      if (!key.operatorSchema().equals("pg_catalog")) {
+        String declared = table.columns().get(key.position()).type();
+        String type =
+            key.baseType().isEmpty()
+                ? declared.replaceFirst("(?s) COLLATE .*", "")
+                : key.baseType();
+        String schema = Sql.name(key.operatorSchema());
+        names.add(row("operator", schema, "=", "%s.=(%2$s, %2$s)".formatted(schema, type)));
+      }
+    }
+    return require(names);
+  }
+
+  private static String require(Set<String> names) {
     if (names.isEmpty()) {
       return "";
     }
@@ -55,8 +76,16 @@ public final class TrustedNames {
   }
 
   private static String row(String kind, String schema, String name) {
-    return "('%s', %s, %s)"
-        .formatted(kind, Sql.literal(unquoted(schema)), Sql.literal(unquoted(name)));
+    return row(kind, schema, name, "");
+  }
+
+  private static String row(String kind, String schema, String name, String signature) {
+    return "('%s', %s, %s, %s)"
+        .formatted(
+            kind,
+            Sql.literal(unquoted(schema)),
+            Sql.literal(unquoted(name)),
+            Sql.literal(signature));
   }
 
   private static String unquoted(String name) {

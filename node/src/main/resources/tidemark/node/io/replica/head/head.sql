@@ -35,6 +35,14 @@ DO $$ BEGIN
       ELSE 'split_part(pg_read_file(''/proc/uptime'', 0, 64), '' '', 1)::float8' END;
 END $$;
 
+-- A server's owner could point it elsewhere, and so be sent the shard's password.
+CREATE FUNCTION tidemark_data.require_own_server(server name) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT (SELECT pg_has_role(srvowner, current_user, 'USAGE') FROM pg_foreign_server WHERE srvname = server) THEN
+    RAISE 'the foreign server % belongs to another role on the head; rename or drop it', server USING ERRCODE = '42710';
+  END IF;
+END $$;
+
 {servers}
 
 CREATE FUNCTION tidemark.lsn() RETURNS int8

@@ -1,19 +1,25 @@
 -- See TrustedNames. Every object of each name, and all that it is built from, must belong to a role with our rights.
--- So must the schema of a function or operator, whose owner could put another in its place.
+-- So must the schema of a function or operator, whose owner could put another in its place. Whoever may create in that
+-- schema could add a closer match just after this check, unless the "signature" is given and matched exactly.
 DECLARE
   named record;
   catalog regclass;
   namesakes oid[];
   foreign_object record;
+  creator text;
 BEGIN
   FOR named IN
-    SELECT kind, format('%I.%I', schema, name) AS shown, to_regnamespace(quote_ident(schema)) AS schema, name::name
-    FROM (VALUES {names}) names(kind, schema, name)
+    SELECT kind, format('%I.%I', schema, name) AS shown, to_regnamespace(quote_ident(schema)) AS schema, name::name,
+      signature
+    FROM (VALUES {names}) names(kind, schema, name, signature)
   LOOP
     catalog := CASE named.kind WHEN 'function' THEN 'pg_proc' WHEN 'operator' THEN 'pg_operator' ELSE 'pg_type' END;
     namesakes := CASE named.kind
       WHEN 'function' THEN ARRAY(SELECT oid FROM pg_proc WHERE (proname, pronamespace) = (named.name, named.schema))
-      WHEN 'operator' THEN ARRAY(SELECT oid FROM pg_operator WHERE (oprname, oprnamespace) = (named.name, named.schema))
+      WHEN 'operator' THEN ARRAY(
+        SELECT oid FROM pg_operator
+        WHERE (oprname, oprnamespace) = (named.name, named.schema)
+          AND (named.signature = '' OR oid = to_regoperator(nullif(named.signature, ''))))
       ELSE ARRAY(SELECT oid FROM pg_type WHERE (typname, typnamespace) = (named.name, named.schema)) END;
     -- Or else anyone could create it before the statement that follows.
     IF cardinality(namesakes) = 0 THEN
@@ -47,6 +53,15 @@ BEGIN
       RAISE '% belongs to %, whose code Tidemark does not run', foreign_object.name, foreign_object.owner
         USING ERRCODE = '0A000',
           HINT = format('On the replica, drop it, or review it and make %I its owner.', current_user);
+    END IF;
+
+    SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END INTO creator
+    FROM pg_namespace, aclexplode(nspacl)
+    WHERE oid = named.schema AND named.kind <> 'type' AND named.signature = '' AND privilege_type = 'CREATE'
+      AND grantee <> nspowner AND (grantee = 0 OR NOT pg_has_role(grantee, current_user, 'USAGE'));
+    IF FOUND THEN
+      RAISE '% may create another % %, whose code Tidemark does not run', creator, named.kind, named.shown
+        USING ERRCODE = '0A000', HINT = format('On the replica: REVOKE CREATE ON SCHEMA %s FROM %s', named.schema, creator);
     END IF;
   END LOOP;
 END
