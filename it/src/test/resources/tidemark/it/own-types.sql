@@ -36,16 +36,3 @@ CREATE TABLE rows (k int PRIMARY KEY, s shape, many shape[], w wrapped, v seen, 
   n regtype, i information_schema.sql_identifier);
 INSERT INTO rows VALUES (1, (1, 'a b'), ARRAY[(2, '"')::shape], ROW((3, NULL)), ROW(1), '[1,2)', '{shape}', '[pg_type,pg_class)',
   'shape', 'i');
-
--- An extension that PostgreSQL 15 does not have, and types that are made part of it.
-CREATE EXTENSION pg_logicalinspect;
-CREATE TYPE level AS ENUM ('low', 'high');
-ALTER EXTENSION pg_logicalinspect ADD TYPE level;
-CREATE TYPE vector;
-CREATE FUNCTION vector_in(cstring) RETURNS vector LANGUAGE internal IMMUTABLE STRICT AS 'int4in';
-CREATE FUNCTION vector_out(vector) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT AS 'int4out';
-CREATE TYPE vector (INPUT = vector_in, OUTPUT = vector_out, LIKE = int4, DELIMITER = ':',
-  TYPMOD_IN = varchartypmodin, TYPMOD_OUT = varchartypmodout);
-ALTER EXTENSION pg_logicalinspect ADD TYPE vector;
-CREATE TABLE levels (k level PRIMARY KEY, many level[], v vector(3), vs vector(3)[]);
-INSERT INTO levels VALUES ('low', '{high}', '7', '{1:2}');

@@ -19,15 +19,11 @@ public final class TextColumns {
 
   private TextColumns() {}
 
-  /**
-   * One warning for each type that is the cause.
-   *
-   * @param standIns by name, the types that a server could not create, each with the reason
-   */
-  public static List<Problem> warnings(Catalog catalog, Map<String, String> standIns) {
+  /** One warning for each type that is the cause. */
+  public static List<Problem> warnings(Catalog catalog) {
     Map<Integer, String> causes = new HashMap<>();
     for (UserType type : catalog.types()) {
-      String reason = standIns.getOrDefault(type.name(), type.keptAsText());
+      String reason = type.keptAsText();
       Optional<String> cause =
           reason.isEmpty()
               ? type.parts().stream().filter(causes::containsKey).map(causes::get).findFirst()

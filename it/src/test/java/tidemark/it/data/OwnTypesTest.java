@@ -25,7 +25,6 @@ class OwnTypesTest {
           "type public.relations is kept as text: the range's bounds",
           "type public.shape is kept as text: the type is the row type",
           "type public.person is kept as text: the type holds values of type regnamespace",
-          "type public.level is kept as text: the extension pg_logicalinspect cannot be installed",
           "public.rows.n");
 
   /** The types come with the initial sync on one server, and by DDL on shards. */
@@ -34,11 +33,7 @@ class OwnTypesTest {
   @EnumSource(names = {"NEW_TO_OLD", "NEW_TO_OLD_SHARDS"})
   void valuesReadTheSameAndTheOperatorIsTold(Pairing pairing) {
     Database source = Servers.newDatabase(pairing.from);
-    // Before 18 another extension has to do. The replica has it, but not the types that were added.
-    String extension = pairing.from.major() >= 18 ? "pg_logicalinspect" : "tcn";
-    String script = Schemas.script("own-types.sql").replace("pg_logicalinspect", extension);
-    List<String> warnings =
-        WARNINGS.stream().map(text -> text.replace("pg_logicalinspect", extension)).toList();
+    String script = Schemas.script("own-types.sql");
     source.execute(pairing == Pairing.NEW_TO_OLD ? script : "CREATE TABLE first (k int)");
     try (Pairing.Running running = pairing.start(source)) {
       Replication replication = running.replication();
@@ -46,7 +41,7 @@ class OwnTypesTest {
       assertSameAfter(replication, pairing == Pairing.NEW_TO_OLD ? "SELECT" : script);
       assertSameAfter(
           replication,
-          "UPDATE prices SET k = '10'; UPDATE levels SET k = 'high'; UPDATE rows SET s.a = 7",
+          "UPDATE prices SET k = '10'; UPDATE rows SET s.a = 7",
           "UPDATE prices SET many = '{3}'; INSERT INTO people VALUES (2, 'Bob')");
       String caseless =
           "SELECT k FROM people WHERE name = 'ann' AND m = 'ANN@EXAMPLE' AND (p).name = 'ANN'";
@@ -54,13 +49,13 @@ class OwnTypesTest {
       eventually(
           () ->
               assertThat(replication.cluster().status().path("warnings").toString())
-                  .contains(warnings));
-      assertThat(finish(replication.cluster().command("check"), 0)).contains(warnings);
+                  .contains(WARNINGS));
+      assertThat(finish(replication.cluster().command("check"), 0)).contains(WARNINGS);
 
       finish(replication.cluster().command("verify"), 0);
 
       // The text of a row type follows its table, and a collation's name may come to mean another.
-      assertSameAfter(replication, "ALTER TABLE shape ADD c int; ALTER TABLE levels ADD w int");
+      assertSameAfter(replication, "ALTER TABLE shape ADD c int");
       assertSameAfter(
           replication,
           "ALTER COLLATION other.caseless RENAME TO folded",
@@ -105,6 +100,35 @@ class OwnTypesTest {
 
       finish(replication.cluster().command("promote", "--yes"), 0);
       assertThat(replica.rows("TABLE own")).containsExactly("a|c");
+    }
+  }
+
+  /** Only a superuser can add a type to an extension, which leaves the replica without it. */
+  @SideBySide
+  @Test
+  void aTypeOfAnExtensionThatTheReplicaLacksClosesItsTableUntilItIsThere() {
+    String level =
+        "CREATE EXTENSION tcn; CREATE TYPE level AS ENUM ('low', 'high'); ALTER EXTENSION tcn ADD TYPE level";
+    try (Replication replication = Replication.of("CREATE TABLE witness (k int PRIMARY KEY)")) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      replication
+          .source()
+          .execute(
+              level,
+              "CREATE TABLE levels (k level PRIMARY KEY); INSERT INTO levels VALUES ('low'), ('high'); INSERT INTO witness VALUES (1)");
+      replication.catchUp();
+      String lowest = "SELECT k FROM levels ORDER BY k LIMIT 1";
+      assertThat(Replication.refusal(replica, lowest)).isEqualTo("40001");
+      assertThat(replica.rows("TABLE witness")).containsExactly("1");
+      eventually(
+          () ->
+              assertThat(replica.rows("SELECT reason FROM tidemark.closed_tables"))
+                  .anyMatch(reason -> reason.contains("needs the extension tcn")));
+
+      replica.execute(level);
+      replication.awaitOpen();
+      assertThat(replica.rows(lowest)).containsExactly("low");
     }
   }
 

@@ -27,7 +27,6 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ReplicaSuitability;
 import tidemark.node.io.replica.SiteLocaleCheck;
-import tidemark.node.io.replica.layout.StandInTypes;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.physical.PhysicalDecodingAdvice;
@@ -121,19 +120,13 @@ public record CheckFindings(
               .catalog();
     }
 
-    /**
-     * On an empty database, tries to create the source's types. One in use already has them, or
-     * substitutes.
-     */
+    /** On an empty database, tries to create the source's types. One in use already has them. */
     private void types(Session session, UnaryOperator<Problem> about) throws SQLException {
       ReplicaSuitability replicaSuitability = new ReplicaSuitability(session);
       if (replicaSuitability.contents().isEmpty() && replicaSuitability.isWritable()) {
-        ReplicaSuitability.TypeTrial trial = replicaSuitability.tryTypes(sourceCatalog);
-        trial.errors().stream().map(about).forEach(errors::add);
-        warnings.addAll(trial.warnings());
-      } else {
-        warnings.addAll(TextColumns.warnings(sourceCatalog, StandInTypes.on(session)));
+        replicaSuitability.tryTypes(sourceCatalog).stream().map(about).forEach(errors::add);
       }
+      warnings.addAll(TextColumns.warnings(sourceCatalog));
     }
 
     private void locale(Copy copy, Session session) throws SQLException {

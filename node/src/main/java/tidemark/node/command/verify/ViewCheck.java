@@ -66,7 +66,7 @@ final class ViewCheck {
     return Optional.of("readers of %s get other rows than its tables hold".formatted(place()));
   }
 
-  /** A stand-in for an extension's type does not keep its modifier. */
+  /** As {@code view-columns.sql} prints it. */
   private static String asPrinted(Table.Column column) {
     String type = column.type().replaceFirst(" COLLATE .*", "");
     return TypeOid.isBuiltIn(column.typeOid())

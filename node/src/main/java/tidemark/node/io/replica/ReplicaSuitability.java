@@ -11,12 +11,10 @@ import org.postgresql.util.ServerErrorMessage;
 import tidemark.core.Problem;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
-import tidemark.core.schema.TextColumns;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.GeneratedColumnCheck;
-import tidemark.node.io.replica.layout.StandInTypes;
 import tidemark.node.io.replica.layout.TrustedNames;
 
 /** Checks whether a database can become a copy or a head, without changing anything in it. */
@@ -69,15 +67,8 @@ public record ReplicaSuitability(Session session) {
     return session.problems(Sql.load(ReplicaSuitability.class, "check-encoding.sql"), ofSource);
   }
 
-  /**
-   * What trying the columns' types has shown.
-   *
-   * @param warnings about the columns that would be kept as text
-   */
-  public record TypeTrial(List<Problem> errors, List<Problem> warnings) {}
-
   /** Tries the columns' types in a transaction that is rolled back. */
-  public TypeTrial tryTypes(Catalog catalog) throws SQLException {
+  public List<Problem> tryTypes(Catalog catalog) throws SQLException {
     List<Problem> problems = new ArrayList<>();
     session.execute("BEGIN");
     for (Map.Entry<String, String> trial : trials(catalog).entrySet()) {
@@ -90,15 +81,11 @@ public record ReplicaSuitability(Session session) {
                 "the replica cannot hold " + trial.getValue(), Database.firstLine(e), hint(e)));
       }
     }
-    List<Problem> warnings = TextColumns.warnings(catalog, StandInTypes.on(session));
     session.execute("ROLLBACK");
-    return new TypeTrial(problems, warnings);
+    return problems;
   }
 
-  /**
-   * Only {@link GeneratedColumnCheck} and {@link TrustedNames} raise this SQLSTATE together with a
-   * hint.
-   */
+  /** Only Tidemark's own checks raise this SQLSTATE together with a hint. */
   private static String hint(SQLException failure) {
     return Optional.of(failure)
         .filter(each -> each instanceof PSQLException && "0A000".equals(each.getSQLState()))

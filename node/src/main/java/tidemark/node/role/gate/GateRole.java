@@ -124,11 +124,6 @@ public final class GateRole {
         notifyAll();
       }
       scope.spawnWithRetry(new Retry("watching the lag"), unused -> statusBuilder.keepObserving());
-      statusBuilder
-          .textColumnWatches()
-          .forEach(
-              watch ->
-                  scope.spawnQuietlyWithRetry("watching types", unused -> watch.keepWatching()));
       if (config.sites().stream().anyMatch(Site::waitsForClosedTables)) {
         SchemaHistory schemaHistory = new SchemaHistory(zooKeeper, setup);
         scope.spawnWithRetry(

@@ -40,7 +40,7 @@ public record GeneratedColumnCheck(Table table) {
             "is_kept_as_text",
             Boolean.toString(computed.asColumn().isKeptAsText()),
             "stand_ins",
-            StandInTypes.QUERY,
+            Sql.load(getClass(), "stand-ins.sql"),
             "proven_functions",
             Sql.load(getClass(), "proven-functions.sql"),
             "own_basis",

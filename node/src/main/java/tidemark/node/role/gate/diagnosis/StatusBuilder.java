@@ -62,16 +62,8 @@ public final class StatusBuilder {
     config.sites().forEach(site -> delays.put(site.name(), new PipelineDelays()));
     textColumns =
         IntStream.range(0, config.sites().size())
-            .mapToObj(
-                i ->
-                    new TextColumnWatch(
-                        config.sites().get(i), () -> controller.get().sites().get(i)))
+            .mapToObj(i -> new TextColumnWatch(() -> controller.get().sites().get(i)))
             .toList();
-  }
-
-  /** Each has to be run, beside {@link #keepObserving}. */
-  public List<TextColumnWatch> textColumnWatches() {
-    return textColumns;
   }
 
   public void keepObserving() throws InterruptedException {

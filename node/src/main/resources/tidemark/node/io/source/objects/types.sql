@@ -1,6 +1,6 @@
 -- Some types and collations and all that they are built from, each after its parts, as the JSON of a UserType record. A
--- domain comes without its constraints: the source has checked the values, and partial rows hold nulls. A type that the
--- replica cannot have gets a substitute there: a domain over text, under the type's own name. A transaction with an old
+-- domain comes without its constraints: the source has checked the values, and partial rows hold nulls. A type that no
+-- replica can have gets a substitute there: a domain over text, under the type's own name. A transaction with an old
 -- snapshot can see two versions of a catalog row, hence LIMIT 1.
 WITH RECURSIVE used(oid, whole, depth) AS (
   SELECT oid, 0::oid, 0 FROM ({roots}) roots(oid) WHERE oid >= 16384
@@ -19,7 +19,7 @@ WITH RECURSIVE used(oid, whole, depth) AS (
   WHERE part.oid >= 16384 AND depth < 100
 ),
 entries AS (SELECT oid, max(depth) AS depth FROM used GROUP BY oid), types AS MATERIALIZED (
-  SELECT y.oid, y.oid::regtype::text AS name, typtype, typnamespace, has_modifier, typdelim, extname, extnamespace,
+  SELECT y.oid, y.oid::regtype::text AS name, typtype, typnamespace, extname, extnamespace,
     is_array, is_row_type, fields.*,
     CASE
       WHEN is_array THEN NULL
@@ -39,7 +39,6 @@ entries AS (SELECT oid, max(depth) AS depth FROM used GROUP BY oid), types AS MA
   FROM entries,
     LATERAL (
       SELECT oid, typtype, typnamespace, typrelid, typbasetype, typtypmod, typcollation,
-        typmodin::oid <> 0 AS has_modifier, typdelim,
         typsubscript = 'array_subscript_handler'::regproc AND typtype = 'b' AS is_array,
         typtype = 'c' AND (SELECT relkind <> 'c' FROM pg_class WHERE pg_class.oid = typrelid LIMIT 1) AS is_row_type
       FROM pg_type WHERE pg_type.oid = entries.oid LIMIT 1) y
@@ -82,20 +81,6 @@ entries AS (SELECT oid, max(depth) AS depth FROM used GROUP BY oid), types AS MA
             THEN 'the range''s bounds cannot be ordered as on the source' END) AS reason OFFSET 0) judged,
     LATERAL (
       SELECT format('CREATE DOMAIN %s AS text;', name) AS as_domain,
-        -- Columns of an extension's type keep their modifier, as in vector(3), which a domain would refuse. So a
-        -- superuser makes a base type that works like text, and that takes any modifier to mean 1.
-        format(
-          'CREATE TYPE %1$s;'
-          ' CREATE FUNCTION %2$s.tidemark_%4$s_in(cstring) RETURNS %1$s LANGUAGE internal IMMUTABLE STRICT PARALLEL '
-          'SAFE AS ''textin'';'
-          ' CREATE FUNCTION %2$s.tidemark_%4$s_out(%1$s) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT PARALLEL '
-          'SAFE AS ''textout'';'
-          ' CREATE FUNCTION %2$s.tidemark_%4$s_modifier(cstring[]) RETURNS int LANGUAGE internal IMMUTABLE STRICT '
-          'PARALLEL SAFE AS ''array_ndims'';'
-          ' CREATE TYPE %1$s (LIKE = text, INPUT = %2$s.tidemark_%4$s_in, OUTPUT = %2$s.tidemark_%4$s_out,'
-          ' TYPMOD_IN = %2$s.tidemark_%4$s_modifier, DELIMITER = %3$L, CATEGORY = ''S'', COLLATABLE = true);'
-          ' CREATE CAST (%1$s AS text) WITHOUT FUNCTION AS IMPLICIT;',
-          name, typnamespace::regnamespace, typdelim, y.oid) AS as_base_type,
         -- Rows are found by the "=" in the schema of their key's operator class.
         format(
           ' COMMENT ON TYPE %1$s IS %3$L;'
@@ -103,34 +88,34 @@ entries AS (SELECT oid, max(depth) AS depth FROM used GROUP BY oid), types AS MA
           '%1$s) RETURNS bool LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE RETURN $1::text = $2::text;'
           ' CREATE OPERATOR %2$s.= (LEFTARG = %1$s, RIGHTARG = %1$s, FUNCTION = %2$s.tidemark_text_equal)',
           name, typnamespace::regnamespace,
-          'Kept as text by Tidemark: '
-            || coalesce(reason, 'the extension ' || extname || ' cannot be installed on the replica')) AS with_equality
+          'Kept as text by Tidemark: ' || reason) AS with_equality
       OFFSET 0) stand_in,
     LATERAL (
       SELECT CASE
         WHEN is_array OR is_row_type OR typnamespace::regnamespace::text = 'information_schema' THEN NULL
         WHEN reason IS NOT NULL THEN as_domain || with_equality
+        -- Its values could be kept as text, but would then compare and sort as text, and have none of its functions.
         WHEN extname IS NOT NULL THEN format(
           'DO %L',
           format(
+            'DECLARE why text := ''its version there lacks the type''; '
             'BEGIN BEGIN CREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %2$s CASCADE;'
             ' IF to_regtype(%3$L) IS NULL THEN ALTER EXTENSION %1$I SET SCHEMA %2$s; END IF;'
             ' EXCEPTION WHEN feature_not_supported OR undefined_file OR insufficient_privilege OR '
             'object_not_in_prerequisite_state'
-            ' OR duplicate_object THEN NULL; END;'
-            ' IF to_regtype(%3$L) IS NULL THEN %4$s;'
+            ' OR duplicate_object THEN why := SQLERRM; END;'
+            ' IF to_regtype(%3$L) IS NULL THEN RAISE feature_not_supported USING MESSAGE = %4$L || why, HINT = %5$L;'
             -- A type that only has the same name could compare and sort differently.
             ' ELSIF NOT EXISTS (SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid WHERE classid = '
             '''pg_type''::regclass'
             ' AND objid = to_regtype(%3$L) AND deptype = ''e'' AND extname = %1$L)'
-            ' AND (obj_description(to_regtype(%3$L), ''pg_type'') ^@ ''Kept as text by Tidemark: '') IS NOT TRUE'
-            ' THEN RAISE duplicate_object USING MESSAGE = %5$L; END IF; END',
+            ' THEN RAISE duplicate_object USING MESSAGE = %6$L; END IF; END',
             extname, extnamespace::regnamespace, name,
-            CASE
-                WHEN has_modifier THEN format(
-                  'IF current_setting(''is_superuser'')::bool THEN %s ELSE %s END IF;', as_base_type, as_domain)
-                ELSE as_domain END
-              || with_equality,
+            format('type %s needs the extension %s on the replica: ', name, extname),
+            format(
+              'Install it on the replica''s server, and have a superuser run: CREATE EXTENSION %I SCHEMA %s CASCADE;'
+              ' or exclude the tables that use it.',
+              extname, extnamespace::regnamespace),
             format(
               'type %s belongs to the extension %s on the source, but the replica has another type of that name.'
               ' Rename or drop the type on the replica.',
