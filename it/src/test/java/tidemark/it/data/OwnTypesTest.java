@@ -109,13 +109,13 @@ class OwnTypesTest {
   void aTypeOfAnExtensionThatTheReplicaLacksClosesItsTableUntilItIsThere() {
     String level =
         "CREATE EXTENSION tcn; CREATE TYPE level AS ENUM ('low', 'high'); ALTER EXTENSION tcn ADD TYPE level";
-    try (Replication replication = Replication.of("CREATE TABLE witness (k int PRIMARY KEY)")) {
+    try (Replication replication =
+        Replication.of(level, "CREATE TABLE witness (k int PRIMARY KEY)")) {
       replication.catchUp();
       Database replica = replication.replica();
       replication
           .source()
           .execute(
-              level,
               "CREATE TABLE levels (k level PRIMARY KEY); INSERT INTO levels VALUES ('low'), ('high'); INSERT INTO witness VALUES (1)");
       replication.catchUp();
       String lowest = "SELECT k FROM levels ORDER BY k LIMIT 1";
