@@ -12,6 +12,7 @@ storage, but lost the versions of its last whole state to the collector.
 that storage by OID. The sweep spares it, with its types and dropped columns, until the table is open or gone at a published LSN. So repeated resyncs and
 renames change nothing, and neither schema changes nor their reverting had to be touched. The collector spares the versions that were current just before a
 quarantine.
+A copy that is built from a peer gets these rows too, with the columns of users' types as text. Among copies that are otherwise equal, a promotion takes the one that has them.
 A promotion turns those versions into a table in schema `tidemark_retired_tables`, and the report gives its LSN. It does not get the table's own name: beside
 the other tables it would show half of a transaction.
 

@@ -92,17 +92,35 @@ class LastWholeRowsTest {
         finish(replication.cluster().command("resync", "public.postings", "--no-wait"), 0);
         awaitSwept(replication, running.copies());
         assertThat(refusal(replication.replica(), "TABLE reservations")).isEqualTo("40001");
+        List<Database> copies = new ArrayList<>(running.copies());
         if (running.site().isPresent()) {
-          // As on a copy that has been built since. Its peer has to be chosen.
-          running.copies().get(0).execute("DELETE FROM tidemark_data.last_whole");
+          // The first shard is left with a copy that has been built from its peer since.
+          copies
+              .get(0)
+              .execute(
+                  "DELETE FROM tidemark_data.last_whole; UPDATE tidemark_data.setup SET setup = NULL, queues = NULL",
+                  "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name ~ '^tidemark '");
+          eventually(
+              () ->
+                  assertThat(
+                          copies
+                              .get(0)
+                              .rows("SELECT FROM tidemark_data.setup WHERE setup IS NOT NULL"))
+                      .hasSize(1));
+          awaitSwept(replication, copies);
+          running.site().get().copies().get(1).postgres().halt();
+          copies.remove(1);
+          // The second has one that lacks the rows, as if built from the source. Its peer is
+          // chosen.
+          copies.get(1).execute("DELETE FROM tidemark_data.last_whole");
         }
         server.halt();
 
         PromotionReport report = promote(replication.cluster(), "--source-lost");
 
-        assertThat(exposed(report, "postings", running.copies(), whole, closed))
+        assertThat(exposed(report, "postings", copies, whole, closed))
             .containsExactlyInAnyOrderElementsOf(postings);
-        assertThat(exposed(report, "reservations", running.copies(), closed, Lsn.MAX))
+        assertThat(exposed(report, "reservations", copies, closed, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(holds);
         assertThat(refusal(replication.replica(), "TABLE postings")).isEqualTo("42P01");
         assertThat(replication.replica().rows("TABLE later")).hasSize(101);

@@ -287,7 +287,7 @@ public final class CopyLoader {
     }
   }
 
-  void execute(String script) throws SQLException {
+  public void execute(String script) throws SQLException {
     fenced(
         session -> {
           session.execute(script);

@@ -220,6 +220,7 @@ DECLARE
   part regclass;
 BEGIN
   EXECUTE format('CREATE SCHEMA IF NOT EXISTS %I', schema);
+  PERFORM tidemark.make_schema_private(quote_ident(schema)::regnamespace);
   FOR part IN SELECT versions UNION ALL SELECT inhrelid FROM pg_inherits WHERE inhparent = versions LOOP
     EXECUTE format('ALTER TABLE %s SET SCHEMA %I', part, schema);
   END LOOP;

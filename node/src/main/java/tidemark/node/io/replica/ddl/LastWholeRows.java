@@ -1,7 +1,8 @@
 package tidemark.node.io.replica.ddl;
 
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,14 +30,30 @@ public record LastWholeRows(Session session) {
    */
   public record Kept(Lsn lsn, long storage) {}
 
-  /** By table. */
+  /** By table, as last recorded. */
   public Map<Integer, Kept> all() throws SQLException {
-    return session
-        .list(
-            "SELECT relation, lsn, storage::oid::int8 FROM tidemark_data.last_whole JOIN pg_class c ON c.oid = storage",
-            row -> Map.entry(row.getInt(1), new Kept(new Lsn(row.getLong(2)), row.getLong(3))))
-        .stream()
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    return read(
+        "SELECT relation, lsn, storage::oid::int8 FROM tidemark_data.last_whole JOIN pg_class c ON c.oid = storage");
+  }
+
+  /** By table, what {@link #update} would record. A copy has none from before it was built. */
+  public Map<Integer, Kept> at(Lsn lsn) throws SQLException {
+    ClosureHistory<SQLException> history = history();
+    Lsn known = lsn.max(history.start());
+    Set<Integer> closed = history.closedAt(known);
+    Map<Integer, Kept> kept = new HashMap<>(all());
+    kept.keySet().retainAll(closed);
+    kept.putAll(withStorage(history.lastWhole(closed, known)));
+    return kept;
+  }
+
+  /** The statement that records a table's storage, given by name or OID. */
+  public static String recording(int table, Lsn lsn, String storage) {
+    return """
+        INSERT INTO tidemark_data.last_whole VALUES (%d, %d, %s)
+        ON CONFLICT (relation) DO UPDATE SET lsn = excluded.lsn, storage = excluded.storage
+        """
+        .formatted(table, lsn.bits(), Sql.literal(storage));
   }
 
   /** The OIDs of the tables that must not be swept. */
@@ -46,16 +63,10 @@ public record LastWholeRows(Session session) {
 
   /**
    * How many of the relations that are closed at the LSN have no earlier storage here. A copy that
-   * was built while they were closed has none, though its peer may.
+   * was built from the source while they were closed has none, though its peer may.
    */
   public long countLackingAt(Lsn lsn) throws SQLException {
-    Set<Integer> stored = new HashSet<>(all().keySet());
-    ClosureHistory<SQLException> history = history();
-    Set<Integer> closed = history.closedAt(lsn);
-    if (lsn.covers(history.start())) {
-      stored.addAll(history.lastWhole(closed, lsn).keySet());
-    }
-    return closed.stream().filter(table -> !stored.contains(table)).count();
+    return Sets.difference(closedAt(lsn), at(lsn).keySet()).size();
   }
 
   /** The relations whose storage on this copy lacks rows at the LSN. */
@@ -86,13 +97,31 @@ public record LastWholeRows(Session session) {
   }
 
   private void keep(Map<Integer, Lsn> wholeAt) throws SQLException {
-    if (!wholeAt.isEmpty()) {
-      List<Integer> tables = List.copyOf(wholeAt.keySet());
-      session.call(
-          Sql.load(LastWholeRows.class, "keep-last-whole.sql"),
-          tables.stream().mapToInt(Integer::intValue).toArray(),
-          tables.stream().mapToLong(table -> wholeAt.get(table).bits()).toArray());
+    for (Map.Entry<Integer, Kept> each : withStorage(wholeAt).entrySet()) {
+      session.execute(
+          recording(
+              each.getKey(), each.getValue().lsn(), Long.toString(each.getValue().storage())));
     }
+  }
+
+  private Map<Integer, Kept> withStorage(Map<Integer, Lsn> wholeAt) throws SQLException {
+    List<Integer> tables = List.copyOf(wholeAt.keySet());
+    return tables.isEmpty()
+        ? Map.of()
+        : read(
+            Sql.load(LastWholeRows.class, "storage-at.sql"),
+            tables.stream().mapToInt(Integer::intValue).toArray(),
+            tables.stream().mapToLong(table -> wholeAt.get(table).bits()).toArray());
+  }
+
+  private Map<Integer, Kept> read(String query, Object... parameters) throws SQLException {
+    return session
+        .list(
+            query,
+            row -> Map.entry(row.getInt(1), new Kept(new Lsn(row.getLong(2)), row.getLong(3))),
+            parameters)
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   private ClosureHistory<SQLException> history() throws SQLException {

@@ -132,7 +132,9 @@ final class CopyRebuild {
     try (SyncProgressMeter meter = new SyncProgressMeter("copy " + copy.name(), progress)) {
       try {
         List<Task> loads = new ArrayList<>();
-        for (PeerSnapshot.Piece piece : snapshot.pieces(loader::accepts)) {
+        List<PeerSnapshot.Piece> pieces = new ArrayList<>(snapshot.pieces(loader::accepts));
+        pieces.addAll(snapshot.piecesOfClosedTables(loader));
+        for (PeerSnapshot.Piece piece : pieces) {
           meter.expect(piece.bytes());
           loads.add(() -> meter.copied(snapshot.copy(piece, loader), piece.bytes()));
         }

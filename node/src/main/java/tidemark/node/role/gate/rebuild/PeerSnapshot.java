@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Table;
@@ -48,8 +49,8 @@ final class PeerSnapshot {
   private static final String SERVER_START = "SELECT pg_postmaster_start_time()::text";
   private static final int PROBE_TIMEOUT_SECONDS = 2;
 
-  /** Some pages of one of the peer's tables. */
-  record Piece(String table, String columns, String condition, long bytes) {}
+  /** Some pages of one of the peer's tables, and the table that they go to. */
+  record Piece(String table, String target, String columns, String condition, long bytes) {}
 
   /**
    * What marks the target as complete: the peer's setup, and SQL that gives it the peer's
@@ -64,6 +65,7 @@ final class PeerSnapshot {
   private final String serverStart;
   private final CatalogVersions.Entry catalogVersion;
   private final List<QuarantinedRelation> quarantined;
+  private final List<PeersLastWholeRows> lastWholeRows;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
   PeerSnapshot(Scope parent, Replica peer) throws SQLException, CopyNotBuiltException {
@@ -82,6 +84,7 @@ final class PeerSnapshot {
     for (Table table : catalogVersion.catalog().tables()) {
       holder.execute("LOCK " + new TableLayout(table).versions() + " IN ACCESS SHARE MODE");
     }
+    lastWholeRows = PeersLastWholeRows.lockAll(holder, catalogVersion.since());
     guard.execute("ROLLBACK");
   }
 
@@ -119,8 +122,19 @@ final class PeerSnapshot {
       String columns = holder.text(COLUMNS, table);
       PageRanges pages = PageRanges.of(holder, table);
       for (int piece = 0; piece < pages.pieces(); piece++) {
-        pieces.add(new Piece(table, columns, pages.range(piece).condition(), pages.bytes(piece)));
+        pieces.add(
+            new Piece(table, table, columns, pages.range(piece).condition(), pages.bytes(piece)));
       }
+    }
+    return pieces;
+  }
+
+  /** Gives the target storage for the last whole rows of the closed tables, and lists those. */
+  List<Piece> piecesOfClosedTables(CopyLoader loader) throws SQLException {
+    List<Piece> pieces = new ArrayList<>();
+    for (PeersLastWholeRows rows : lastWholeRows) {
+      loader.execute(rows.creation());
+      pieces.addAll(rows.pieces());
     }
     return pieces;
   }
@@ -134,7 +148,7 @@ final class PeerSnapshot {
     }
     CopyLoader.Load load =
         loader.begin(
-            piece.table(), "COPY %s (%s) FROM STDIN".formatted(piece.table(), piece.columns()));
+            piece.target(), "COPY %s (%s) FROM STDIN".formatted(piece.target(), piece.columns()));
     String query =
         "COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT"
             .formatted(piece.columns(), piece.table(), piece.condition());
@@ -154,20 +168,24 @@ final class PeerSnapshot {
   /**
    * Releases the peer, once all pieces are copied. This fails if the peer has been emptied or
    * altered meanwhile, since that ends the session which holds the snapshot. What the peer's last
-   * schema change set aside is not copied, so the target has no state from before that change.
+   * schema change set aside is not copied, but for the last whole rows of closed tables, so the
+   * target has no state from before that change.
    */
   Attachment release() throws SQLException {
     Attachment attachment =
         new Attachment(
             new Installation(holder).stored().orElseThrow().setup().orElseThrow(),
             holder.text(
-                "SELECT format('INSERT INTO tidemark.consistent (lsn, micros, durable_lsn, durable_micros)"
-                    + " VALUES (%s, %s, %s, %s); UPDATE tidemark_data.shard"
-                    + " SET collected = %s; UPDATE tidemark_data.catalog SET shown = true;"
-                    + " UPDATE tidemark_data.channel SET epoch = 0', lsn, micros,"
-                    + " durable_lsn, durable_micros, greatest(collected, ?))"
-                    + " FROM tidemark.consistent, tidemark_data.shard",
-                catalogVersion.since().bits()));
+                    "SELECT format('INSERT INTO tidemark.consistent (lsn, micros, durable_lsn, durable_micros)"
+                        + " VALUES (%s, %s, %s, %s); UPDATE tidemark_data.shard"
+                        + " SET collected = %s; UPDATE tidemark_data.catalog SET shown = true;"
+                        + " UPDATE tidemark_data.channel SET epoch = 0', lsn, micros,"
+                        + " durable_lsn, durable_micros, greatest(collected, ?))"
+                        + " FROM tidemark.consistent, tidemark_data.shard",
+                    catalogVersion.since().bits())
+                + lastWholeRows.stream()
+                    .map(rows -> "; " + rows.recording())
+                    .collect(Collectors.joining()));
     scope.close();
     return attachment;
   }

@@ -19,5 +19,6 @@ FROM (
     FROM pg_namespace WHERE nspname ~ '^tidemark_retired_\d') retired(turn, id, name, since, kind, target)
   WHERE since <= ? ORDER BY turn, id OFFSET 0) due
 WHERE tidemark.users_dependent(kind, target, nullif(name, '')) IS NULL
-  AND NOT EXISTS (SELECT FROM tidemark.cascades_to(kind, target, nullif(name, '')) WHERE object = ANY (?::int8[]::oid[]))
+  AND NOT EXISTS (
+    SELECT FROM tidemark.cascades_to(kind, target, nullif(name, '')) WHERE object = ANY (?::int8[]::oid[]))
 LIMIT ?
