@@ -15,4 +15,5 @@ the partitioning first, and refuses before it stops the source.
 
 **Cost.** A parent that is made by a later run lacks the grants that were made on the replica's view of it.
 
-**Test.** `PartitionKeysTest.aParentThatCannotBeMadeIsListedAndItsPartitionsTakeWrites`
+**Test.** `PartitionKeysTest.aParentThatCannotBeMadeIsListedAndItsPartitionsTakeWrites`,
+`PartitionKeysTest.aTableThatCannotBeExposedKeepsItsRowsAndHoldsUpNoOther`

@@ -3,7 +3,9 @@ package tidemark.it.promotion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.promotion.Promotions.assertSameSchema;
 import static tidemark.it.promotion.Promotions.awaitDefinitions;
+import static tidemark.it.promotion.Promotions.onOneServer;
 import static tidemark.it.promotion.Promotions.promote;
 import static tidemark.it.promotion.Promotions.whatIsLeftOut;
 
@@ -93,6 +95,38 @@ class PartitionKeysTest {
         assertThat(replica.rows("TABLE classy")).hasSize(3);
       }
     }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatCannotBeExposedKeepsItsRowsAndHoldsUpNoOther() {
+    String schema =
+        """
+        CREATE TABLE plain (id int PRIMARY KEY); CREATE ROLE bank; GRANT CREATE ON SCHEMA public TO bank; SET ROLE bank;
+        CREATE TABLE stuck (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE stuck_1 PARTITION OF stuck DEFAULT PARTITION BY HASH (id);
+        CREATE TABLE stuck_1_0 PARTITION OF stuck_1 FOR VALUES WITH (MODULUS 1, REMAINDER 0); INSERT INTO stuck VALUES (1)
+        """;
+    onOneServer(
+        schema,
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute(
+              """
+              CREATE FUNCTION veto() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+                ASSERT NOT EXISTS (SELECT FROM pg_class WHERE relname = 'stuck_1_0' AND relkind = 'r');
+              END $$; CREATE EVENT TRIGGER veto ON ddl_command_end EXECUTE FUNCTION veto()
+              """);
+
+          assertThat(whatIsLeftOut(promote(replication.cluster())))
+              .contains("table public.stuck_1_0", "removing schema tidemark_data");
+          replica.execute("INSERT INTO plain VALUES (1); DROP FUNCTION veto CASCADE");
+
+          assertThat(promote(replication.cluster()).leftOut()).isEmpty();
+          replica.execute("INSERT INTO stuck VALUES (2)");
+          assertThat(replica.rows("TABLE stuck")).containsExactlyInAnyOrder("1", "2");
+          assertSameSchema(replica, replication.source());
+        });
   }
 
   @SideBySide
