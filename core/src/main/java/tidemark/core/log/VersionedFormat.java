@@ -16,18 +16,18 @@ public enum VersionedFormat {
    * A message between nodes. In every version, the first byte is the version and the last four are
    * a checksum.
    */
-  MESSAGE(1, 1, 1),
+  MESSAGE(2, 2, 2),
   /** A frame in a queue. Like a message, it starts with its version and ends with a checksum. */
-  FRAME(1, 1, 1),
+  FRAME(2, 2, 2),
   /**
    * The values in ZooKeeper, and the functions on the source with the logical messages that they
    * write.
    */
-  STATE(1, 1, 1),
+  STATE(2, 2, 2),
   /** Tidemark's tables and functions on a copy or a head. */
-  LAYOUT(1, 1, 1),
+  LAYOUT(2, 2, 2),
   /** A node's data directory. */
-  FOLDER(1, 1, 1);
+  FOLDER(2, 2, 2);
 
   private final int oldest;
   private final int written;

@@ -44,6 +44,12 @@ class OtherReleasesTest {
     assertThatThrownBy(() -> Frame.decode(damaged)).hasMessageContaining("checksum");
   }
 
+  @Test
+  void whatWasWrittenBeforeTheFirstReleaseIsRefused() {
+    assertThat(VersionedFormat.values())
+        .allSatisfy(format -> assertThat(format.refusal("it", 1)).isPresent());
+  }
+
   @SideBySide
   @Test
   void onTheWireAndOnEveryDisk() throws IOException, GeneralSecurityException {
