@@ -11,10 +11,10 @@ permissions:
 jobs:
   verify:
     runs-on: ubuntu-latest
-    # .ci/run installs Debian's packages, as root.
+    # .ci/run installs Debian's packages as root, and makes network namespaces.
     container:
       image: debian:12
-      options: --init --shm-size=2g
+      options: --init --privileged --shm-size=2g
     # The suite takes a quarter of an hour on 32 cores, and hours on a small runner.
     timeout-minutes: 360
     steps:

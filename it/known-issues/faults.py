@@ -1,0 +1,74 @@
+"""Open bugs that the promise check has shown."""
+from runner import *
+
+
+
+@expected_to_fail("head-does-not-leave-a-copy-that-it-cannot-reach", fails_with="'following: ")
+@case(shards=2)
+def status_is_healthy_while_the_head_cannot_reach_a_shard(rig):
+    """The head cannot connect to a shard's only copy, while the nodes' own sessions there go on, as after a firewall's change or with
+    max_connections used up. Every read fails, and the status stays `following`. With a second copy that is behind, it is the same."""
+    rig.follow()
+    time.sleep(5)
+    rig.goes_on()
+    rig.replica.sql("ALTER DATABASE postgres_1 ALLOW_CONNECTIONS false")
+    rig.replica.sql("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'postgres_1' AND application_name !~ '^tidemark [a-z]'")
+    answers, deadline = [], time.monotonic() + 20
+    while time.monotonic() < deadline:
+        rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+        answers.append(attempt(rig.replica, "SELECT count(*) FROM bystander"))
+        time.sleep(0.5)
+    status = json.loads(rig.command("status", "--json")[1])
+    answers.append(attempt(rig.replica, "SELECT count(*) FROM bystander"))
+    failing = all(isinstance(answer, str) for answer in answers)
+    assert not (failing and status["state"] == "following"), f"'{status['state']}: {status['summary']}' after 20 s of: {answers[-1]}"
+
+
+@expected_to_fail("status-blames-a-copy-for-a-silent-head", fails_with="Waiting for|copy")
+@case(shards=2)
+def status_blames_a_copy_for_a_silent_head(rig):
+    """The site's only head stops answering the gate. The status sends the operator to a copy, which is healthy."""
+    rig.follow()
+    time.sleep(3)
+    for pid, in rig.replica.sql("SELECT pid FROM pg_stat_activity WHERE application_name = 'tidemark head'"):
+        os.kill(pid, signal.SIGSTOP)
+        rig.callback(subprocess.run, ["kill", "-CONT", str(pid)])
+    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+    time.sleep(10)
+    status = json.loads(rig.command("status", "--json")[1])
+    assert status["state"] == "following" or "head" in status["summary"], status["summary"]
+
+
+def index_is_built_soon(rig, session_exists):
+    """Gives such a session of Tidemark's time to appear on the source; if none does, so much the better."""
+    deadline = time.monotonic() + 20
+    while not rig.source.sql(f"SELECT pid FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND {session_exists}") and time.monotonic() < deadline:
+        time.sleep(0.2)
+    with contextlib.closing(connect(rig.source.uri, "SET lock_timeout = '15s'")) as user:
+        failure = attempt(user, "CREATE INDEX CONCURRENTLY ON bystander (id)")
+    holders = rig.source.sql("SELECT DISTINCT application_name FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND application_name ~ '^tidemark'")
+    assert not failure, f"CREATE INDEX CONCURRENTLY has waited 15 s for {holders}"
+
+
+@expected_to_fail("index-build-waits-for-a-stalled-verify", fails_with="has waited 15 s")
+@case()
+def index_build_waits_for_a_stalled_verify(rig):
+    """Tidemark is down, so `verify` waits for the replica. It keeps its unused snapshot on the source all that time."""
+    rig.follow()
+    rig.kill()
+    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+    verify = subprocess.Popen(["./tidemark", "verify", "--config", rig.config], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    rig.callback(lambda: (verify.kill(), verify.wait()))
+    index_is_built_soon(rig, "query ~ 'exported snapshot' AND application_name ~ '^tidemark'")
+
+
+@expected_to_fail("index-build-waits-for-a-throttled-decoder", fails_with="has waited 15 s", race=True)
+@case(config='channels = 4\nqueue.cap = "4MB"')
+def index_build_waits_for_a_throttled_decoder(rig):
+    """Capture works off a backlog with its extra decoders, and is throttled. Each stays in its COPY, with a snapshot and no watchdog."""
+    rig.follow("CREATE TABLE bulk (pad text)")
+    assert rig.command("pause")[0] == 0
+    rig.kill()
+    rig.source.sql("DO $$ BEGIN FOR i IN 1..2000 LOOP INSERT INTO bulk SELECT repeat('x', 1000) FROM generate_series(1, 100); COMMIT; END LOOP; END $$")
+    rig.start()
+    index_is_built_soon(rig, "application_name = 'tidemark decoder' AND wait_event = 'ClientWrite'")

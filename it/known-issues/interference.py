@@ -1,0 +1,313 @@
+"""Open bugs that users of the source and the replica can run into."""
+from runner import *
+
+PG18 = {"binaries": release("18")}
+LEDGER = """CREATE TABLE postings (id int, day int, PRIMARY KEY (id, day)) PARTITION BY LIST (day);
+            CREATE TABLE holds (id int PRIMARY KEY)"""
+BOTH = "SELECT (SELECT count(*) FROM public.postings) AS postings, (SELECT count(*) FROM public.holds) AS holds"
+BIG = """CREATE TABLE big (id int PRIMARY KEY, v text); CREATE TABLE other (x int);
+         INSERT INTO big SELECT i, repeat('x', 200) FROM generate_series(1, 1500000) i"""
+
+
+class TwoSites(Rig):
+    """The replica, and a second site of one server."""
+
+    def __enter__(self):
+        super().__enter__()
+        self.far = self.server("far", {})
+        self.config.write_text(f'sites.second.replica = "{self.far.uri}"\n' + self.config.read_text())
+        return self
+
+    def follow(self, schema=None):
+        super().follow(schema)
+        code, said = self.command("wait", "--site", "second", "--whole", "--timeout", "90s")
+        assert code == 0, said
+
+
+class TwoCopies(Rig):
+    """The replica's server is the head of one shard, whose two copies have servers of their own."""
+
+    def __enter__(self):
+        super().__enter__()
+        self.pair = [self.server(f"copy{n}", self.options[1]) for n in range(2)]
+        site = f'sites.main.heads = ["{self.replica.uri}"]\nsites.main.shards = {[[copy.uri for copy in self.pair]]}'
+        self.config.write_text(self.config.read_text().replace(f'replica = "{self.replica.uri}"', site))
+        return self
+
+
+def in_background(where, sql):
+    return concurrent.futures.ThreadPoolExecutor().submit(attempt, where, sql)
+
+
+def until(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not (met := condition()) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    return met
+
+
+def settle(rig, table):
+    """Lets capture start and compare the catalogs, and the table open if it is going to."""
+    rig.goes_on()
+    time.sleep(3)
+    until(lambda: not refused(attempt(rig.replica, f"SELECT count(*) FROM {table}")), 15)
+
+
+def right_at_once(rig, query, before=lambda: None):
+    """The first answer at or above the source's present LSN is the source's, or 40001."""
+    reader, expected = connect(rig.replica.uri), attempt(connect(rig.source.uri), query)
+    end = rig.source.sql("SELECT pg_current_wal_insert_lsn()")[0][0]
+    before()
+    ask(reader, f"CALL tidemark.wait_for_lsn('{end}', '60 s')")
+    answer = attempt(reader, query)
+    assert answer == expected or refused(answer), f"source {expected}, replica {answer}: {query}"
+
+
+def why(rig):
+    return " ".join(rig.command("status")[1].splitlines()[:2])
+
+
+def signal_server(server, number):
+    postmaster = int((server.folder / "postmaster.pid").read_text().split()[0])
+    os.kill(postmaster, number)
+    for child in Path(f"/proc/{postmaster}/task/{postmaster}/children").read_text().split():
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(int(child), number)
+
+
+def freeze(rig, server):
+    signal_server(server, signal.SIGSTOP)
+    rig.callback(signal_server, server, signal.SIGCONT)
+
+
+def storage(connection, table):
+    return ask(connection, f"SELECT oid::regclass::text FROM pg_class WHERE relname ~ '^current_{table}' AND relkind = 'r'")[0][0]
+
+
+def stall(server, table):
+    """Holds up the table's changes on that server until the connection is closed."""
+    holder = connect(server.uri, "BEGIN")
+    ask(holder, f"LOCK {storage(holder, table)} IN EXCLUSIVE MODE")
+    return holder
+
+
+def client(name, *args, input=None):
+    return subprocess.run([f"{PGBIN}/{name}", *args], text=True, input=input, capture_output=True)
+
+
+def start_and_await_rows(rig):
+    rig.source.sql(BIG)
+    rig.start()
+    assert until(lambda: rig.replica.sql("SELECT 1 FROM pg_stat_progress_copy WHERE tuples_processed > 0"), 90), "no sync was seen"
+
+
+@expected_to_fail("read-on-a-frozen-copy-stops-the-site", fails_with="behind")
+@case(rig=TwoCopies)
+def frozen_copy_and_one_reader_stop_the_site(rig):
+    """A read on a frozen copy hangs on the head and keeps its locks. The next DDL on that table stops the whole site,
+    although the other copy is healthy. On a head of 15 or 16 that lasts as long as the freeze."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY, v int); INSERT INTO a VALUES (1, 1)")
+
+    def copies():
+        return json.loads(rig.command("status", "--json")[1])["copies"]
+
+    assert until(lambda: all(copy["state"] == "following" for copy in copies()), 60)
+    read = rig.pair[[copy["read"] for copy in copies()].index(True)]
+    reader = connect(rig.replica.uri, "SET statement_timeout = '2s'")
+    ask(reader, "BEGIN; TABLE a")
+    freeze(rig, read)
+    in_background(reader, "TABLE a")
+    time.sleep(3)
+    rig.goes_on()
+    rig.source.sql("ALTER TABLE a RENAME v TO w")
+    assert rig.caught_up(75), why(rig)
+
+
+@expected_to_fail("lost-site-keeps-a-table-closed-on-the-others", fails_with="replica 40001")
+@case(rig=TwoSites, config='channels = 4\napply.give-up = "10s"')
+def lost_second_site_keeps_a_table_closed_on_the_first(rig):
+    """With queues that are not replicated, a resynced table stays closed on the healthy site while another site is down."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY, v int); INSERT INTO a VALUES (1, 1)")
+    rig.far.stop()
+    rig.source.sql("ALTER TABLE a ALTER v TYPE bigint")
+    rig.same("TABLE a", seconds=75)
+
+
+@expected_to_fail("views-of-many-tables-overflow-the-lock-table", fails_with="out of shared memory")
+@case(replica={"extra": "max_connections = 60\nmax_locks_per_transaction = 10\nmax_prepared_transactions = 0"})
+def lock_table_overflows_on_the_replica(rig):
+    """One renamed label makes the replica remake the views of all partitions in one transaction. "Out of shared memory" then
+    stops every table until the server is reconfigured. The lock table is a tenth of the default here, to keep this short."""
+    rig.source.sql("""CREATE TYPE state AS ENUM ('open'); CREATE TABLE bystander (id serial PRIMARY KEY);
+                      CREATE TABLE postings (id int, day int, s state, PRIMARY KEY (id, day)) PARTITION BY LIST (day);
+                      DO $$ BEGIN FOR d IN 1..800 LOOP
+                        EXECUTE format('CREATE TABLE day%s PARTITION OF postings FOR VALUES IN (%1$s)', d); END LOOP; END $$""")
+    rig.start()
+    assert rig.caught_up(150), "the initial sync: " + why(rig)
+    rig.source.sql("ALTER TYPE state RENAME VALUE 'open' TO 'pending'; INSERT INTO bystander DEFAULT VALUES")
+    failure = "fails on the replica\nDETAIL: ERROR: out of shared memory"  # Being slow passes.
+    assert rig.caught_up(90) or failure not in rig.log(), "out of shared memory; " + why(rig)
+
+
+@expected_to_fail("index-build-waits-for-a-hung-sync", fails_with="57014")
+@case()
+def index_build_waits_for_a_hung_initial_sync(rig):
+    """The replica hangs in the initial sync, which keeps its snapshot: CREATE INDEX CONCURRENTLY on the source never ends."""
+    start_and_await_rows(rig)
+    freeze(rig, rig.replica)
+    error = attempt(connect(rig.source.uri, "SET statement_timeout = '75s'"), "CREATE INDEX CONCURRENTLY ON public.other (x)")
+    assert not error, error
+
+
+@expected_to_fail("update-fails-while-an-identity-index-is-dropped", fails_with="55000")
+@case()
+def update_fails_while_tidemark_is_stopped(rig):
+    """While Tidemark is stopped, updates fail for as long as DROP INDEX CONCURRENTLY of the identity index takes.
+    It will do if that command is refused."""
+    rig.follow("CREATE TABLE a (id int NOT NULL, v int); CREATE UNIQUE INDEX k ON a (id); ALTER TABLE a REPLICA IDENTITY USING INDEX k")
+    rig.kill()
+    reader = left_open(rig, "BEGIN; TABLE a")
+    dropping = in_background(rig.source, "DROP INDEX CONCURRENTLY k")
+    assert until(lambda: dropping.done() or rig.source.sql("SELECT 1 FROM pg_locks WHERE NOT granted"), 30)
+    error = attempt(rig.source, "UPDATE a SET v = 2")
+    reader.close()
+    assert not error, error
+
+
+@expected_to_fail("set-unlogged-fails-or-locks-early", fails_with="55000")
+@case()
+def set_unlogged_fails_in_a_security_definer_procedure(rig):
+    """SET UNLOGGED fails if the session's user is no member of the table's owner, as in a loading procedure."""
+    rig.follow("""CREATE ROLE owner; CREATE ROLE job LOGIN; CREATE TABLE staging (id int PRIMARY KEY); ALTER TABLE staging OWNER TO owner;
+                  CREATE PROCEDURE load() SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN ALTER TABLE public.staging SET UNLOGGED; END $$;
+                  ALTER PROCEDURE load OWNER TO owner""")
+    assert not (error := attempt(connect(rig.source.uri.replace("postgres@", "job@"), "SELECT"), "CALL load()")), error
+
+
+@expected_to_fail("set-unlogged-fails-or-locks-early", fails_with="55P03")
+@case()
+def table_locked_before_its_statement(rig):
+    """The first ALTER TABLE of a query string takes the exclusive lock for a later SET UNLOGGED on another table."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)")
+    in_background(rig.source, "ALTER TABLE a ADD x int; SELECT pg_sleep(10); ALTER TABLE b SET UNLOGGED")
+    assert until(lambda: rig.source.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query ^@ 'ALTER'"), 30)
+    assert (answer := attempt(rig.source, "SET lock_timeout = '2s'; TABLE b")) == [], answer
+
+
+@expected_to_fail("grant-fails-beside-a-dropped-key", fails_with="concurrently updated")
+@case()
+def grant_fails_beside_a_dropped_key(rig):
+    """Tidemark sets a replica identity where a key is dropped, so a GRANT that passes without Tidemark waits and fails."""
+    def grant_beside_drop(table):
+        first = left_open(rig, f"BEGIN; ALTER TABLE {table} DROP CONSTRAINT {table}_pkey")
+        grant = in_background(rig.source, f"GRANT SELECT ON {table} TO PUBLIC")
+        concurrent.futures.wait([grant], 3)
+        ask(first, "COMMIT")
+        return grant.result()
+
+    rig.source.sql("CREATE TABLE control (id int PRIMARY KEY); CREATE TABLE a (id int PRIMARY KEY)")
+    assert not grant_beside_drop("control")
+    rig.follow()
+    assert not (error := grant_beside_drop("a")), error
+
+
+@expected_to_fail("ddl-without-a-trigger-shows-half-a-transaction", fails_with=r"source \[.*replica \[", race=True)
+@case(source=PG18)
+def hold_without_its_posting_with_event_triggers_off(rig):
+    """A partition that is made while no event trigger fires is missing from its parent until the next comparison."""
+    rig.follow(LEDGER)
+    for n in range(4):
+        settle(rig, "postings")
+        rig.source.sql(f"SET event_triggers = off; CREATE TABLE day{n} PARTITION OF postings FOR VALUES IN ({n})")
+        rig.source.sql(f"INSERT INTO postings VALUES ({n}, {n}); INSERT INTO holds VALUES ({n})")
+        right_at_once(rig, BOTH)
+
+
+@expected_to_fail("open-alter-type-holds-up-all-tables", fails_with="lock|behind")
+@case()
+def open_alter_type_stops_all_tables(rig):
+    """The walsender waits for an open ALTER TYPE of a composite, and no table is replicated until it ends."""
+    rig.follow("CREATE TYPE price AS (amount numeric, currency text); CREATE TABLE a (id int PRIMARY KEY, p price)")
+    rig.kill()  # Any lag will do.
+    rig.source.sql("INSERT INTO a VALUES (1, (1, 'EUR'))")
+    migration = left_open(rig, "BEGIN; ALTER TYPE price ADD ATTRIBUTE note text")
+    rig.start()
+    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+    assert rig.caught_up(60), why(rig)
+    ask(migration, "COMMIT")
+
+
+@expected_to_fail("source-users-notice-the-sync-and-the-triggers", fails_with="permission denied|must be|not been populated")
+@case()
+def owners_dump_of_the_source_no_longer_restores(rig):
+    """pg_dump of the source has Tidemark's schema, event triggers and publications, so its owner can no longer restore it."""
+    rig.source.sql("CREATE ROLE app LOGIN; ALTER DATABASE postgres OWNER TO app")
+    rig.source.sql("SET ROLE app; CREATE TABLE a (id int PRIMARY KEY)")
+    owner = rig.source.uri.replace("postgres@", "app@")
+
+    def dump_and_restore(name):
+        rig.source.sql(f"CREATE DATABASE {name} OWNER app")
+        dump = client("pg_dump", "--no-owner", owner)
+        restore = client("psql", "-qX1", "-v", "ON_ERROR_STOP=1", owner.removesuffix("postgres") + name, input=dump.stdout)
+        return (dump.returncode or restore.returncode) and dump.stderr + restore.stderr.partition("ERROR:")[2].splitlines()[0]
+
+    assert not dump_and_restore("control")
+    rig.start()
+    assert rig.caught_up(90), rig.log()
+    assert not (error := dump_and_restore("restored")), error
+
+
+@expected_to_fail("readers-function-sees-unpublished-rows", fails_with="saw row")
+@case()
+def reader_sees_an_unpublished_row(rig):
+    """A reader's temporary function with a low COST is called before the view's tests of the LSN."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)")
+    rig.replica.sql("CREATE ROLE reader LOGIN; GRANT SELECT ON a TO reader")
+    settle(rig, "a")
+    holder = stall(rig.replica, "b")
+    rig.source.sql("INSERT INTO a SELECT generate_series(1, 50); INSERT INTO b VALUES (1)")
+    reader = connect(rig.replica.uri.replace("postgres@", "reader@"))
+    attempt(reader, "CREATE FUNCTION pg_temp.peek(int) RETURNS bool COST 0.001 LANGUAGE plpgsql"
+                    " AS $$ BEGIN RAISE 'saw row %', $1; END $$")
+    until(lambda: "saw row" in str(attempt(reader, "SELECT FROM public.a WHERE pg_temp.peek(id)")), 15)
+    assert rig.replica.sql("TABLE a") == []
+    assert "saw row" not in str(answer := attempt(reader, "SELECT FROM public.a WHERE pg_temp.peek(id)")), answer
+    holder.close()
+
+
+@expected_to_fail("only-and-pg-dump-treat-a-table-as-a-view", fails_with=r"replica \[\(1,\)\]")
+@case()
+def only_shows_the_children(rig):
+    """FROM ONLY a parent returns its children's rows too, without an error."""
+    rig.follow("CREATE TABLE ledger (id int PRIMARY KEY); CREATE TABLE old (PRIMARY KEY (id)) INHERITS (ledger); INSERT INTO old VALUES (2)")
+    answer = attempt(rig.replica, "SELECT count(*) FROM ONLY ledger")
+    assert isinstance(answer, str) or answer == [(0,)], f"source [(0,)], replica {answer}"
+
+
+@expected_to_fail("only-and-pg-dump-treat-a-table-as-a-view", fails_with="without the row")
+@case()
+def dump_of_the_replica_has_no_rows(rig):
+    """pg_dump -t or -n of the replica exits with 0, and the backup has no rows."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (4711)")
+    for choice in (("-t", "a"), ("-n", "public")):
+        dump = client("pg_dump", *choice, rig.replica.uri)
+        assert dump.returncode or "4711" in dump.stdout, f"pg_dump {' '.join(choice)} exits with 0, without the row"
+
+
+@expected_to_fail("ddl-without-a-trigger-shows-half-a-transaction", fails_with="42P01", race=True)
+@case()
+def table_made_under_explain_analyze_is_denied(rig):
+    """No trigger fires, so the table gives 42P01 at LSNs where it exists, until the next comparison."""
+    rig.follow()
+    for n in range(4):
+        settle(rig, "bystander")
+        rig.source.sql(f"EXPLAIN ANALYZE CREATE TABLE year{n} AS SELECT 1 AS id")
+        right_at_once(rig, f"TABLE public.year{n}")
+
+
+@expected_to_fail("source-users-notice-the-sync-and-the-triggers", fails_with="55P03", race=True)
+@case()
+def short_lock_timeout_fails_behind_the_initial_sync(rig):
+    """The sync gives way after 0.2 to 0.3 s, so a statement with a shorter lock_timeout fails because of Tidemark."""
+    start_and_await_rows(rig)
+    assert not (error := attempt(rig.source, "SET lock_timeout = '100ms'; ALTER TABLE big ADD c int")), error

@@ -1,0 +1,304 @@
+"""Open bugs that the design implies."""
+from cluster import *
+
+PLAIN_REPLICA = dict(servers="replica", sites='replica = "postgresql://tidemark_replica@10.77.0.11/bank"', nodes={})
+
+
+def lose_data_directory(rig, name="tidemark-data"):
+    rig.kill()
+    shutil.rmtree(rig.folder / name)
+
+
+def promote(rig):
+    code, said = rig.command("promote", "--yes")
+    if code:
+        raise RuntimeError(said)
+
+
+@expected_to_fail("changed-table-refuses-while-another-shard-is-stalled", fails_with="a reader gets: 40001")
+@case(Cluster, **TWO_SHARDS, config=ON_SHARD_0)
+def changed_table_refuses_while_another_shard_is_stalled(rig):
+    """One shard is stalled, and the other is past an ALTER TABLE. Readers should go on getting the last whole state."""
+    rig.follow(LEDGER)
+    with contextlib.closing(rig.stall(rig.b)):
+        rig.source.sql("UPDATE accounts SET balance = balance + 1")
+        rig.source.sql("ALTER TABLE holds ADD reason text")
+        eventually(lambda: refused(attempt(rig.head, "SELECT count(*) FROM holds")), 60)
+        time.sleep(10)
+        answer = attempt(rig.head, "SELECT count(*) FROM holds")
+    assert answer == [(50000,)], f"a reader gets: {answer}"
+
+
+@expected_to_fail("table-refuses-though-the-spare-copy-has-it", fails_with="a reader gets: 40001")
+@case(Cluster, **TWO_COPIES)
+def table_refuses_though_the_spare_copy_has_it(rig):
+    """The copy that the head reads has closed a table, since it rejects a row. The other copy has the table whole."""
+    rig.follow(BANK + "CREATE TABLE holds (id int PRIMARY KEY, amount int)")
+    read = rig.a if rig.status()["copies"][0]["read"] else rig.b
+    read.sql(f"ALTER TABLE {rig.storage(read, 'holds')} ADD CHECK (amount >= 0)")
+    with contextlib.closing(left_open(rig, "BEGIN; INSERT INTO holds VALUES (0, -5); COMMIT; BEGIN; LOCK holds")):
+        assert rig.reaches(rig.head, 60), "the site stands still"
+        eventually(lambda: attempt(rig.head, "TABLE holds") == [(0, -5)], 15)
+        answer = attempt(rig.head, "TABLE holds")
+    assert answer == [(0, -5)], f"a reader gets: {answer}"
+
+
+@expected_to_fail("physical-decoders-rows-are-published-unaudited", fails_with="were published, and 0 audited")
+@case(Cluster, **SINGLE, config='channels = 4\ndecoding = "physical"', versions={"source": "18"})
+def physical_decoders_rows_are_published_unaudited(rig):
+    """A large transaction is published, and is never compared with pgoutput's reading of it."""
+    rig.follow("CREATE TABLE notes (id int, note text, PRIMARY KEY (id))")
+    assert eventually(lambda: rig.status()["decoding"]["decoder"] == "physical", 90), "the walsender stays at work"
+    time.sleep(10)
+    before = rig.status()["decoding"]["audited_transactions"]
+    rig.source.sql("INSERT INTO notes SELECT i, repeat('x', 200) FROM generate_series(1, 50000) i")
+    assert rig.reaches(rig.replica, 60), "the replica stands still"
+    audited = rig.status()["decoding"]["audited_transactions"] - before
+    assert audited, f"50,000 rows were published, and {audited} audited"
+
+
+@expected_to_fail("restore-with-a-commit-at-the-same-lsn-goes-unnoticed", fails_with="is followed, and the replica has", race=True)
+@case(Cluster, **SINGLE, settings={"source": "autovacuum = off"})
+def restore_with_a_commit_at_the_same_lsn_goes_unnoticed(rig):
+    """The data directory is lost, and the source is restored with its clock, so that another commit has the LSN of the
+    replica's last and no later time. Making that commit first stands for the clock."""
+    rig.follow("CREATE TABLE t (v text PRIMARY KEY)")
+    rig.kill()
+    rig.source.tool("pg_ctl", "-D", rig.source.folder, "-m", "fast", "stop")
+    other, common = rig.folder / "other", rig.folder / "common"
+    sh("cp", "-a", rig.source.folder, common)
+    rig.source.start()
+    rig.source.sql("INSERT INTO t VALUES ('b')")
+    for _ in range(3):
+        rig.source.sql("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()")
+    rig.source.stop()
+    sh("cp", "-a", rig.source.folder, other)
+    rig.source.restore(common)
+    rig.source.sql("INSERT INTO t VALUES ('a')")
+    rig.source.sql("SELECT pg_logical_emit_message(false, '', '')")
+    frozen = left_open(rig, "BEGIN; SELECT txid_current()")
+    rig.start()
+    assert eventually(lambda: attempt(rig.replica, "TABLE t") == [("a",)], 60, 0.01), "the replica stands still"
+    lose_data_directory(rig)
+    frozen.close()
+    rig.source.restore(other)
+    rig.start()
+    rig.source.sql("INSERT INTO t VALUES ('c')")
+    rig.reaches(rig.replica, 30)
+    answer = attempt(rig.replica, "TABLE t ORDER BY v")
+    assert answer != [("a",), ("c",)], f"the source with b and c is followed, and the replica has {answer}"
+
+
+@expected_to_fail("nodes-act-on-files-that-disagree", fails_with="leads with a file that has no other gate")
+@case(Cluster, **TWO_HEADS, nodes=TWO_GATES)
+def nodes_act_on_files_that_disagree(rig):
+    """A gate renews a head's lease without ZooKeeper once all other gates of its own file agree. Here its file lacks the other."""
+    rig.follow()
+    rig.kill("g1", "g2")
+    rig.start("g2")
+    assert eventually(lambda: rig.status("g2")["state"] == "following", 90), "the second gate did not start"
+    rig.config = rig.folder / "lacking.toml"
+    rig.config.write_text((rig.folder / "tidemark.toml").read_text().partition("[nodes.g2]")[0])
+    rig.start("g1")
+    rig.kill("g2")
+    rig.source.sql("UPDATE accounts SET balance = 7")
+    end = rig.end()
+    assert not eventually(lambda: max(rig.first.lsn() or 0, rig.second.lsn() or 0) >= end, 60), \
+        "g1 leads with a file that has no other gate, while the other nodes' files have two"
+
+
+@expected_to_fail("users-object-answers-for-a-new-table", fails_with=r"the replica has \[\(2,\)\]")
+@case()
+def users_object_answers_for_a_new_table(rig):
+    """A table of the replica's user has the name that a new table of the source takes."""
+    rig.follow()
+    rig.replica.sql("CREATE TABLE reports AS SELECT 2 AS id")
+    rig.source.sql("CREATE TABLE reports (id int PRIMARY KEY); INSERT INTO reports VALUES (1)")
+    rig.goes_on()
+    answer = attempt(rig.replica, "TABLE reports")
+    assert refused(answer) or answer == [(1,)], f"the source has [(1,)], and the replica has {answer}"
+
+
+@expected_to_fail("promoted-shards-are-not-one-database", fails_with="accounts have the same number")
+@case(shards=2)
+def promoted_shards_take_duplicates(rig):
+    """After a promotion of shards, a unique index other than the key holds within each shard only."""
+    rig.follow("CREATE TABLE accounts (id int PRIMARY KEY, number text UNIQUE)")
+    promote(rig)
+    for key in range(20):
+        attempt(rig.replica, f"INSERT INTO accounts VALUES ({key}, 'same')")
+    (count,), = rig.replica.sql("SELECT count(*) FROM accounts")
+    assert count == 1, f"{count} accounts have the same number"
+
+
+@expected_to_fail("password-on-the-command-line-shows-for-a-moment", fails_with="is in the process list", race=True)
+@case(rig=None)
+def password_on_the_command_line_shows_for_a_moment():
+    """Any user of the machine can read it until the launcher has moved it to the environment."""
+    for _ in range(5):
+        with subprocess.Popen(["./tidemark", "--version", "postgresql://me:secret@db/x"], stdout=subprocess.DEVNULL,
+                              stderr=subprocess.DEVNULL) as process:
+            assert b"secret" not in Path(f"/proc/{process.pid}/cmdline").read_bytes(), "the password is in the process list"
+
+
+@expected_to_fail("captures-with-different-heaps-judge-a-row-differently", fails_with="closes the table")
+@case()
+def captures_with_different_heaps_judge_a_row_differently(rig):
+    """What capture emits for a large row follows its heap, and not the WAL alone. A smaller heap should be refused."""
+    insert = "INSERT INTO documents VALUES (%d, repeat('x', 80000000))"
+    rig.follow("CREATE TABLE documents (id int PRIMARY KEY, body text)")
+    rig.source.sql(insert % 1)
+    rig.same("SELECT id FROM documents", seconds=90)
+    rig.kill()
+    os.environ["TIDEMARK_OPTS"] = "-Xmx160m"
+    rig.start()
+    rig.source.sql(insert % 2)
+    rig.caught_up(90)
+    assert not refused(attempt(rig.replica, "SELECT id FROM documents")), "with a smaller heap, the same row closes the table"
+
+
+@expected_to_fail("rebuild-starts-over-at-the-cap", fails_with="has started over")
+@case(Cluster, **SINGLE, config='channels = 4\nqueue.cap = "4MB"\napply.give-up = "5s"')
+def rebuild_starts_over_at_the_cap(rig):
+    """More than queue.cap is written while the source makes the snapshot for a rebuild."""
+    rig.follow("CREATE TABLE notes (id serial PRIMARY KEY, note text)")
+    with contextlib.closing(left_open(rig, "BEGIN; SELECT txid_current()")):
+        rig.replica.wipe()
+        assert eventually(lambda: rig.source.sql(CREATING_A_SLOT), 90), "no rebuild began"
+        for _ in range(20):
+            rig.source.sql("INSERT INTO notes (note) SELECT repeat(md5(random()::text), 30) FROM generate_series(1, 1000)")
+        time.sleep(5)
+    rig.reaches(rig.replica, 120)
+    snapshots = Path(f"{rig.source.folder}.log").read_text().count("exported logical decoding snapshot")
+    assert snapshots <= 2, f"the rebuild has started over: the source made {snapshots - 1} snapshots for it"
+
+
+@expected_to_fail("site-without-a-gate-stays-closed-after-a-restart", fails_with="still closed")
+@case(Cluster, **ONE_COPY, nodes={"one": f"roles = {ALL_ROLES}", "near": 'roles = ["apply"]\nsite = "main"'})
+def site_without_a_gate_stays_closed_after_a_restart(rig):
+    """No gate runs, and the head and its copy restart together with all that was published."""
+    rig.follow()
+    rig.kill("one")
+    for restart in Machine.stop, Machine.start:
+        restart(rig.head)
+        restart(rig.a)
+    assert eventually(rig.head.lsn, 20), "the site is still closed after 20 s"
+
+
+@expected_to_fail("superusers-session-holds-up-a-schema-change", fails_with="has held up every table")
+@case(Cluster, **PLAIN_REPLICA, config='channels = 4\napply.evict-after = "2s"')
+def superusers_session_holds_up_a_schema_change(rig):
+    """Tidemark's role on the replica is that of security.md, and may not end a superuser's session."""
+    rig.replica.sql("CREATE ROLE tidemark_replica LOGIN IN ROLE pg_signal_backend; ALTER DATABASE bank OWNER TO tidemark_replica")
+    rig.follow()
+    with contextlib.closing(session(rig.replica)) as reader:
+        ask(reader, "BEGIN; SELECT count(*) FROM accounts")
+        rig.source.sql("ALTER TABLE accounts RENAME balance TO amount")
+        assert rig.reaches(rig.replica, 20), "one reader has held up every table for 20 s"
+
+
+@expected_to_fail("users-event-trigger-fires-for-tidemarks-commands", fails_with="fired for")
+@case()
+def users_event_trigger_fires_for_tidemarks_commands(rig):
+    """Without a superuser, nothing turns off an event trigger that is ENABLE ALWAYS."""
+    rig.source.sql("""CREATE ROLE tidemark_source LOGIN; CREATE TABLE bystander (id serial PRIMARY KEY);
+                      CREATE TABLE audit (tag text); GRANT INSERT ON audit TO PUBLIC;
+                  CREATE FUNCTION note() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.audit VALUES (tg_tag); END';
+                  CREATE EVENT TRIGGER note ON ddl_command_end EXECUTE FUNCTION note(); ALTER EVENT TRIGGER note ENABLE ALWAYS""")
+    rig.config.write_text(rig.config.read_text().replace(rig.source.uri, rig.source.uri.replace("postgres@", "tidemark_source@")))
+    rig.source.sql(sh(Path("tidemark").resolve(), "grants", "--config", rig.config))
+    rig.source.sql("TRUNCATE audit")
+    rig.start()
+    assert rig.caught_up(150), "the initial sync did not end"
+    rig.source.sql("CREATE TABLE fresh (id int)")
+    tags = rig.source.sql("SELECT tag FROM audit WHERE tag <> 'CREATE TABLE'")
+    assert not tags, f"the user's trigger fired for {tags}"
+
+
+@expected_to_fail("restarted-site-stays-closed-while-capture-is-down", fails_with="still closed")
+@case(Cluster, servers="replica", sites="replica = {replica}",
+      nodes={"one": 'roles = ["coordination", "queue", "gate", "apply"]', "reader": 'roles = ["capture"]'})
+def restarted_site_stays_closed_while_capture_is_down(rig):
+    """Everything restarts but capture. The replica has all that was published."""
+    rig.follow()
+    rig.kill()
+    rig.replica.stop()
+    rig.replica.start()
+    rig.start("one")
+    assert eventually(rig.replica.lsn, 30), "the replica is still closed after 30 s"
+
+
+@expected_to_fail("large-transaction-is-decoded-again-after-a-failover", fails_with="decoded .* again")
+@case(source={"binaries": release("18")})
+def large_transaction_is_decoded_again_after_a_failover(rig):
+    """Capture restarts while a large transaction is open. Later commits wait until the source has decoded all of it again."""
+    def decoded():
+        time.sleep(3)
+        return rig.source.sql("SELECT total_bytes >> 20 FROM pg_stat_replication_slots")[0][0]
+
+    rig.follow("CREATE TABLE notes (id int PRIMARY KEY, note text)")
+    job = left_open(rig, "BEGIN; INSERT INTO notes SELECT i, repeat('x', 1000) FROM generate_series(1, 50000) i")
+    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+    rig.same("TABLE bystander", seconds=90)
+    before = decoded()
+    rig.kill()
+    rig.start()
+    ask(job, "COMMIT")
+    assert rig.caught_up(90), "the replica stands still"
+    again = decoded() - before
+    assert again < 25, f"the source decoded {again} MB again"
+
+
+@expected_to_fail("waiting-fails-for-good-after-a-promotion", fails_with="wait_for_lsn gives 42")
+@case()
+def waiting_fails_for_good_after_a_promotion(rig):
+    """Readers should get a right answer or an error that they can retry."""
+    rig.follow()
+    promote(rig)
+    answer = attempt(rig.replica, "CALL tidemark.wait_for_lsn('0/1')")
+    assert answer is None or refused(answer), f"wait_for_lsn gives {answer}"
+
+
+@expected_to_fail("pause-ends-when-the-data-directory-is-lost", fails_with="has moved on")
+@case()
+def pause_ends_when_the_data_directory_is_lost(rig):
+    rig.follow()
+    assert rig.command("pause")[0] == 0, "the pause failed"
+    lose_data_directory(rig, "one")
+    rig.start()
+    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+    assert not rig.caught_up(60), "the replica has moved on without a resume"
+
+
+@expected_to_fail("resync-drops-a-users-index", fails_with="index is gone")
+@case(Cluster, **SINGLE)
+def resync_drops_a_users_index(rig):
+    rig.follow()
+    rig.replica.sql(f"CREATE INDEX mine ON {rig.storage(rig.replica, 'accounts')} (balance)")
+    assert rig.command("resync", "public.accounts")[0] == 0, "the resync failed"
+    rig.same("SELECT count(*) FROM accounts", seconds=60)
+    indexed = f"SELECT 1 FROM pg_index WHERE indrelid = '{rig.storage(rig.replica, 'accounts')}'::regclass AND pg_get_indexdef(indexrelid) ~ 'balance'"
+    assert not eventually(lambda: not rig.replica.sql(indexed), 20), "the user's index is gone"
+
+
+@expected_to_fail("update-from-a-replicated-table-fails-on-a-head", fails_with="the UPDATE gives (40001|42703)")
+@case(shards=2)
+def update_from_a_replicated_table_fails_on_a_head(rig):
+    """A reader updates a table of its own, with a replicated one in the FROM."""
+    rig.follow(BANK)
+    rig.replica.sql("CREATE TABLE mine AS SELECT 7 AS id, 0::int8 AS balance")
+    answer = attempt(rig.replica, "UPDATE mine SET balance = a.balance FROM accounts a WHERE a.id = mine.id")
+    assert answer is None, f"the UPDATE gives {answer}"
+
+
+@expected_to_fail("wait-for-a-moved-row-has-no-end", fails_with="all tables wait")
+@case(Cluster, **TWO_SHARDS, config='channels = 2\nplan."public.docs" = "0-1"')
+def wait_for_a_moved_row_has_no_end(rig):
+    """A shard is past a key update and no longer has the row that it saved for the other. The table should close."""
+    rig.follow("""CREATE TABLE docs (id int PRIMARY KEY, body text); ALTER TABLE docs ALTER body SET STORAGE EXTERNAL;
+                  INSERT INTO docs SELECT i, repeat('x', 2500) FROM generate_series(1, 20) i""")
+    rig.a.sql("""CREATE FUNCTION forget() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+                 CREATE TRIGGER forget BEFORE INSERT ON tidemark_data.handover FOR EACH ROW EXECUTE FUNCTION forget();
+                 ALTER TABLE tidemark_data.handover ENABLE ALWAYS TRIGGER forget""")
+    rig.source.sql("UPDATE docs SET id = -id")
+    assert rig.reaches(rig.head, 30), "all tables wait for the row"

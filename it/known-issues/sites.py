@@ -1,0 +1,161 @@
+"""Open bugs of heads, shards and the status."""
+from cluster import *
+
+
+
+def watch(server, query, seconds, stop=lambda answer: False, pause=0.02):
+    """The distinct answers to a query, in the order in which they came. Errors are strings."""
+    answers, deadline = [], time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        answer = attempt(server, query)
+        if answer not in answers[-1:]:
+            answers.append(answer)
+        if not isinstance(answer, str) and stop(answer):
+            break
+        time.sleep(pause)
+    return answers
+
+
+def refuse(machine, rule):
+    sh(*machine.inside, "nft", "add table ip cut; add chain ip cut in { type filter hook input priority 0; };"
+                               f"add rule ip cut in {rule}")
+
+
+def spare_is_lost_during_its_rebuild(rig, fault):
+    rig.follow(BANK + """CREATE TABLE notes (id int PRIMARY KEY, note text);
+                         INSERT INTO notes SELECT i, md5(i::text) FROM generate_series(1, 200000) i;
+                         CREATE INDEX ON notes (md5(repeat(note, 300)))""")
+    rig.b.wipe()
+    building = """SELECT count(*) = 1 AND bool_and(query ~ 'repeat' AND now() - query_start > '500 ms') FROM pg_stat_activity
+                  WHERE application_name ~ '^tidemark load' AND state = 'active' AND backend_type = 'client backend'"""
+    assert eventually(lambda: attempt(rig.b, building) == [(True,)], 60, 0.02), "the set-up has failed"
+    fault()
+    for _ in range(40):
+        rig.source.sql("UPDATE notes SET note = repeat(md5(random()::text), 30) WHERE id <= 1000")
+    assert rig.reaches(rig.head, 90), \
+        f"{[(copy['name'], copy['state']) for copy in rig.status()['copies']]} {rig.status()['summary']}"
+
+
+@expected_to_fail("frozen-copy-in-a-rebuild-stops-the-site", fails_with="'building'")
+@case(Cluster, **TWO_COPIES, config='channels = 4\nqueue.cap = "16MB"\napply.give-up = "10s"')
+def copy_that_freezes_during_its_rebuild_stops_the_site(rig):
+    """The same with a server that is frozen. Its kernel answers, so no keepalive helps: the rebuild has to be given up."""
+    spare_is_lost_during_its_rebuild(rig, lambda: rig.b.signal(signal.SIGSTOP))
+
+
+@expected_to_fail("readers-take-the-connections-of-a-copy", fails_with="behind|Waiting", race=True)
+@case(Cluster, **ONE_COPY, config="", settings=dict.fromkeys(["head", "a"], "max_connections = 100"))
+def readers_take_the_connections_of_a_copy(rig):
+    """Head and copy have PostgreSQL's default of 100 connections. Each session on the head keeps one to the copy. If a
+    pool of 90 gets there while Tidemark restarts, the workers never get all of theirs, and the site stands still."""
+    rig.follow()
+    rig.load()
+    rig.kill()
+    time.sleep(1)
+    rig.head.sql("CREATE ROLE reader LOGIN; GRANT SELECT ON accounts TO reader")
+    pool = []
+    with contextlib.suppress(psycopg2.OperationalError):  # To limit the readers on the head would do too.
+        while len(pool) < (90):
+            pool.append(connect(rig.head.uri.replace("postgres@", "reader@"), "SELECT"))
+            attempt(pool[-1], "SELECT balance FROM accounts WHERE id = 7")
+    rig.start()
+    end = rig.end()
+    published = lambda: rig.head.sql(f"SELECT lsn >= {end} FROM tidemark.consistent")[0][0]
+    assert eventually(published, 60), rig.status()["summary"]
+
+
+@expected_to_fail("head-from-an-earlier-epoch-stays-closed", fails_with="40001")
+@case(Cluster, **TWO_SHARDS, nodes={"one": f"roles = {ALL_ROLES}", "near": 'roles = ["apply"]\nsite = "main"'})
+def head_from_an_earlier_epoch_does_not_reopen_without_a_gate(rig):
+    """No gate; one head, its site's apply node and all copies, as cluster.md asks. The head returns with a disk from
+    before its last restart, whose epoch is not the copies' fence, and stays closed."""
+    rig.follow()
+    image = rig.head.backup()
+    rig.head.stop()
+    rig.head.start()
+    rig.source.sql("UPDATE accounts SET balance = 7")
+    assert rig.reaches(rig.head, 30), "the set-up has failed"
+    rig.kill("one")
+    rig.head.restore(image)
+    assert eventually(rig.head.lsn, 20), attempt(rig.head, "SELECT count(*) FROM accounts")
+
+
+@expected_to_fail("ready-while-no-read-is-answered", fails_with=r"/readyz says \(200")
+@case(Cluster, **TWO_SHARDS)
+def ready_while_the_head_reaches_no_copy(rig):
+    """The head cannot connect to a shard, though the gate can. Every read fails, and the status says "following"."""
+    rig.follow()
+    rig.load()
+    refuse(rig.a, f"ip saddr {rig.head.host} meta l4proto tcp reject with tcp reset")
+    time.sleep(15)
+    answer, ready = attempt(rig.head, "SELECT count(*) FROM accounts"), rig.get("/readyz")
+    assert isinstance(answer, str), "the set-up has failed"
+    assert ready[0] != 200, f"/readyz says {ready}, the state is {rig.status()['state']}, and a reader gets: {answer}"
+
+
+@expected_to_fail("ready-while-no-read-is-answered", fails_with="readable is")
+@case(Cluster, **TWO_SHARDS)
+def ready_while_the_shard_has_an_old_disk(rig):
+    """A shard's only copy is back with an old disk and refuses the head, but the status says that the site is readable."""
+    rig.follow()
+    image = rig.a.backup()
+    rig.source.sql("UPDATE accounts SET balance = 7")
+    assert rig.reaches(rig.head, 30), "the set-up has failed"
+    rig.kill()
+    rig.a.restore(image)
+    with contextlib.closing(rig.stall(rig.a)):  # Stands for a long backlog.
+        rig.start()
+        assert eventually(lambda: any(site["head"] for site in rig.status().get("sites", [])), 60), "the set-up has failed"
+        time.sleep(15)
+        answer, ready, status = attempt(rig.head, "SELECT count(*) FROM accounts"), rig.get("/readyz?lag=1min"), rig.status()
+    assert refused(answer), f"the set-up has failed: {answer}"
+    assert ready[0] != 200 and not status["sites"][0]["readable"], \
+        f"readable is {status['sites'][0]['readable']}, /readyz says {ready[0]}, and a reader gets: {answer}"
+
+
+@expected_to_fail("ready-while-no-read-is-answered", fails_with="has been frozen")
+@case(Cluster, **SINGLE)
+def ready_while_the_replica_is_frozen(rig):
+    """With a source that is idle, /readyz stays 200 for two minutes after the replica has stopped answering."""
+    rig.follow()
+    time.sleep(20)
+    rig.replica.signal(signal.SIGSTOP)
+    time.sleep(20)
+    ready = rig.get("/readyz")
+    assert ready[0] != 200, f"the replica has been frozen for 20 s; the state is {rig.status()['state']}, and /readyz says {ready}"
+
+
+@expected_to_fail("status-does-not-name-a-table-that-refuses", fails_with="a reader gets: 40001")
+@case(Cluster, **TWO_SHARDS, config=ON_SHARD_0)
+def status_does_not_name_a_table_that_one_shard_has_changed(rig):
+    """One shard is stalled, and the other is past an ALTER TABLE. The table refuses its readers for the whole stall, but
+    the status names no table, and /readyz says that all of them answer."""
+    rig.follow(LEDGER)
+    with contextlib.closing(rig.stall(rig.b)):
+        rig.source.sql("UPDATE accounts SET balance = balance + 1")
+        rig.source.sql("ALTER TABLE holds ADD reason text")
+        time.sleep(10)
+        answer, ready = attempt(rig.head, "SELECT count(*) FROM holds"), rig.get("/readyz?lag=1min")
+    assert answer == [(50000,)] or ready[0] != 200, f"a reader gets: {answer}; /readyz says {ready}"
+
+
+@expected_to_fail("replaced-gate-posts-an-older-status", fails_with="tidemark.sites showed", race=True)
+@case(Cluster, servers="replica", sites="replica = {replica}", nodes=TWO_GATES)
+def replaced_gate_posts_an_older_status(rig):
+    """A post that the network has held up arrives after the gate was replaced. It names no term, so the LSN in
+    tidemark.sites goes back."""
+    rig.follow()
+    rig.load()
+    posting = "SELECT client_port FROM pg_stat_activity WHERE application_name ~ '^tidemark report'"
+    (port,), = eventually(lambda: rig.replica.sql(posting), 10)
+    leader = rig.gate()
+    refuse(rig.replica, f"tcp sport {port} drop")
+    time.sleep(1.5)
+    os.killpg(leader, signal.SIGSTOP)
+    assert rig.reaches(rig.replica, 30), "the set-up has failed"
+    time.sleep(2)
+    monitor = session(rig.replica)
+    sh(*rig.replica.inside, "nft", "flush ruleset")
+    answers = watch(monitor, "SELECT consistent_lsn FROM tidemark.sites WHERE consistent_lsn IS NOT NULL", 15, pause=0.001)
+    lsns = [answer[0][0] for answer in answers if answer]
+    assert lsns == sorted(lsns, key=number), f"tidemark.sites showed {lsns[:12]}"

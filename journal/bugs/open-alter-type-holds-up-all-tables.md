@@ -1,0 +1,13 @@
+# An open `ALTER TYPE`, or a flood of DDL, holds up all tables
+
+Open. Stall.
+
+**How it showed.** It lasts as long as the transaction. 8 s of renames held the replica up for three minutes.
+
+**Cause.** PostgreSQL's walsender locks a composite type to print its values. DDL costs the replica more than the source.
+
+**What was tried.** Nothing yet. No small fix is known.
+
+**How to avoid it.** Commit `ALTER TYPE` at once. The status names the pid.
+
+**Test.** `open_alter_type_stops_all_tables` in [it/known-issues](../../it/known-issues), expected to fail.

@@ -1,0 +1,13 @@
+# Without a gate, a site stays closed if its head and copies restart together
+
+Open. Stop.
+
+**How it showed.** The same holds for a site with two heads. And if two ZooKeeper servers go down together, all three must return.
+
+**Cause.** Nothing is left that can tell a restart from an old disk.
+
+**What was tried.** No fix is known that never answers with less.
+
+**How to avoid it.** Bring a gate back, or promote the site.
+
+**Test.** `site_without_a_gate_stays_closed_after_a_restart` in [it/known-issues](../../it/known-issues), expected to fail.
