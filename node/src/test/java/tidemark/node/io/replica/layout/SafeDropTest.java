@@ -17,13 +17,16 @@ class SafeDropTest {
     List<String> found = new ArrayList<>();
     try (Stream<Path> files = Files.walk(Path.of("src/main"))) {
       for (Path file : files.filter(SafeDropTest::mayRunOnReplica).toList()) {
-        if (Files.readAllLines(file).stream()
-            .anyMatch(line -> line.contains("CASCADE") && !line.contains("CREATE EXTENSION"))) {
-          found.add(file.toFile().getName());
-        }
+        Files.readAllLines(file).stream()
+            .filter(line -> line.contains("CASCADE") && !line.contains("CREATE EXTENSION"))
+            .map(line -> (line.contains("'REVOKE ALL") ? "a REVOKE in " : "") + file.getFileName())
+            .distinct()
+            .forEach(found::add);
       }
     }
-    assertThat(found).containsExactlyInAnyOrder("SafeDrop.java", "safe-drop.sql");
+    assertThat(found)
+        .containsExactlyInAnyOrder(
+            "SafeDrop.java", "safe-drop.sql", "a REVOKE in revoke-grants.sql");
   }
 
   private static boolean mayRunOnReplica(Path file) {
