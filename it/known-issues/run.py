@@ -23,6 +23,17 @@ def load():
             sys.exit(f"{name}: {entry} does not say that the bug is open")
 
 
+def check_all_are_told():
+    """Every bug is in the index. An open one has a case, and is among the known issues."""
+    index, readme = Path("journal/bugs/README.md").read_text(), Path("README.md").read_text()
+    for entry in set(Path("journal/bugs").glob("*.md")) - {Path("journal/bugs/README.md")}:
+        is_open = entry.read_text().splitlines()[2].startswith("Open.")
+        if f"({entry.name})" not in index:
+            sys.exit(f"{entry} is not in journal/bugs/README.md")
+        if is_open and (f"({entry})" not in readme or entry.stem not in (bug.entry for bug in BUGS.values())):
+            sys.exit(f"{entry} is open, and lacks a case or a link in README.md")
+
+
 def run_here(name):
     body, make, options = CASES[name]
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
@@ -70,6 +81,8 @@ def main(words):
         os._exit(code)  # A thread of the case may still be waiting.
     subprocess.run(["./tidemark", "--version"], check=True, stdout=subprocess.DEVNULL)  # Builds it, once.
     load()
+    if not words:
+        check_all_are_told()
     chosen = [name for name, each in CASES.items() if not words or {name, each.body.__module__ + ".py"} & set(words)]
     with concurrent.futures.ThreadPoolExecutor(int(os.environ.get("JOBS", max(1, os.cpu_count() // 2)))) as pool:
         fine = list(pool.map(run_apart, chosen))

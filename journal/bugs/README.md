@@ -1,0 +1,197 @@
+# Bugs
+
+One entry for each: how it showed, its cause, its fix and what that cost, and its test. The worst kinds come first.
+
+## Open
+
+| Kind | Bug |
+|---|---|
+| Lost data | [A superuser can still commit on the old source after a planned promotion](superuser-can-write-on-the-old-source.md) |
+| Wrong answer | [`FROM ONLY` shows the children's rows, and `pg_dump` of a table has no rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
+| Wrong answer | [A generated column outlives what proved it](a-generated-column-outlives-what-proved-it.md) |
+| Wrong answer | [A restore of the source can go unnoticed](restore-with-a-commit-at-the-same-lsn-goes-unnoticed.md) |
+| Wrong answer | [A restored machine forgets that its site had ceased to wait for closed tables](restored-machine-forgets-that-its-site-had-ceased-to-wait.md) |
+| Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
+| Wrong answer | [A server that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
+| Wrong answer | [A table that is made while its schema joins the selection is unknown](a-table-made-while-its-schema-joins-the-selection-is-unknown.md) |
+| Wrong answer | [A user's object on the replica answers for a new table of that name](users-object-answers-for-a-new-table.md) |
+| Wrong answer | [DDL that fires no event trigger can show half a transaction](ddl-without-a-trigger-shows-half-a-transaction.md) |
+| Wrong answer | [Nodes act on configuration files that disagree](nodes-act-on-files-that-disagree.md) |
+| Wrong answer | [Promoted shards are not one database](promoted-shards-are-not-one-database.md) |
+| Wrong answer | [The physical decoder's rows are published before its audit, and most are never audited](physical-decoders-rows-are-published-unaudited.md) |
+| Wrong answer | [Types that are kept as text compare and sort as text](types-kept-as-text-compare-as-text.md) |
+| Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
+| Security | [A promotion lets a user of the source into a schema of the replica's own](promotion-opens-a-replicas-schema-to-a-source-user.md) |
+| Security | [A reader's own function can see unpublished rows](readers-function-sees-unpublished-rows.md) |
+| Security | [A schema's owner on the replica can swap a type after it has been checked](a-schemas-owner-can-swap-a-type-after-its-check.md) |
+| Security | [Any user of the machine can read the queues of a cluster without TLS](cluster-without-tls-trusts-local-users.md) |
+| Stop | [A batch that takes over two minutes is tried again for ever](slow-batch-is-tried-again-for-ever.md) |
+| Stop | [A change to thousands of tables at once overflows the replica's lock table](views-of-many-tables-overflow-the-lock-table.md) |
+| Stop | [A channel's wait for a moved row has no end](wait-for-a-moved-row-has-no-end.md) |
+| Stop | [A cluster of one node stops when a second is added to its file](a-cluster-of-one-node-could-not-grow.md) |
+| Stop | [A large migration in one transaction exhausts the heap](large-migration-exhausts-the-heap.md) |
+| Stop | [A read on a frozen copy hangs, and stops the site at the next DDL](read-on-a-frozen-copy-stops-the-site.md) |
+| Stop | [A reader that Tidemark may not end holds up a schema change, and all tables](superusers-session-holds-up-a-schema-change.md) |
+| Stop | [A rebuild from the source starts over if more than `queue.cap` is written meanwhile](rebuild-starts-over-at-the-cap.md) |
+| Stop | [A schema of more than some 85,000 columns stops capture for good](catalog-outgrows-a-znode.md) |
+| Stop | [A site that is down keeps a resynced table closed on the others](lost-site-keeps-a-table-closed-on-the-others.md) |
+| Stop | [A spare copy that freezes during its rebuild stops the site](frozen-copy-in-a-rebuild-stops-the-site.md) |
+| Stop | [A table whose key's index has another collation than its column stays closed](key-with-another-collation-stays-closed.md) |
+| Stop | [A transaction with very many savepoints makes capture start over for ever](many-savepoints-make-capture-start-over.md) |
+| Stop | [After unseen DDL and a `TRUNCATE`, a kill can leave a channel at a barrier for ever](decoders-differ-at-a-truncate-after-unseen-ddl.md) |
+| Stop | [Bulk loads during a pause, or very wide rows, exhaust the heap at every start](large-items-exhaust-the-heap.md) |
+| Stop | [Captures with different heaps judge a very large row differently](captures-with-different-heaps-judge-a-row-differently.md) |
+| Stop | [One update of thousands of partitions overflows the replica's lock table](update-of-many-partitions-overflows-the-lock-table.md) |
+| Stop | [Readers of a head can take all connections of a copy](readers-take-the-connections-of-a-copy.md) |
+| Stop | [Some 50,000 commits with DDL during a pause stop capture for good](backlog-of-ddl-outgrows-a-listing.md) |
+| Stop | [Unrelated `CREATE TYPE`s keep a resync or first sync from ending](unrelated-enums-void-a-resync.md) |
+| Stop | [With `track_counts = off`, old row versions are never removed](old-versions-stay-without-statistics.md) |
+| Stop | [Without a gate, a head whose disk is from before its last restart stays closed](head-from-an-earlier-epoch-stays-closed.md) |
+| Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a `verify` that only waits](index-build-waits-for-a-stalled-verify.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a sync that hangs](index-build-waits-for-a-hung-sync.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a throttled backlog](index-build-waits-for-a-throttled-decoder.md) |
+| Harm to the source | [`SET UNLOGGED` and `SET EXPRESSION` can fail, or lock their table early](set-unlogged-fails-or-locks-early.md) |
+| Harm to the source | [A `GRANT` fails beside a transaction that drops the table's key](grant-fails-beside-a-dropped-key.md) |
+| Harm to the source | [A composite key makes the user's own publication refuse updates](composite-key-breaks-a-publication-with-a-column-list.md) |
+| Harm to the source | [A long `CREATE TABLE AS` fails if it spans `resync --all` or `destroy`](long-statement-fails-across-a-full-resync.md) |
+| Harm to the source | [A very short `lock_timeout` expires behind a sync, and the owner's dump no longer restores](source-users-notice-the-sync-and-the-triggers.md) |
+| Harm to the source | [While Tidemark is stopped, updates fail during `DROP INDEX CONCURRENTLY` of an identity index](update-fails-while-an-identity-index-is-dropped.md) |
+| Harm to the source | [Without a superuser, a user's `ENABLE ALWAYS` event trigger fires for Tidemark's commands](users-event-trigger-fires-for-tidemarks-commands.md) |
+| Stall | [A head that is cut off from its copy does not move to a peer that is a little behind](head-does-not-leave-a-copy-that-it-cannot-reach.md) |
+| Stall | [A restarted site that has all that was published stays closed while capture is down](restarted-site-stays-closed-while-capture-is-down.md) |
+| Stall | [A schema change, and every table, waits for a vacuum against wraparound](schema-change-waits-for-a-wraparound-vacuum.md) |
+| Stall | [A table that one shard has changed refuses while another shard is stalled](changed-table-refuses-while-another-shard-is-stalled.md) |
+| Stall | [A table that the read copy has closed refuses, though the spare copy has it](table-refuses-though-the-spare-copy-has-it.md) |
+| Stall | [An open `ALTER TYPE`, or a flood of DDL, holds up all tables](open-alter-type-holds-up-all-tables.md) |
+| Stall | [Capture cannot start during an open refresh of the signing secret](capture-cannot-start-during-a-refresh-of-the-secret.md) |
+| Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |
+| Status | [`/readyz` and the status report health while no read is answered](ready-while-no-read-is-answered.md) |
+| Status | [A damaged frame in the only queue stops its channel, and no remedy is named](damaged-frame-names-no-remedy.md) |
+| Status | [A pause ends without a word if the data directories are lost](pause-ends-when-the-data-directory-is-lost.md) |
+| Status | [A resync drops a user's index on the storage](resync-drops-a-users-index.md) |
+| Status | [After a promotion, `wait_for_lsn` and `fan_out` fail with errors that cannot be retried](waiting-fails-for-good-after-a-promotion.md) |
+| Status | [On a head, `UPDATE` or `DELETE` with a replicated table in its `FROM` always fails](update-from-a-replicated-table-fails-on-a-head.md) |
+| Status | [The lag fell to zero while the replica stood still](lag-fell-to-zero-while-the-replica-stood-still.md) |
+| Status | [The LSN in `tidemark.sites` can go back for a second after a change of gate](replaced-gate-posts-an-older-status.md) |
+| Status | [The status blames a healthy copy while the head is silent](status-blames-a-copy-for-a-silent-head.md) |
+| Status | [The status does not name a table that refuses behind a stalled shard or a backlog](status-does-not-name-a-table-that-refuses.md) |
+
+## Fixed
+
+| Kind | Bug |
+|---|---|
+| Lost data | [`promote` and `wait` accepted a source that was not the one being followed](promote-and-wait-accepted-a-source-that-was-not-followed.md) |
+| Lost data | [`resync --all`, or a rebuild, left nothing to promote if the source was lost meanwhile](a-resync-of-all-tables-left-nothing-to-promote.md) |
+| Lost data | [A full disk ruined ZooKeeper's log, and acknowledged frames were lost at the next restart](a-full-disk-ruined-zookeepers-log.md) |
+| Lost data | [A planned promotion lost acknowledged commits, and said that it had all](planned-promotion-lost-acknowledged-commits.md) |
+| Lost data | [A promotion picked the copy on which a table was closed](promotion-picked-the-copy-that-lacked-a-table.md) |
+| Lost data | [A resync discarded a table's published rows before it had new ones](a-resync-discarded-published-rows.md) |
+| Lost data | [A resynced table opened empty after the queues were lost](resynced-table-opened-empty-after-the-queues-were-lost.md) |
+| Lost data | [A source before 15.13, 16.9 or 17.5 left out a newly published table's changes](unpatched-source-loses-a-tables-changes.md) |
+| Lost data | [A ZooKeeper snapshot that failed replaced the whole one](a-failed-snapshot-replaced-a-whole-one.md) |
+| Lost data | [Capture stood in for the source's synchronous standby](capture-stood-in-for-a-synchronous-standby.md) |
+| Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
+| Lost data | [The physical decoder skipped a backlog's rows after the database had moved](physical-decoder-skipped-rows-after-a-database-move.md) |
+| Lost data | [With `[existing]` servers, a lost frame could not be read from the source again](existing-bookies-could-lose-frames-whose-wal-was-gone.md) |
+| Wrong answer | [`pause` exited with 0 while the replica still moved](pause-succeeded-while-a-site-still-moved.md) |
+| Wrong answer | [`verify` found no difference while a row lay on the wrong shard](verify-missed-a-row-on-the-wrong-shard.md) |
+| Wrong answer | [`wait --whole` exited with 0 while a table was closed](wait-whole-succeeded-while-a-table-was-closed.md) |
+| Wrong answer | [A column that was added unseen lost its default](a-column-added-unseen-lost-its-default.md) |
+| Wrong answer | [A comparison brought a dropped type back](a-comparison-brought-a-dropped-type-back.md) |
+| Wrong answer | [A function changed under a new generated column, and its values stayed wrong](a-function-changed-under-a-new-generated-column.md) |
+| Wrong answer | [A generated column that the replica computes differed for good](a-generated-column-differed-for-good.md) |
+| Wrong answer | [A head misread money under another lc_monetary](head-misread-money-under-another-locale.md) |
+| Wrong answer | [A head read the wrong shard](head-read-the-wrong-shard.md) |
+| Wrong answer | [A head took a null element of an array for the text NULL](head-took-a-null-element-for-text.md) |
+| Wrong answer | [A join with a LIMIT through a head returned rows that its WHERE excludes](join-with-a-limit-lost-its-conditions.md) |
+| Wrong answer | [A left join through a head showed a posting without its hold](left-join-through-a-head-showed-a-posting-without-its-hold.md) |
+| Wrong answer | [A locked partition did not join the selection with its parent](a-locked-partition-did-not-join-the-selection.md) |
+| Wrong answer | [A locked signing secret hid a schema change](a-locked-signing-secret-hid-a-schema-change.md) |
+| Wrong answer | [A multirange of text was merged under another locale](a-multirange-was-merged-under-another-locale.md) |
+| Wrong answer | [A parent answered without the rows of an extension's partition](a-parent-answered-without-an-extensions-partition.md) |
+| Wrong answer | [A promoted sequence gave values that had been given before](promoted-sequence-gave-values-again.md) |
+| Wrong answer | [A promotion said that it had everything, and did not list what it lacked](promotion-was-silent-about-what-it-lacked.md) |
+| Wrong answer | [A replaced head answered a transaction that had begun early](replaced-head-answered-after-an-early-begin.md) |
+| Wrong answer | [A restored database answered with an old state](restored-database-answered-with-an-old-state.md) |
+| Wrong answer | [A restored source committed below the consistent LSN, and readers saw half of that](restored-source-committed-below-the-consistent-lsn.md) |
+| Wrong answer | [A rewrite in an old snapshot left the old values for good](a-rewrite-in-an-old-snapshot-left-the-old-values.md) |
+| Wrong answer | [A single server denied a table before its drop was published](table-was-denied-before-its-drop-was-published.md) |
+| Wrong answer | [A site that waits for closed tables opened below what its readers had seen](waiting-site-opened-below-what-readers-had-seen.md) |
+| Wrong answer | [A site went back when a lost copy was taken out of the file](site-went-back-when-a-lost-copy-was-taken-out.md) |
+| Wrong answer | [A stale ZooKeeper read could let the gate believe a deposed capture](stale-zookeeper-read-let-the-gate-believe-a-deposed-capture.md) |
+| Wrong answer | [A value kept the name of a temporary table](a-value-kept-the-name-of-a-temporary-table.md) |
+| Wrong answer | [A value showed a role's old name](a-value-showed-a-roles-old-name.md) |
+| Wrong answer | [After a promotion, look-ups missed rows that lay outside their partition's bound](promoted-partitions-held-rows-outside-their-bounds.md) |
+| Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
+| Wrong answer | [An extension's type compared and sorted as text](an-extensions-type-compared-as-text.md) |
+| Wrong answer | [An old snapshot saw empty tables after a rebuild](old-snapshot-saw-empty-tables-after-a-rebuild.md) |
+| Wrong answer | [An unusual spelling hid a concurrent detach](an-unusual-spelling-hid-a-concurrent-detach.md) |
+| Wrong answer | [The consistent LSN went back when the queues were new, or had an old disk too](consistent-lsn-went-back-with-new-or-old-queues.md) |
+| Wrong answer | [Two heads answered after a second was added during an outage](two-heads-answered-after-a-second-was-added.md) |
+| Security | [A comment on a temporary table stopped `destroy`](a-comment-on-a-temporary-table-stopped-destroy.md) |
+| Security | [A database's owner became a superuser by choosing Tidemark's role](a-databases-owner-became-superuser-by-choosing-tidemarks-role.md) |
+| Security | [A function in `public` ran as the source's superuser](a-function-in-public-ran-as-the-sources-superuser.md) |
+| Security | [A head sent the shards' password in clear though told not to](head-sent-the-password-in-clear.md) |
+| Security | [A promotion gave a schema of the replica's own to a user of the source](promotion-gave-a-replicas-schema-to-a-source-user.md) |
+| Security | [A promotion made a table's grants without its row security](grants-were-made-without-their-row-security.md) |
+| Security | [A promotion took an object of the replica for the source's of that name](promotion-took-a-namesake-for-the-sources-object.md) |
+| Security | [A publication with a name like Tidemark's stopped replication](a-publication-with-a-like-name-stopped-replication.md) |
+| Security | [A reader's column grant passed to another column](a-column-grant-passed-to-another-column.md) |
+| Security | [A reader's grant passed to another table in a full resync](a-grant-passed-to-another-table-in-a-full-resync.md) |
+| Security | [A replica user's function ran with Tidemark's rights](a-replica-users-function-ran-with-tidemarks-rights.md) |
+| Security | [A resync of everything turned a user's view into a table's, with that user's grants](resync-of-all-took-over-a-users-view.md) |
+| Security | [A schema's name vouched for the source's history](a-schemas-name-vouched-for-the-sources-history.md) |
+| Security | [A SECURITY DEFINER function that could not be handed over ran with Tidemark's rights](security-definer-function-stayed-tidemarks.md) |
+| Security | [A stranger's advisory lock kept a table closed](a-strangers-advisory-lock-kept-a-table-closed.md) |
+| Security | [A sync ran an ordinary role's function that a superuser's calls by name](a-sync-ran-a-function-that-a-superusers-calls-by-name.md) |
+| Security | [A table's owner became a superuser of the source](a-tables-owner-became-superuser-of-the-source.md) |
+| Security | [A table's owner hid a schema change from the trigger](an-owner-hid-a-schema-change-from-the-trigger.md) |
+| Security | [A user's default privileges opened a superuser's view in a promotion](default-privileges-opened-another-roles-view.md) |
+| Security | [A user's temporary type ran with another role's rights](temporary-type-ran-with-another-roles-rights.md) |
+| Security | [After a lost source, a promotion made a grant that had been revoked](promotion-made-a-grant-that-had-been-revoked.md) |
+| Security | [After a promotion to a newer release, a policy let all rows pass](policy-meant-something-else-on-a-newer-release.md) |
+| Security | [After a promotion, a former view let readers past row security](former-view-bypassed-row-security.md) |
+| Security | [Any role could close a partitioned table](any-role-closed-a-partitioned-table.md) |
+| Security | [Any user of the machine could read the queues of `run`](any-local-user-read-the-queues-of-run.md) |
+| Security | [Default privileges on the replica opened Tidemark's own tables](default-privileges-opened-tidemarks-own-tables.md) |
+| Security | [Default privileges reached Tidemark's schema on the source](default-privileges-reached-tidemarks-schema-on-the-source.md) |
+| Security | [What the source had revoked on a catalog or a language was open again after a promotion](revocations-came-back-after-a-promotion.md) |
+| Stop | [`run` exited if it started before its databases](run-exited-if-it-started-before-its-databases.md) |
+| Stop | [A commit whose changes were all rolled back was taken for a restore of the source](empty-commit-was-taken-for-a-restore.md) |
+| Stop | [A long comment killed capture, and large definitions broke a promotion](long-definitions-killed-capture-and-broke-promotion.md) |
+| Stop | [A node with an old data directory stood still until someone removed it](node-with-an-old-data-directory-stood-still.md) |
+| Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
+| Stop | [A replica with a disk from before the queues were rebuilt ended the node at every start](replica-from-before-the-queues-ended-the-node.md) |
+| Stop | [A restart behind a large transaction filled the bookie's disk, and replication stopped](a-restart-filled-the-bookies-disk.md) |
+| Stop | [A rolled-back `DROP` stopped capture after a restart](a-rolled-back-drop-stopped-capture-after-a-restart.md) |
+| Stop | [A single server that waits for closed tables did not reopen without a gate](waiting-server-did-not-reopen-without-a-gate.md) |
+| Stop | [After a power loss, a sync or rebuild waited for two hours](power-loss-hung-a-connection-for-two-hours.md) |
+| Stop | [After an unseen change of key, a channel waited for ever for a moved row](half-of-a-moved-row-was-sent.md) |
+| Stop | [After new queues, the head never moved to a spare copy](head-never-moved-to-a-spare-copy-after-new-queues.md) |
+| Stop | [After several outages of ZooKeeper, a node never saw a bookie come back](bookies-were-never-seen-again.md) |
+| Stop | [An empty table that was closed held a waiting site until the queues were half full](empty-closed-table-held-a-waiting-site-for-good.md) |
+| Stop | [An idle reader held up a rebuild, and with it the other site](idle-reader-held-up-a-rebuild-and-the-other-site.md) |
+| Stop | [An old replica and an empty node together waited for an operator](old-replica-and-empty-node-needed-an-operator.md) |
+| Stop | [Emptying all materialized views stopped replication](emptying-all-materialized-views-stopped-replication.md) |
+| Stop | [Frames that were all applied kept the bookie's disk full](applied-frames-kept-the-disk-full.md) |
+| Stop | [Key updates in a large transaction starved the channel that they waited for](key-updates-starved-the-channel-they-waited-for.md) |
+| Stop | [One silent copy stopped the site at the next key update](silent-copy-stopped-the-site-at-a-key-update.md) |
+| Stop | [Raising `queue.copies` from 1 to 3 stopped capture](raising-the-copies-of-the-queues-stopped-capture.md) |
+| Stop | [Rows that raise a notice hung the initial sync](notices-hung-the-initial-sync.md) |
+| Stop | [The first sync never ended, because of an index's function](the-first-sync-never-ended-over-an-index-function.md) |
+| Stop | [The rollback of a job with many savepoints stopped apply for good](rollback-of-many-savepoints-stopped-apply.md) |
+| Stop | [With a plain role, a rebuild from the source failed for good on a newer table](rebuild-with-a-plain-role-failed-on-a-newer-table.md) |
+| Harm to the source | [`ALTER TABLE` failed beside Tidemark's `GRANT`](alter-table-failed-beside-tidemarks-grant.md) |
+| Harm to the source | [`promote --config test.toml` promoted production](command-acted-on-databases-that-its-file-did-not-name.md) |
+| Harm to the source | [A promotion that did not happen left the source read-only](failed-promotion-left-the-source-read-only.md) |
+| Harm to the source | [After a refused `run`, `destroy` removed another replicator's slot](refused-run-made-destroy-remove-another-slot.md) |
+| Harm to the source | [An index build waited for `check`](an-index-build-waited-for-the-check.md) |
+| Harm to the source | [Light DDL in an old snapshot locked out everyone](light-ddl-in-an-old-snapshot-locked-out-everyone.md) |
+| Harm to the source | [The old slot kept all WAL after the node and the replica had returned empty](slot-was-orphaned-when-node-and-replica-returned-empty.md) |
+| Harm to the source | [Tidemark undid the user's own replica identity](tidemark-undid-the-users-replica-identity.md) |
+| Harm to the source | [Under the physical decoder, the source kept ever more WAL](slot-was-advanced-ever-more-rarely.md) |
+| Stall | [A frozen gate held a site's only head for a minute](frozen-gate-held-the-only-head-for-a-minute.md) |
+| Status | [`resync` said "Done" while a site lacked the new rows](resync-said-done-while-a-site-lacked-the-new-rows.md) |
+| Status | [A promotion listed a table that it had as left out](promotion-listed-a-table-that-it-had-as-left-out.md) |
+| Status | [After a move of the database, capture tried for ever and named no remedy](database-move-named-no-remedy.md) |
