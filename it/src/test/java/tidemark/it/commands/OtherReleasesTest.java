@@ -63,9 +63,11 @@ class OtherReleasesTest {
       assertStartRefused(replication, 2, "folder format is 99");
       Files.writeString(folder.resolve("format"), format);
 
-      replication.replica().execute("UPDATE tidemark_data.setup SET format = format + 98");
+      replication.replica().execute("UPDATE tidemark_data.setup SET format = 99");
       assertStartRefused(replication, 1, "layout format is 99");
-      replication.replica().execute("UPDATE tidemark_data.setup SET format = format - 98");
+      replication
+          .replica()
+          .execute("UPDATE tidemark_data.setup SET format = " + VersionedFormat.LAYOUT.written());
 
       // A field that a release does not know is no reason to refuse.
       String change =
