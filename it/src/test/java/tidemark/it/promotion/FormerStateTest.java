@@ -1,6 +1,7 @@
 package tidemark.it.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
@@ -12,16 +13,22 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.task.Scope;
+import tidemark.node.command.promote.Promotion;
+import tidemark.node.command.promote.PromotionInputs;
 import tidemark.node.command.promote.PromotionReport;
 
 /** A copy that is filled anew keeps its former state, for the loss of the source in the middle. */
@@ -36,7 +43,7 @@ class FormerStateTest {
       """;
 
   /** Holds a sync up where it builds the indexes, which is after it has loaded the rows. */
-  private static final String HOLD_UP_SYNC =
+  static final String HOLD_UP_SYNC =
       """
       CREATE FUNCTION public.hold_up() RETURNS event_trigger LANGUAGE plpgsql AS $$
       BEGIN
@@ -60,7 +67,9 @@ class FormerStateTest {
       ALTER EVENT TRIGGER fail ENABLE ALWAYS
       """;
 
-  private static final String HELD_UP =
+  private static final String REQUEST = "UPDATE tidemark_data.full_resync SET requested = true";
+
+  static final String HELD_UP =
       "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep' AND application_name = 'tidemark load'";
 
   private static final String RETIRED =
@@ -107,7 +116,7 @@ class FormerStateTest {
           assertThat(blocker.isValid(0)).isTrue();
         }
         running.copies().forEach(copy -> copy.execute(HOLD_UP_SYNC));
-        first.execute("UPDATE tidemark_data.full_resync SET requested = true");
+        first.execute(REQUEST);
         for (int attempt = 0; attempt < 2; attempt++) {
           replication.run().kill();
           first.execute("SELECT pg_terminate_backend(pid, 60000) FROM (" + HELD_UP + ") held");
@@ -180,6 +189,121 @@ class FormerStateTest {
         assertThat(second.rows("TABLE holds")).containsExactlyInAnyOrderElementsOf(holds);
       }
     }
+  }
+
+  /** The sync leaves the second copies alone, but one of them lacks what readers have seen. */
+  @SideBySide
+  @Test
+  void itIsPreferredToASpareCopyThatIsBehind() throws SQLException {
+    try (Postgres server = Servers.small(Postgres.Version.V18)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Map<String, String> plan = Map.of("public.counter", "0");
+      try (Pairing.Running running =
+          Pairing.NEW_TO_OLD_SHARDS.start(source, 2, cluster -> cluster.plan(plan))) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        Copies.awaitFollowing(replication.cluster());
+        try (Connection blocker = Promotions.holdCounter(running.copies().get(1))) {
+          replication.assertSameAfter("UPDATE counter SET v = 1");
+          holdUpResync(running);
+          running
+              .copies()
+              .get(1)
+              .execute(
+                  "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name ~ '^tidemark '");
+          assertThat(blocker.isValid(0)).isTrue();
+        }
+        server.halt();
+
+        promote(replication.cluster(), "--source-lost");
+
+        assertThat(replication.replica().value("SELECT v FROM counter")).isEqualTo("1");
+      }
+    }
+  }
+
+  /** One shard has got nowhere since the first resync, which is why there is a second. */
+  @SideBySide
+  @Test
+  void allShardsKeepTheSameStateThroughASecondResync() {
+    try (Postgres server = Servers.small(Postgres.Version.V18)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Pairing.Running running = Pairing.NEW_TO_OLD_SHARDS.start(source)) {
+        Replication replication = running.replication();
+        Database first = running.copies().get(0);
+        Database stuck = running.copies().get(1);
+        replication.catchUp();
+        replication.run().kill();
+        source.execute("UPDATE holds SET v = 2");
+        stuck.execute(
+            "ALTER TABLE tidemark.consistent ADD CONSTRAINT stuck CHECK (micros = 0) NOT VALID");
+        String queues = first.value("SELECT queues FROM tidemark_data.setup");
+        first.execute(REQUEST);
+        replication.run().restart();
+        eventually(
+            () -> {
+              source.execute("UPDATE counter SET v = v + 1");
+              assertThat(
+                      first.rows(
+                          "SELECT FROM tidemark_data.setup, tidemark_data.shard, tidemark.consistent WHERE lsn > collected AND queues <> "
+                              + queues))
+                  .as(replication.cluster()::logTails)
+                  .isNotEmpty();
+            });
+        holdUpResync(running);
+        stuck.execute("ALTER TABLE tidemark.consistent DROP CONSTRAINT stuck");
+        server.halt();
+
+        promote(replication.cluster(), "--source-lost");
+
+        assertThat(replication.replica().value("SELECT sum(v) FROM holds")).isEqualTo("400");
+      }
+    }
+  }
+
+  /** A sync can begin or end while the operator is being asked. */
+  @SideBySide
+  @Test
+  void aReplicaIsNotFencedIfItsStateIsNoLongerTheOneAgreedTo() throws Exception {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    try (Pairing.Running running =
+            new Pairing.Running(
+                Replication.between(source, Servers.newDatabase()), Optional.empty());
+        Scope scope = new Scope()) {
+      Database replica = running.replication().replica();
+      running.replication().catchUp();
+      Promotion promotion =
+          new Promotion(scope, List.of(DatabaseUri.parse(replica.uri())), line -> {});
+      assertThat(promotion.ofFormerState(true, false)).isEmpty();
+
+      holdUpResync(running);
+
+      assertThatThrownBy(() -> promotion.run(PromotionInputs.withoutQueues()))
+          .hasMessageContaining("no consistent state");
+      PromotionInputs former = promotion.ofFormerState(true, false).orElseThrow();
+
+      replica.execute(
+          "DROP FUNCTION hold_up CASCADE",
+          "SELECT pg_terminate_backend(pid) FROM (" + HELD_UP + ") held");
+      eventually(() -> assertThat(refusal(replica, "TABLE holds")).isEmpty());
+
+      assertThatThrownBy(() -> promotion.run(former)).hasMessageContaining("finished its sync");
+      running.replication().assertSameAfter("UPDATE counter SET v = 1");
+    }
+  }
+
+  private static void holdUpResync(Pairing.Running running) {
+    Database first = running.copies().get(0);
+    running.copies().forEach(copy -> copy.execute(HOLD_UP_SYNC));
+    first.execute(REQUEST);
+    eventually(
+        () ->
+            assertThat(running.copies().stream().flatMap(copy -> copy.rows(HELD_UP).stream()))
+                .as(running.replication().cluster()::logTails)
+                .isNotEmpty());
   }
 
   /** Only the rows of a table that the sync could not bring are kept for longer. */

@@ -159,6 +159,88 @@ class LastWholeRowsTest {
     }
   }
 
+  /** One table was closed by the source, and one by the replica, before the rebuild began. */
+  @SideBySide
+  @Test
+  void theyComeBackWithTheFormerStateOfACopyThatIsRebuiltFromTheSource() {
+    try (Postgres server = Servers.small(Postgres.Version.V18)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Database replica = Servers.newDatabase();
+      try (Replication replication = Replication.between(source, replica)) {
+        replication.catchUp();
+        List<String> rates = source.rows("TABLE rates");
+        List<String> holds = source.rows("TABLE holds");
+        replica.execute(
+            "ALTER TABLE %s ADD CHECK (v = 1)".formatted(currentTable(replica, "rates")));
+        source.execute(
+            "BEGIN; UPDATE rates SET v = 2; ALTER TYPE side RENAME VALUE 'debit' TO 'soll'; %s; COMMIT"
+                .formatted(UNREADABLE));
+        awaitSwept(replication, List.of(replica));
+        replication.run().kill();
+        replica.execute(
+            "UPDATE tidemark_data.setup SET queues = queues - 1", FormerStateTest.HOLD_UP_SYNC);
+        replication.run().restart();
+        eventually(
+            () ->
+                assertThat(replica.rows(FormerStateTest.HELD_UP))
+                    .as(replication.cluster()::logTails)
+                    .isNotEmpty());
+        server.halt();
+
+        PromotionReport report =
+            promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
+
+        assertThat(exposed(report, "rates", List.of(replica), Lsn.ZERO, Lsn.MAX))
+            .containsExactlyInAnyOrderElementsOf(rates);
+        assertThat(exposed(report, "holds", List.of(replica), Lsn.ZERO, Lsn.MAX))
+            .containsExactlyInAnyOrderElementsOf(holds);
+        assertThat(replica.rows("TABLE ledger")).hasSize(1100);
+      }
+    }
+  }
+
+  /** Any role that may create a schema can give it one of Tidemark's names. */
+  @SideBySide
+  @Test
+  void anotherRolesSchemasAreNeitherTakenForThemNorInTheWay() {
+    try (Postgres server = Servers.small(Postgres.Version.V18)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Database replica = Servers.newDatabase();
+      try (Replication replication = Replication.between(source, replica)) {
+        replication.catchUp();
+        List<String> rates = source.rows("TABLE rates");
+        String oid = source.value("SELECT 'rates'::regclass::oid");
+        String taken =
+            replica.value("SELECT oid FROM pg_class WHERE relname = 'versions_rates_" + oid + "'");
+        for (String schema :
+            List.of("tables", "0_0_0", "0_" + taken + "_0", "9".repeat(30) + "_0_0")) {
+          replica.execute("CREATE SCHEMA tidemark_retired_" + schema + " AUTHORIZATION pg_monitor");
+        }
+        replica.execute(
+            """
+            CREATE SCHEMA tidemark_retired_%d_0_0 AUTHORIZATION pg_monitor
+              CREATE TABLE versions_rates_%s (k int, v int, _tm_from int8, _tm_to int8)
+            """
+                .formatted(Long.MAX_VALUE, oid));
+        finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+        replica.execute(
+            "ALTER TABLE %s ADD CHECK (v = 1)".formatted(currentTable(replica, "rates")));
+        source.execute("BEGIN; UPDATE rates SET v = 2; %s; COMMIT".formatted(UNREADABLE));
+        awaitSwept(replication, List.of(replica));
+        server.halt();
+
+        PromotionReport report = promote(replication.cluster(), "--source-lost");
+
+        assertThat(exposed(report, "rates", List.of(replica), Lsn.ZERO, Lsn.MAX))
+            .containsExactlyInAnyOrderElementsOf(rates);
+        assertThat(replica.rows("SELECT FROM pg_namespace WHERE nspowner = 'pg_monitor'::regrole"))
+            .hasSize(5);
+      }
+    }
+  }
+
   @SideBySide
   @Test
   void theyAreRemovedOnceTheTableIsOpenOrDropped() throws SQLException {

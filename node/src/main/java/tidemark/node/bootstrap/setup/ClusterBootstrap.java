@@ -174,7 +174,8 @@ public final class ClusterBootstrap {
           && (resync.isEmpty() || FullResyncRequest.on(target.session()).isEmpty())) {
         throw new LeadershipLostException("capture"); // Another attempt has finished meanwhile.
       }
-      if (resync.isPresent()) {
+      if (resync.isPresent() && found.filter(stored -> stored.id().equals(id)).isPresent()) {
+        FullResyncRequest.make(target.session());
         resync.get().save(target.session()); // The copy is about to forget its set-up and its LSN.
       }
       Installation.Stored begun = target.beginSync(id, copy, found, attempt);

@@ -4,9 +4,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
@@ -16,13 +18,14 @@ import tidemark.node.bootstrap.setup.FullResyncRequest;
 import tidemark.node.io.replica.ddl.FormerState;
 
 /**
- * The way out for a site in which some shard has no state, because it is being filled anew: every
- * copy that has a {@link FormerState} goes back to it.
+ * The way out for a site that is being filled anew: every copy that has a {@link FormerState} goes
+ * back to it.
  */
 final class FormerStates {
   private final ReachableServers reachable;
   private final Map<SiteServer, FormerState.Range> former = new LinkedHashMap<>();
   private final Map<SiteServer, FormerState.Range> present = new LinkedHashMap<>();
+  private final Set<SiteServer> resyncing = new HashSet<>();
 
   /** As the servers are now. No promotion may have been decided. */
   FormerStates(ReachableServers reachable) throws SQLException {
@@ -34,12 +37,26 @@ final class FormerStates {
             .contents()
             .map(contents -> new FormerState.Range(contents.collected(), contents.resolved().lsn()))
             .ifPresent(range -> present.put(server, range));
+        // Until a request names the set-up that it replaces, the queues are still there.
+        if (FullResyncRequest.on(server.session())
+            .flatMap(FullResyncRequest::previous)
+            .isPresent()) {
+          resyncing.add(server);
+        }
       }
     }
   }
 
+  /**
+   * A resync of all tables leaves a shard's other copies as they are. But they may be behind what
+   * was published, and have no queues to catch up from.
+   */
   boolean areNeeded() {
-    return former.keySet().stream().anyMatch(copy -> !hasState(copy.shard()));
+    return former.keySet().stream().anyMatch(this::isNeeded);
+  }
+
+  private boolean isNeeded(SiteServer copy) {
+    return !hasState(copy.shard()) || (resyncing.contains(copy) && !present.containsKey(copy));
   }
 
   private boolean hasState(Shard shard) {
@@ -47,13 +64,8 @@ final class FormerStates {
   }
 
   /** If so, the queues that these states followed are gone. */
-  boolean isResyncOfAll() throws SQLException {
-    for (SiteServer copy : former.keySet()) {
-      if (FullResyncRequest.on(copy.session()).isPresent()) {
-        return true;
-      }
-    }
-    return false;
+  boolean isResyncOfAll() {
+    return former.keySet().stream().anyMatch(resyncing::contains);
   }
 
   /** The LSN that the site would go back to. Fails if it could not be promoted there. */
@@ -95,13 +107,13 @@ final class FormerStates {
   }
 
   /**
-   * For servers that are fenced. The shards without a state come last, so that the rest is still
+   * For servers that are fenced. The copies without a state come last, so that the rest is still
    * {@linkplain #areNeeded needed} after an interruption. Among those, the furthest copy is first.
    */
   void restore() throws SQLException {
     List<SiteServer> copies = new ArrayList<>(former.keySet());
     copies.sort(
-        Comparator.comparing((SiteServer copy) -> !hasState(copy.shard()))
+        Comparator.comparing(this::isNeeded)
             .thenComparing(copy -> former.get(copy).resolved(), Comparator.reverseOrder()));
     for (SiteServer copy : copies) {
       copy.session().withNetworkTimeout(Duration.ZERO);

@@ -30,6 +30,7 @@ public final class Promotion {
   private final ProgressListener listener;
   private final ReachableServers reachable;
   private boolean acceptsOldGrants;
+  private boolean goesBack;
   private volatile Optional<OldSource> source = Optional.empty();
 
   /** {@code servers} are the site's heads and copies. Not all have to answer. */
@@ -80,6 +81,7 @@ public final class Promotion {
     String note =
         "The replica was being filled anew, so it goes back to its state from before that, at %s. What the unfinished sync had brought is discarded."
             .formatted(lsn);
+    goesBack = true;
     return Optional.of(PromotionInputs.ofLostSource(Lsn.ZERO, List.of(note), 0));
   }
 
@@ -202,7 +204,12 @@ public final class Promotion {
 
   public PromotionReport run(PromotionInputs inputs) throws Exception {
     long started = System.nanoTime();
-    if (begun().isEmpty() && !new FormerStates(reachable).areNeeded()) {
+    if (goesBack && !new FormerStates(reachable).areNeeded()) {
+      throw new ProblemException(
+          "the replica has finished its sync meanwhile",
+          "Nothing was changed.",
+          "Run \"tidemark promote\" again, to promote its new state.");
+    } else if (!goesBack && begun().isEmpty()) {
       ReachableServers.Best best = reachable.best(inputs.gate());
       reachable.check(best, inputs.gate());
       new PreFenceChecks(best).beforeFencing(inputs);

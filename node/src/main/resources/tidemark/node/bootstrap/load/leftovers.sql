@@ -1,6 +1,7 @@
 -- Statements that remove the tables of an earlier attempt at the initial sync, whatever schema changes they went
 -- through. The storage that has to be kept (see FormerState) only loses its views, and is moved out of the way. So are
--- the schemas that it retired, whose names the same schema changes would give again.
+-- the schemas that it retired, whose names the same schema changes would give again. No other role can foresee
+-- the new names, and take them first.
 SELECT format(
     'DROP TYPE IF EXISTS tidemark_data.write_%1$s; '
     'DROP FUNCTION IF EXISTS tidemark_data.apply_%1$s, tidemark_data.bulk_%1$s; ',
@@ -17,10 +18,10 @@ SELECT format(
       (SELECT string_agg(format('; ALTER TABLE %s SET SCHEMA %s', part::regclass, aside), '')
        FROM (SELECT c.oid UNION ALL SELECT inhrelid FROM pg_inherits WHERE inhparent = c.oid) parts(part)))
     END
-FROM pg_class c, format('tidemark_retired_0_%s_0', c.oid) aside
+FROM pg_class c, format('tidemark_retired_0_%s_%s', c.oid, (random() * 1e15)::int8) aside
 WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r' AND relname ~ '^versions_'
   AND substring(relname FROM '_(\d+)$')::oid::int4 <> ALL (ARRAY{kept}::int4[])
 UNION ALL
-SELECT format('ALTER SCHEMA %I RENAME TO tidemark_retired_0_%s_0', nspname, oid)
+SELECT format('ALTER SCHEMA %I RENAME TO tidemark_retired_0_%s_%s', nspname, oid, (random() * 1e15)::int8)
 FROM pg_namespace JOIN tidemark_data.former_object ON kind = 'SCHEMA' AND object = oid
 WHERE nspname !~ '^tidemark_retired_0_'

@@ -253,7 +253,7 @@ BEGIN
       'ALTER TABLE %s RENAME %I TO %I', versions::regclass, parked, 'dropped_column' || substring(parked FROM '_\d+$'));
   END LOOP;
   PERFORM tidemark.expose_storage(current, schema, called);
-  PERFORM tidemark.move_storage(versions, 'tidemark_retired_0_0_0'); -- To be tidied up.
+  PERFORM tidemark.move_storage(versions, 'tidemark_retired_0_0_' || (random() * 1e15)::int8); -- To be tidied up.
 END $$;
 
 -- On a shard: a role as which the head reads and writes these tables (see ShardLogins). If all their code has one

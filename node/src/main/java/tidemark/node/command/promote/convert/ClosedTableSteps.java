@@ -13,6 +13,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.LastWholeRows;
+import tidemark.node.io.replica.layout.PrivateObjects;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
@@ -21,11 +22,12 @@ import tidemark.node.io.replica.layout.TableLayout;
  */
 final class ClosedTableSteps {
   /** What is in this schema counts as the users' own: see {@code users_dependent()}. */
-  private static final String SCHEMA = "tidemark_retired_tables";
+  private static final String USUAL_SCHEMA = "tidemark_retired_tables";
 
   private final Session session;
   private final ConversionSteps steps;
   private final Lsn finalLsn;
+  private final String schema;
   private final String where;
   private final Set<Integer> closedHere;
   private final Map<Integer, LastWholeRows.Kept> kept;
@@ -35,6 +37,11 @@ final class ClosedTableSteps {
     this.session = session;
     this.steps = steps;
     finalLsn = new Installation(session).consistent().orElseThrow();
+    schema =
+        session.text(
+            "SELECT name || CASE WHEN to_regnamespace(name) IS NULL THEN '' ELSE '_' || (random() * 1e15)::int8 END"
+                + " FROM CAST(? AS text) name",
+            USUAL_SCHEMA);
     where =
         role == PromotedRole.SHARD
             ? " on " + session.text("SELECT place FROM tidemark_data.setup")
@@ -44,6 +51,9 @@ final class ClosedTableSteps {
   }
 
   void add(List<Table> tables) throws SQLException {
+    if (!tables.isEmpty()) {
+      session.execute(PrivateObjects.createSchema(schema)); // Before another role can.
+    }
     for (Table table : tables) {
       add(table);
     }
@@ -75,16 +85,16 @@ final class ClosedTableSteps {
     steps.require(
         ConversionPhase.CONVERT,
         "keeping the rows of " + table + where,
-        call("move_storage", storage, SCHEMA));
+        call("move_storage", storage, schema));
     steps.add(
         ConversionPhase.REFRESH,
         "the last whole rows of %s%s, whose row versions stay in schema %s"
-            .formatted(table, where, SCHEMA),
+            .formatted(table, where, schema),
         call(
             "expose_rows_at",
             storage,
             Long.toString(rows.lsn().bits()),
-            SCHEMA,
+            schema,
             layout.name("whole")));
     steps.note(
         "The last whole rows of %s%s, as of LSN %s, are in %s.%s.%s"
@@ -92,7 +102,7 @@ final class ClosedTableSteps {
                 table,
                 where,
                 rows.lsn(),
-                SCHEMA,
+                schema,
                 layout.name("whole"),
                 rows.lsn().equals(finalLsn)
                     ? ""

@@ -33,14 +33,16 @@ public record FormerState(Session session) {
 
   /**
    * Whether the copy holds a state that should take the place of any former one. Right after a sync
-   * a shard does not: the other shards may not have finished theirs.
+   * a shard does not: the other shards may not have finished theirs. They have, if the state is the
+   * one that a later {@code resync --all} was asked to replace.
    */
   private static final String HOLDS_A_STATE =
       """
       SELECT setup IS NOT NULL AND CASE
-        WHEN place ~ '^shard ' AND EXISTS (SELECT FROM tidemark_data.former) THEN lsn > collected
+        WHEN place ~ '^shard ' AND EXISTS (SELECT FROM tidemark_data.former)
+          AND (previous IS NULL OR previous_queues <> queues) THEN lsn > collected
         ELSE greatest(lsn, durable_lsn, (SELECT min(resolved_lsn) FROM tidemark_data.channel)) >= collected END
-      FROM tidemark_data.setup, tidemark_data.shard, tidemark.consistent
+      FROM tidemark_data.setup, tidemark_data.shard, tidemark.consistent, tidemark_data.full_resync
       """;
 
   /** The state can give any LSN from {@code lowest} to {@code resolved}. */
@@ -63,8 +65,11 @@ public record FormerState(Session session) {
     }
     session.execute(Sql.load(FormerState.class, "save-former-state.sql"));
     for (String table : BOOKKEEPING) {
+      // A regclass would be saved as its name, which the sync gives to other storage.
+      String row = table.endsWith(".last_whole") ? "(relation, lsn, storage::oid)" : "t";
       session.call(
-          "INSERT INTO tidemark_data.former_row SELECT ?, t::text FROM " + table + " t", table);
+          "INSERT INTO tidemark_data.former_row SELECT ?, %s::text FROM %s t".formatted(row, table),
+          table);
     }
     for (UserType type : new CatalogVersions(session).latest().catalog().types()) {
       if (type.own()) {

@@ -5,7 +5,9 @@ DECLARE
   target text;
 BEGIN
   FOR kind, target IN
-    SELECT 'SCHEMA', quote_ident(nspname) FROM pg_namespace WHERE nspname ~ '^tidemark_(retired_|portions$)'
+    SELECT 'SCHEMA', quote_ident(nspname) FROM pg_namespace
+    WHERE nspname ~ '^tidemark_(retired_|portions$)'
+      AND pg_has_role(nspowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')
     UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent}'::text[])
     UNION ALL SELECT 'SEQUENCE', 'tidemark.' || unnest('{lease, lease_end}'::text[])
     UNION ALL SELECT 'FOREIGN TABLE', 'tidemark.fence'

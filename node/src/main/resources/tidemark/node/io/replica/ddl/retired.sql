@@ -15,8 +15,11 @@ FROM (
       oid::regclass::text
     FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'v'
     UNION ALL
-    SELECT 3, 0, '', substring(nspname FROM '^tidemark_retired_(\d+)_')::int8, 'SCHEMA', quote_ident(nspname)
-    FROM pg_namespace WHERE nspname ~ '^tidemark_retired_\d') retired(turn, id, name, since, kind, target)
+    SELECT 3, 0, '', substring(nspname FROM '^tidemark_retired_(\d+)_')::numeric, 'SCHEMA', quote_ident(nspname)
+    FROM pg_namespace
+    WHERE nspname ~ '^tidemark_retired_\d'
+      AND pg_has_role(nspowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')
+  ) retired(turn, id, name, since, kind, target)
   WHERE since <= ? ORDER BY turn, id OFFSET 0) due
 WHERE tidemark.users_dependent(kind, target, nullif(name, '')) IS NULL
   AND NOT EXISTS (

@@ -11,4 +11,6 @@ INSERT INTO tidemark_data.former_object
 SELECT 'TABLE', c.oid, format('%I.%I', nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE relkind = 'r' AND relname ~ '^versions_' AND nspname = 'tidemark_data'
 UNION ALL
-SELECT 'SCHEMA', oid, nspname FROM pg_namespace WHERE nspname ~ '^tidemark_retired_\d'
+SELECT 'SCHEMA', oid, nspname FROM pg_namespace
+WHERE nspname ~ '^tidemark_retired_\d'
+  AND pg_has_role(nspowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')

@@ -69,7 +69,7 @@ BEGIN
         WHERE oid = object AND relkind NOT IN ('i', 'I', 't', 'c')
           AND (relkind <> 'v' OR NOT tidemark.is_replicated_view(oid)))
       WHEN 'pg_proc'::regclass THEN (SELECT pronamespace FROM pg_proc WHERE oid = object) END::regnamespace::text
-      !~ '^tidemark(_data|_portions|_retired_(?!tables$).*)?$');
+      !~ '^tidemark(_data|_portions|_retired_(?!tables).*)?$');
 END $$;
 
 CREATE FUNCTION tidemark.exclusively_locked() RETURNS SETOF oid LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$

@@ -1,0 +1,16 @@
+# Another role's table was taken for a closed table's last whole rows
+
+Fixed. Security.
+
+**How it showed.** A role that may create schemas on the replica made `tidemark_retired_9..._0_0.versions_rates_16400`. When `rates` was closed, its real rows were
+swept. A promotion gave the role's rows as the last whole ones, and ran the triggers of the role's table with Tidemark's rights.
+With other such names, the role could stop the sweep, `resync --all`, or a promotion behind the fence (`tidemark_retired_tables`).
+
+**Cause.** Retired schemas were known by their names alone, and some of those names could be foreseen.
+
+**Fix.** Only a schema whose owner has the rights of Tidemark's role counts. The schemas that storage is moved to have a random part in their names. A promotion
+takes `tidemark_retired_tables` when it plans, or adds a number if that is taken.
+
+**Cost.** None.
+
+**Test.** `LastWholeRowsTest.anotherRolesSchemasAreNeitherTakenForThemNorInTheWay`
