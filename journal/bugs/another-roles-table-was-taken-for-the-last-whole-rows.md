@@ -2,9 +2,9 @@
 
 Fixed. Security.
 
-**How it showed.** A role that may create schemas on the replica made `tidemark_retired_9..._0_0.versions_rates_16400`. When `rates` was closed, its real rows were
-swept. A promotion gave the role's rows as the last whole ones, and ran the triggers of the role's table with Tidemark's rights.
-With other such names, the role could stop the sweep, `resync --all`, or a promotion behind the fence (`tidemark_retired_tables`).
+**How it showed.** By reading. A role that may create schemas on the replica could make `tidemark_retired_9..._0_0.versions_rates_16400`. When `rates` was closed,
+that table would be kept in place of the real rows. A promotion would give its rows as the last whole ones, and run its triggers with Tidemark's rights.
+With other such names, the role could stop `resync --all` (seen in the test), the sweep, or a promotion behind the fence (`tidemark_retired_tables`).
 
 **Cause.** Retired schemas were known by their names alone, and some of those names could be foreseen.
 
