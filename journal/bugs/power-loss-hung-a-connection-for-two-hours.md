@@ -8,6 +8,6 @@ Fixed. Stop.
 
 **Fix.** Every connection to a database, and a head's to its shards, sends a keepalive after 5 s of silence.
 
-**Cost.** A connection is given up if a partition outlasts 30 s. The servers already did so after 25 s. The heads' foreign servers have three more options.
+**Cost.** A connection is given up if a partition outlasts 30 s. The servers already did so after 25 s. The heads' foreign servers have three more options. Their short `tcp_user_timeout` overrides the count, so a head gives up an idle connection to a shard 5 s after one unanswered keepalive.
 
 **Test.** `SessionsTest.aMachineThatHasForgottenAConnectionIsAskedWithinSeconds`. The power losses themselves were rerun in network namespaces.

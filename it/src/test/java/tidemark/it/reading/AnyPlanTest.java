@@ -131,6 +131,9 @@ class AnyPlanTest {
               fanOut.formatted(
                   "WITH s AS NOT MATERIALIZED (TABLE shard) " + page.formatted("s", "s")))) {
         assertThat(refusal(head, join)).as(join).isEqualTo("0A000");
+        assertThat(refusal(head, "SET quote_all_identifiers = on;" + join))
+            .as("with quotes: " + join)
+            .isEqualTo("0A000");
       }
     }
   }

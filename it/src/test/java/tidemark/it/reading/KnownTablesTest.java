@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -241,6 +243,58 @@ class KnownTablesTest {
       replication.assertSame();
       assertThat(replica.rows("SELECT viewname FROM pg_views WHERE schemaname = 'public'"))
           .containsExactlyInAnyOrder("u", "reused", "last");
+    }
+  }
+
+  /** Anyone may select from the view that keeps a name. A user's own view makes it stay. */
+  @SideBySide
+  @Test
+  void aKeptNameThatReturnsInAFullResyncIsNotPublic() throws SQLException {
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = replicate(site);
+        Connection holder = replication.replica().connect()) {
+      Database replica = replication.replica();
+      replication.assertSameAfter("CREATE TABLE secret (k int)");
+      assertThat(state(holder, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")).isEmpty();
+      replication.source().execute("DROP TABLE secret");
+      eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
+      replica.execute("CREATE ROLE stranger; CREATE VIEW mine AS TABLE secret");
+      state(holder, "ROLLBACK");
+      replication.catchUp();
+
+      replication.run().kill();
+      replication.source().execute("CREATE TABLE secret AS SELECT 1 AS k");
+      finish(replication.cluster().command("resync", "--all", "--yes", "--no-wait"), 0);
+      replication.run().restart();
+      eventually(() -> assertThat(refusal(replica, "TABLE secret")).isEmpty());
+
+      assertThat(refusal(replica, "SET ROLE stranger; TABLE secret")).isEqualTo("42501");
+    }
+  }
+
+  /** A view depends on any function whose OID it names, whatever its owner may use. */
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"0, exists_until", "1, refusal"})
+  void aReadersViewIsNotTakenForAPlaceholder(int heads, String function) throws SQLException {
+    try (Site site = Site.start(new Site.Layout(1, 1, heads, false), Site::smallServer);
+        Replication replication = replicate(site);
+        Connection stranger = replication.replica().connect()) {
+      replication.catchUp();
+      String forgery =
+          """
+          CREATE ROLE stranger; SET ROLE stranger; CREATE TEMP VIEW forged AS SELECT '%s'::regproc;
+          COMMENT ON VIEW forged IS 'The table lost this name at 99999999999999999999'
+          """
+              .formatted(
+                  replication
+                      .replica()
+                      .value("SELECT 'tidemark_data.%s'::regproc::oid".formatted(function)));
+      assertThat(state(stranger, forgery)).isEmpty();
+
+      replication.source().execute("CREATE TABLE next (k int); INSERT INTO next VALUES (1)");
+      replication.catchUp();
+      assertThat(replication.replica().rows("TABLE next")).containsExactly("1");
     }
   }
 

@@ -1,6 +1,7 @@
 package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
@@ -65,6 +66,45 @@ class RestoredDatabaseTest {
       run(folder, Tools.require("psql").toString(), "--no-psqlrc", "--file=" + dump, uri);
 
       assertRefusesUntilAGateIsBack(replication);
+    }
+  }
+
+  /** A parallel restore loads the small tables while the large ones wait for their turn. */
+  @SideBySide
+  @Test
+  void aGateDoesNotOpenADatabaseUntilItsRestoreHasFinished(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String dump = Tools.require("pg_dump").toString();
+    String psql = Tools.require("psql").toString();
+    String first = "--file=" + folder.resolve("first");
+    String rows = "--file=" + folder.resolve("rows");
+    String last = "--file=" + folder.resolve("last");
+    String items = "tidemark_data.current_items_*";
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, () -> Servers.small(Postgres.Version.V15));
+        Replication replication = stopped(site)) {
+      Database replica = replication.replica();
+      String uri = replica.uri();
+      String without = "--exclude-table-data=" + items;
+      run(folder, dump, first, "--section=pre-data", "--section=data", without, uri);
+      run(folder, dump, rows, "--data-only", "--table=" + items, uri);
+      run(folder, dump, last, "--section=post-data", uri);
+      replica.execute("DROP SCHEMA tidemark, tidemark_data, tidemark_retired_views CASCADE");
+      run(folder, psql, "--no-psqlrc", first, uri);
+
+      assertThat(finish(replication.cluster().command("promote", "--source-lost", "--yes"), 1))
+          .contains("is being restored");
+      replication.run().restart();
+      eventually(
+          () ->
+              assertThat(
+                      replication.run().log().contains("is being restored")
+                          || refusal(replica, "TABLE items").isEmpty())
+                  .isTrue());
+      assertThat(refusal(replica, "TABLE items")).isEqualTo("40001");
+
+      run(folder, psql, "--no-psqlrc", rows, last, uri);
+      replication.awaitOpen();
+      replication.assertSameAfter("UPDATE items SET v = 1");
     }
   }
 

@@ -18,6 +18,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
 
@@ -47,6 +48,33 @@ class ReadersOfARebuildTest {
         assertThatThrownBy(() -> reader.execute("SELECT tidemark.consistent_lsn()"))
             .isInstanceOfSatisfying(
                 SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
+      }
+    }
+  }
+
+  /**
+   * A head's session on a shard has whatever name its reader has set in {@code
+   * postgres_fdw.application_name}, so it is not always found and ended.
+   */
+  @SideBySide
+  @Test
+  void anOldSnapshotOfAShardHasNoLsnToServe() throws SQLException {
+    try (Postgres server = Site.smallServer();
+        Scope scope = new Scope()) {
+      Database shard = server.createDatabase("bank");
+      Copy copy = new Copy("shard", Shard.WHOLE, 0, DatabaseUri.parse(shard.uri()), true);
+      Installation installation = Installation.open(scope, copy.uri(), "setup");
+      installation.beginSync("id", copy, installation.stored());
+      shard.execute("INSERT INTO tidemark.consistent VALUES (1, 0)");
+      String highest = "SELECT coalesce(tidemark_data.highest_planning(1)::text, 'none')";
+      assertThat(shard.value(highest)).isEqualTo("1");
+      try (Connection connection = shard.connect()) {
+        Session reader = new Session(connection);
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE tidemark_data.trusted_fence");
+
+        installation.beginSync("id", copy, installation.stored());
+
+        assertThat(reader.text(highest)).isEqualTo("none");
       }
     }
   }

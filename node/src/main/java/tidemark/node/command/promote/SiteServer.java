@@ -21,6 +21,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 
@@ -105,6 +106,7 @@ final class SiteServer {
     } else if (session.hasRelation("tidemark_data.head")) {
       return Optional.of(HEAD);
     }
+    Installation.requireRestored(session);
     return session.hasRelation("tidemark_data.setup")
         ? session.first("SELECT place FROM tidemark_data.setup", row -> row.getString(1))
         : Optional.empty();

@@ -78,10 +78,26 @@ public final class Installation {
     }
   }
 
+  /** A copy that is being restored from a dump has its LSN before it has all its rows. */
+  public static void requireRestored(Session session) throws SQLException {
+    Optional<String> unfinished =
+        session.first(
+            "SELECT current_database() FROM pg_class"
+                + " WHERE oid = to_regclass('tidemark_data.restore_has_finished') AND NOT relispopulated",
+            row -> row.getString(1));
+    if (unfinished.isPresent()) {
+      throw new SQLException(
+          "the database %s is being restored; let that finish, or put an empty database in its place"
+              .formatted(unfinished.get()),
+          "57P03");
+    }
+  }
+
   public Optional<Stored> stored() throws SQLException {
     if (!exists(session)) {
       return Optional.empty();
     }
+    requireRestored(session);
     requireReadable(session, "setup");
     return session.first(
         "SELECT id, attempt, setup FROM tidemark_data.setup",
@@ -122,6 +138,7 @@ public final class Installation {
     Stored begun = new Stored(id, Math.max(least, last + 1), Optional.empty());
     session.execute("BEGIN");
     new FormerState(session).save(copy.place());
+    new FreedNames(session).revokeFromPublic();
     if (!session.queryBoolean(
         "UPDATE tidemark_data.setup SET attempt = ?, place = ?, queues = NULL, setup = NULL WHERE attempt = ? RETURNING true",
         begun.attempt(),
@@ -147,9 +164,9 @@ public final class Installation {
   }
 
   /**
-   * An older snapshot would still see that the server is serving, and the new tables empty. But it
-   * sees a truncated table empty too, so the guard refuses it, whether or not our role can see its
-   * session. A reader that has already passed the guard has a lock on that table, and is ended.
+   * An older snapshot would still pass the guard, and see the new tables empty. But it sees a
+   * truncated table empty too, so this truncates one that the guard needs, whether or not our role
+   * can find its session. A reader that has already passed has a lock on that table, and is ended.
    */
   private void refuseOldSnapshots(Copy copy, Stored begun) throws SQLException {
     Database database = Database.replica(copy.uri());
@@ -158,10 +175,13 @@ public final class Installation {
       scope.own(ReaderEviction.clearClosedServer(database, "close"));
       closing.execute("BEGIN; SET LOCAL lock_timeout = '10s'");
       if (!closing.queryBoolean(
-          "SELECT attempt = ? FROM tidemark_data.setup FOR SHARE", begun.attempt())) {
+          // A promotion may have brought the former state back.
+          "SELECT attempt = ? AND NOT EXISTS (TABLE tidemark.consistent) FROM tidemark_data.setup FOR SHARE",
+          begun.attempt())) {
         throw takenOver();
       }
-      closing.execute("TRUNCATE tidemark.serving; COMMIT");
+      closing.execute(
+          "TRUNCATE tidemark.%s; COMMIT".formatted(copy.behindHead() ? "consistent" : "serving"));
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
         throw e;

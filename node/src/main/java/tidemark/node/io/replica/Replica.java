@@ -66,6 +66,7 @@ public final class Replica {
   public Session open(Scope scope, String purpose) throws SQLException, CopyNotBuiltException {
     Session session = database.open(scope, purpose);
     boolean installed = Installation.exists(session);
+    Installation.requireRestored(session);
     if (installed
         && session.queryBoolean(
             "SELECT queues = ? AND place = ? FROM tidemark_data.setup", queues, copy.place())) {

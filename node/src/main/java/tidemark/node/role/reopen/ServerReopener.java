@@ -13,6 +13,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
 
 /**
@@ -114,6 +115,7 @@ public final class ServerReopener {
     if (PromotedCheck.isPromoted(session)) {
       return;
     }
+    Installation.requireRestored(session);
     session.call(CLAIM, self);
     boolean allowing = false;
     for (long queriedNanos = System.nanoTime() - PING_NANOS; ; Thread.sleep(POLL_MILLIS)) {

@@ -6,6 +6,9 @@ COMMENT ON SCHEMA tidemark_data IS 'Tidemark''s storage. Its tables hold unpubli
 CREATE TABLE tidemark_data.setup (
   id text NOT NULL, attempt int NOT NULL, place text, queues int8, setup text, format int NOT NULL DEFAULT {format});
 
+-- A restore fills materialized views last, also a parallel one. Until then, other tables may lack their rows.
+CREATE MATERIALIZED VIEW tidemark_data.restore_has_finished AS SELECT true AS finished;
+
 -- One row, for "resync --all" (see FullResyncRequest).
 CREATE TABLE tidemark_data.full_resync AS
   SELECT false AS requested, 0::int8 AS floor, NULL::text AS previous, 0::int8 AS previous_queues;
@@ -248,8 +251,9 @@ END $$;
 CREATE FUNCTION tidemark_data.lowest_planning(since int8) RETURNS int8 LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
   -- Only two views of tidemark_portions can be joined here, and the head may have lost conditions on the way (see
-  -- no-remote-join.sql).
-  IF current_query() COLLATE "C" LIKE 'DECLARE % FROM (%tidemark_data.shard%tidemark_data.shard%' THEN
+  -- no-remote-join.sql). postgres_fdw gives a table an alias only in a join, and quotes names if the reader says so.
+  IF starts_with(current_query(), 'DECLARE ')
+    AND current_query() COLLATE "C" ~ 'tidemark_data"?[.]"?shard_[0-9a-f_]+"? r[0-9]' THEN
     RAISE 'a shard does not join tables' USING ERRCODE = '0A000',
       DETAIL = 'postgres_fdw can lose conditions of a join that it sends to a shard.',
       HINT = 'Join the tables by their own names. In tidemark.fan_out(), do not use NOT MATERIALIZED.';

@@ -55,6 +55,17 @@ public record FreedNames(Session session) {
     remove("true");
   }
 
+  /**
+   * For a server that is about to be filled again. A table that then has such a name takes its view
+   * over, with the privileges, and anyone may select from a placeholder.
+   */
+  public void revokeFromPublic() throws SQLException {
+    for (String view : session.texts("SELECT view::regclass FROM tidemark_data.freed_names")) {
+      session.execute(
+          "REVOKE SELECT ON %1$s FROM PUBLIC; COMMENT ON VIEW %1$s IS NULL".formatted(view));
+    }
+  }
+
   private void remove(String condition, Object... parameters) throws SQLException {
     String those = " FROM tidemark_data.freed_names WHERE " + condition;
     List<String> locks =

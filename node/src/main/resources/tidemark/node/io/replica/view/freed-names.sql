@@ -8,13 +8,15 @@ BEGIN
 END $$;
 GRANT EXECUTE ON FUNCTION tidemark_data.exists_until TO PUBLIC;
 
+-- Anyone's view can depend on that function, and have any comment. Neither may make publishing fail.
 CREATE VIEW tidemark_data.freed_names AS
 SELECT v.oid AS view, nspname::text, relname::text,
-  substring(obj_description(v.oid, 'pg_class') FROM '^The table lost this name at (\d+)$')::int8 AS since
+  substring(obj_description(v.oid, 'pg_class') FROM '^The table lost this name at ([0-9]{1,19})$')::numeric AS since
 FROM pg_depend JOIN pg_rewrite r ON r.oid = objid JOIN pg_class v ON v.oid = ev_class
 JOIN pg_namespace n ON n.oid = relnamespace
 WHERE (classid, refclassid) = ('pg_rewrite'::regclass, 'pg_proc'::regclass)
-  AND refobjid = to_regproc('tidemark_data.exists_until') AND nspname <> 'tidemark_retired_views';
+  AND refobjid = to_regproc('tidemark_data.exists_until') AND nspname <> 'tidemark_retired_views'
+  AND tidemark.is_replicated_view(v.oid);
 
 -- Such a view goes in the transaction that publishes its LSN. Nothing may hold that up: a view that is locked, or that
 -- cannot be dropped, stays until a later one.
