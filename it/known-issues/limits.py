@@ -228,6 +228,21 @@ def restarted_site_stays_closed_while_capture_is_down(rig):
     assert eventually(rig.replica.lsn, 30), "the replica is still closed after 30 s"
 
 
+@expected_to_fail("replica-that-restarts-with-a-single-node-stays-closed", fails_with="still refuses: 40001")
+@case()
+def replica_that_restarts_with_a_single_node_stays_closed(rig):
+    """The only node and the replica restart with intact disks, while the source is down."""
+    rig.follow()
+    rig.kill()
+    rig.source.stop()
+    rig.replica.stop()
+    rig.replica.start()
+    rig.start()
+    eventually(lambda: not refused(attempt(rig.replica, "TABLE bystander")), 30)
+    answer = attempt(rig.replica, "TABLE bystander")
+    assert answer == [], f"the replica still refuses: {answer}"
+
+
 @expected_to_fail("large-transaction-is-decoded-again-after-a-failover", fails_with="decoded .* again")
 @case(source={"binaries": release("18")})
 def large_transaction_is_decoded_again_after_a_failover(rig):
@@ -302,3 +317,16 @@ def wait_for_a_moved_row_has_no_end(rig):
                  ALTER TABLE tidemark_data.handover ENABLE ALWAYS TRIGGER forget""")
     rig.source.sql("UPDATE docs SET id = -id")
     assert rig.reaches(rig.head, 30), "all tables wait for the row"
+
+
+@expected_to_fail("first-start-with-a-plain-role-refuses-a-newer-table", fails_with="may not read public.newer")
+@case()
+def first_start_with_a_plain_role_and_a_newer_table(rig):
+    """A table is created between `tidemark grants` and the first start."""
+    rig.source.sql("CREATE ROLE tidemark_source LOGIN; CREATE TABLE bystander (id serial PRIMARY KEY)")
+    rig.config.write_text(rig.config.read_text().replace(rig.source.uri, rig.source.uri.replace("postgres@", "tidemark_source@")))
+    rig.source.sql(sh(Path("tidemark").resolve(), "grants", "--config", rig.config))
+    rig.source.sql("CREATE TABLE newer (id int PRIMARY KEY)")
+    rig.start()
+    eventually(lambda: "may not read" in rig.log() or rig.caught_up(1), 150)
+    assert rig.caught_up(1), " ".join(re.findall("The role may not read .*", rig.log()))

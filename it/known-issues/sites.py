@@ -80,6 +80,30 @@ def head_from_an_earlier_epoch_does_not_reopen_without_a_gate(rig):
     assert eventually(rig.head.lsn, 20), attempt(rig.head, "SELECT count(*) FROM accounts")
 
 
+@expected_to_fail("head-lost-in-a-schema-change-is-not-replaced", fails_with="has not taken over")
+@case(Cluster, **TWO_HEADS, config='channels = 4\napply.evict-after = "10min"')
+def head_that_freezes_in_a_schema_change_is_not_replaced(rig):
+    """A reader holds up a schema change on the serving head, which freezes while the gate's statement waits there."""
+    def freeze_in_the_change():
+        waiting = ("SELECT pid FROM pg_stat_activity WHERE application_name = 'tidemark head' AND wait_event_type = 'Lock'"
+                   " AND query !~ 'autovacuum'")
+        for pid, in serving.sql(waiting):
+            os.kill(pid, signal.SIGSTOP)
+            if (pid,) in serving.sql(waiting):
+                return True
+            os.kill(pid, signal.SIGCONT)
+
+    rig.follow()
+    serving = eventually(lambda: next((head for head in (rig.first, rig.second) if head.lsn()), None), 60)
+    spare = rig.second if serving is rig.first else rig.first
+    reader = session(serving)
+    ask(reader, "BEGIN; EXPLAIN TABLE bystander")  # Locks the view, but nothing on a copy.
+    rig.source.sql("ALTER TABLE bystander ADD note text")
+    assert eventually(freeze_in_the_change, 60), "the set-up has failed"
+    serving.signal(signal.SIGSTOP)
+    assert eventually(spare.lsn, 20), "the spare head has not taken over in 20 s"
+
+
 @expected_to_fail("ready-while-no-read-is-answered", fails_with=r"/readyz says \(200")
 @case(Cluster, **TWO_SHARDS)
 def ready_while_the_head_reaches_no_copy(rig):
