@@ -1,22 +1,33 @@
 package tidemark.it.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static tidemark.it.fixture.Replication.TIMEOUT;
+import static tidemark.it.fixture.Replication.eventually;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.Properties;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.ddl.SchemaChange.Origin;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.WatchedSource;
 import tidemark.lab.rig.Postgres;
+import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.definitions.DefinitionReader;
+import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
 
 /** The event trigger believes no setting, name or lock that an ordinary role can make (rule 17). */
@@ -28,6 +39,11 @@ class HostileDdlTest {
       """;
 
   private static final String REWRITE = "ALTER TABLE p ALTER amount TYPE int USING amount * 100";
+
+  private static final String LENGTHEN = "ALTER INDEX i RENAME TO i_" + "x".repeat(23);
+
+  private static final String WAITING =
+      "SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'";
 
   /** What the version of p1 is made of. */
   private static final String VERSION =
@@ -151,18 +167,76 @@ class HostileDdlTest {
     }
   }
 
+  /** Printing the predicate waits for the table "gate", after the index's name has been printed. */
+  @Test
+  void aRenameDuringADescriptionTurnsNoLiteralIntoSql() throws Exception {
+    try (WatchedSource source = WatchedSource.on(server, "CREATE TABLE t (id int, s text)")) {
+      source.execute(
+          "CREATE TABLE gate (n int)",
+          "CREATE INDEX i ON t (id) WHERE s = '; SQL; --' OR CASE WHEN id > 0 THEN '(1)'::gate END IS NULL");
+      List<Integer> table = List.of(source.oid("t"));
+      try (OpenTransaction renaming =
+          OpenTransaction.on(source.database(), "BEGIN; LOCK gate; " + LENGTHEN)) {
+        Future<SchemaChange.Ddl> described =
+            untilItWaits(
+                source,
+                () ->
+                    new SourceCatalog(source.name())
+                        .describe(source.session(), Origin.COMPARISON, table, List.of()));
+        renaming.execute("COMMIT");
+        assertThat(described.get().relations().get(0).indexes())
+            .singleElement(STRING)
+            .startsWith("btree (id) WHERE");
+      }
+    }
+  }
+
+  @Test
+  void aRenameDuringAReadingOfDefinitionsTurnsNoLiteralIntoSql() throws SQLException {
+    try (WatchedSource source =
+        WatchedSource.on(
+            server,
+            "CREATE TABLE \"t\"\" USING \" (id int); CREATE INDEX i ON \"t\"\" USING \" (id)")) {
+      source.session().execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT");
+      source.execute(LENGTHEN);
+      String body = new DefinitionReader(source.session()).tryRead().orElseThrow().body();
+      assertThat(Json.read(body, JsonNode.class).findValuesAsText("method"))
+          .containsExactly("btree (id)");
+    }
+  }
+
+  /** The trigger does not know that comments nest, so it locks the table that this one names. */
+  @Test
+  void aViewThatTakesATablesNameLocksNoOtherRolesTable() throws Exception {
+    try (WatchedSource source =
+            WatchedSource.on(
+                server,
+                PARTITIONED,
+                "CREATE SCHEMA app AUTHORIZATION mallory CREATE TABLE bait (id int PRIMARY KEY)");
+        OpenTransaction swapping = asMallory(source);
+        OpenTransaction altering = asMallory(source)) {
+      swapping.execute("BEGIN; LOCK app.bait");
+      Future<Boolean> altered =
+          untilItWaits(
+              source,
+              () -> {
+                altering.execute(
+                    "BEGIN; ALTER TABLE other ADD n int /* /* */; ALTER TABLE app.bait SET UNLOGGED */");
+                return true;
+              });
+      swapping.execute(
+          "DROP TABLE app.bait; CREATE VIEW app.bait WITH (security_invoker) AS TABLE p1; COMMIT");
+      altered.get();
+      assertThat(source.database().rows("SELECT FROM pg_locks WHERE relation = 'p1'::regclass"))
+          .isEmpty();
+    }
+  }
+
   @Test
   void aStrangersAdvisoryLockKeepsNoTableUnpublished() throws SQLException {
     try (WatchedSource source = WatchedSource.on(server, PARTITIONED)) {
       source.execute("CREATE TABLE late AS SELECT 1 AS id");
-      Properties mallory = new Properties();
-      mallory.setProperty("user", "mallory");
-      try (OpenTransaction stranger =
-          new OpenTransaction(
-              DriverManager.getConnection(
-                  "jdbc:postgresql://127.0.0.1:%d/%s"
-                      .formatted(server.port(), source.database().name()),
-                  mallory))) {
+      try (OpenTransaction stranger = asMallory(source)) {
         stranger.execute(
             "SELECT pg_advisory_lock_shared(x'746d'::int4, %d)".formatted(source.oid("late")));
         source.prepare("late", true);
@@ -170,5 +244,19 @@ class HostileDdlTest {
       assertThat(source.database().rows("SELECT tablename FROM pg_publication_tables"))
           .contains("late");
     }
+  }
+
+  private static OpenTransaction asMallory(WatchedSource source) throws SQLException {
+    return new OpenTransaction(
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/%s?user=mallory"
+                .formatted(server.port(), source.database().name())));
+  }
+
+  private static <T> Future<T> untilItWaits(WatchedSource source, Callable<T> work) {
+    FutureTask<T> task = new FutureTask<>(work);
+    new Thread(task).start();
+    eventually(() -> assertThat(source.database().rows(WAITING)).isNotEmpty());
+    return task;
   }
 }

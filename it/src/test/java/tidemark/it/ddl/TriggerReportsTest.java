@@ -146,6 +146,23 @@ class TriggerReportsTest {
     }
   }
 
+  /** As on a hosted service, where no superuser installs. */
+  @Test
+  void aConcurrentDetachWorksOnATableThatTheInstallerMayNotLock() throws SQLException {
+    try (WatchedSource source =
+        WatchedSource.as(
+            "hosted",
+            server,
+            "CREATE ROLE hosted LOGIN SUPERUSER REPLICATION",
+            "CREATE TABLE left_out (id int) PARTITION BY LIST (id)",
+            "CREATE TABLE part PARTITION OF left_out FOR VALUES IN (1)")) {
+      source.execute("ALTER ROLE hosted NOSUPERUSER");
+      assertThat(
+              refusal(source.database(), "ALTER TABLE left_out DETACH PARTITION part CONCURRENTLY"))
+          .isEmpty();
+    }
+  }
+
   @Test
   void aPartitionThatAnotherHasLockedJoinsAndLeavesTheSelectionWithItsParent() throws SQLException {
     try (WatchedSource source =

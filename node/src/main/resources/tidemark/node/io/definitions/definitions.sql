@@ -542,12 +542,8 @@ SELECT json_build_object(
       'owner', r.oid::int4, 'table', r.name, 'name', quote_ident(x.relname),
       'qualified_name', indexrelid::regclass::text,
       'unique', indisunique, 'exclusion', indisexclusion,
-      'method', substr(
-        pg_get_indexdef(indexrelid),
-        1 + length(
-          format(
-            'CREATE %sINDEX %I ON %s%s USING ',
-            CASE WHEN indisunique THEN 'UNIQUE ' END, x.relname, CASE r.relkind WHEN 'p' THEN 'ONLY ' END, r.name))),
+      -- Only the printed text can say where its names end: they may be renamed at any moment.
+      'method', regexp_replace(pg_get_indexdef(indexrelid), '^(?:"[^"]*"|[^"])*? USING ', ''),
       'constraint', coalesce(pg_get_constraintdef(c.oid), ''),
       'parent', coalesce((SELECT inhparent::regclass::text FROM pg_inherits WHERE inhrelid = indexrelid), ''),
       'parses_own_type', EXISTS (

@@ -64,6 +64,7 @@ public final class SourceObjects {
           "set_identity",
           "restore_identity",
           "lock_briefly",
+          "lock_for_command",
           "run_own_ddl",
           "select_tables",
           "withdraw");

@@ -8,7 +8,7 @@ DECLARE
   _table oid;
   _action text;
   _recurses boolean;
-  _locking text;
+  _locking boolean := false;
   _locked_before oid[];
   _fresh boolean := current_setting('transaction_isolation') = 'read committed';
   _until timestamptz := clock_timestamp() + interval '1 s';
@@ -90,16 +90,10 @@ BEGIN
       END LOOP;
     ELSE
       -- PostgreSQL refuses SET UNLOGGED for a published table, and SET EXPRESSION for its virtual columns.
-      -- First wait as the command would: for the same lock, under the same timeout, and for whichever table then has
-      -- the name.
       _locked_before := ARRAY({exclusive_locks});
-      _locking := _table::regclass;
-      PERFORM set_config('lock_timeout', $4, true);
-      EXECUTE format(
-        'LOCK %s%s IN ACCESS EXCLUSIVE MODE /* as the command will */', CASE WHEN NOT _recurses THEN 'ONLY ' END,
-        _locking);
-      _table := _locking::regclass;
-      _locking := NULL;
+      _locking := true;
+      _table := {name}.lock_for_command(_table, 'ACCESS EXCLUSIVE', _recurses, $4);
+      _locking := false;
       -- The locks show the children that an old snapshot lacks, and which of those that it has are still children.
       PERFORM {name}.suspend_publishing(id)
       FROM (
@@ -118,7 +112,7 @@ BEGIN
   END LOOP;
 EXCEPTION WHEN OTHERS THEN
   -- All of this is undone, and the command proceeds as it would have without it.
-  IF _locking IS NOT NULL AND SQLSTATE IN ('55P03', '40P01') THEN
+  IF _locking AND SQLSTATE IN ('55P03', '40P01') THEN
     RAISE; -- As the command's own wait would have ended.
   END IF;
 END

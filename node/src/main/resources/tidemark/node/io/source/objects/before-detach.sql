@@ -8,7 +8,6 @@ DECLARE
   identifier text := '(?:\w+|"\w+")';
   parts name[];
   parents int4[];
-  locking text;
 BEGIN
   -- No function can run that command.
   IF $2 <> 'ALTER TABLE' OR strpos($3, chr(10)) > 0
@@ -32,10 +31,11 @@ BEGIN
       ELSE true END;
   IF parts IS NOT NULL AND cardinality(parents) = 1 THEN
     -- Wait as the command would, since another table may have the name by then.
-    locking := parents[1]::oid::regclass;
-    PERFORM set_config('lock_timeout', $4, true);
-    EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE /* as the command will */', locking);
-    parents := ARRAY[locking::regclass::oid::int4];
+    BEGIN
+      parents := ARRAY[{name}.lock_for_command(parents[1]::oid, 'SHARE UPDATE EXCLUSIVE', false, $4)::int4];
+    EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
+      NULL; -- The installer may not lock it, or no table of the user's has the name any more. The command decides.
+    END;
   END IF;
   IF parents IS NOT NULL AND {is_installed} THEN
     -- The first message keeps a description from before that commit from opening a parent again. The second gives the

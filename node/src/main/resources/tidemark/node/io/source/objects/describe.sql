@@ -144,16 +144,11 @@ LEFT JOIN LATERAL (
       bool_and(16384 > ALL (indclass::oid[])) FILTER (WHERE is_key) AS common,
       array_remove(
         array_agg(
-          substr(
-            pg_get_indexdef(indexrelid),
-            1 + length(
-              format(
-                'CREATE %sINDEX %I ON %s USING ',
-                CASE WHEN indisunique THEN 'UNIQUE ' END, (parse_ident(indexrelid::regclass::text))[2],
-                id::regclass)))) FILTER (WHERE NOT is_key),
+          -- Only the printed text can say where its names end: they may be renamed at any moment.
+          regexp_replace(pg_get_indexdef(indexrelid), '^(?:"[^"]*"|[^"])*? USING ', '')) FILTER (WHERE NOT is_key),
         NULL) AS others
     FROM (
-      SELECT indexrelid, indisunique, indkey, indclass, indnkeyatts,
+      SELECT indexrelid, indkey, indclass, indnkeyatts,
         indimmediate AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
           AND NOT ({thorough} AND {is_on_composite}) AS is_key
       FROM pg_index

@@ -147,6 +147,8 @@ CREATE FUNCTION {name}.describe_types(oid[]) RETURNS json
 -- secret in them, so no message may reach the client.
 CREATE FUNCTION {name}.after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
   {settings} {text_format} SET client_min_messages = error AS {after_ddl};
+CREATE FUNCTION {name}.lock_for_command(oid, text, boolean, text) RETURNS oid LANGUAGE plpgsql
+  {settings} AS {lock_for_command};
 CREATE FUNCTION {name}.examine_command(name[], text, text, text) RETURNS void LANGUAGE plpgsql
   {settings} AS {before_ddl};
 CREATE FUNCTION {name}.before_detach(name[], text, text, text) RETURNS void LANGUAGE plpgsql
