@@ -96,6 +96,8 @@ public record RelationState(
      * transaction's own change.
      */
     SUPERSEDED,
+    /** It, or a column of it, is dropped without an event when some session ends. */
+    ON_TEMPORARY,
     /** Another transaction has locked it, so the description is good only for a closed table. */
     OUTLINE
   }
@@ -212,6 +214,10 @@ public record RelationState(
       return because(
           "The table is unlogged or foreign, or belongs to an extension or a system schema, so its rows would be missing from its parent on the replica.",
           "Make it a plain, logged table of your own");
+    } else if (has(Flag.ON_TEMPORARY)) {
+      return because(
+          "The table or a column is built on a temporary object, and would be changed or dropped with it unseen.",
+          "Use a permanent object in its place");
     } else if (columns.stream().anyMatch(column -> column.name().startsWith(RESERVED_PREFIX))) {
       return because(
           "Column names that begin with _tm_ are reserved for Tidemark.", "Rename the column");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.sql.DriverManager;
@@ -16,6 +17,8 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SchemaChange.Origin;
 import tidemark.core.ddl.SourceMessage;
@@ -25,6 +28,7 @@ import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.WatchedSource;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.Json;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.source.objects.SourceCatalog;
@@ -243,6 +247,78 @@ class HostileDdlTest {
       }
       assertThat(source.database().rows("SELECT tablename FROM pg_publication_tables"))
           .contains("late");
+    }
+  }
+
+  @Test
+  void aStrangersAdvisoryLockSilencesNoRequestToUnpublish() throws Exception {
+    try (WatchedSource source =
+            WatchedSource.on(
+                server,
+                "CREATE TABLE t (k int NOT NULL); CREATE UNIQUE INDEX k ON t (k)",
+                "ALTER TABLE t REPLICA IDENTITY USING INDEX k");
+        OpenTransaction stranger = asMallory(source);
+        OpenTransaction delay =
+            OpenTransaction.on(source.database(), "BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE")) {
+      stranger.execute("SELECT pg_advisory_lock(x'746d'::int4, %d)".formatted(source.oid("t")));
+      Future<String> dropped =
+          untilItWaits(source, () -> refusal(source.database(), "DROP INDEX CONCURRENTLY k"));
+      new SourceCatalog(source.name()).unpublishRequested(source.session());
+      assertThat(source.database().rows("TABLE pg_publication_tables")).isEmpty();
+      delay.execute("COMMIT");
+      assertThat(dropped.get()).isEmpty();
+    }
+  }
+
+  @Test
+  void aStrangersSchemaOrPublicationIsNoInstallation() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server)) {
+      source.execute(
+          "GRANT CREATE ON DATABASE %s TO mallory".formatted(source.database().name()),
+          "SET ROLE mallory; CREATE SCHEMA @000; CREATE PUBLICATION @0000; CREATE SCHEMA @99999999999");
+      assertThat(SourceObjects.hasSlotHistory(source.session(), source.name(), Lsn.ZERO)).isFalse();
+      assertThat(SourceObjects.find(source.session()))
+          .extracting(SourceObjects.Found::name)
+          .containsExactly(source.name());
+    }
+  }
+
+  @Test
+  void aStrangersApplicationNameIsNoReader() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server);
+        OpenTransaction stranger = asMallory(source)) {
+      stranger.execute("SET application_name = 'tidemark physical %s'".formatted(source.name()));
+      assertThat(SourceObjects.isBeingRead(source.session(), source.name())).isFalse();
+      DatabaseUri replica = DatabaseUri.parse("postgresql://nowhere");
+      assertThat(SourceObjects.isIdleAndFor(source.session(), source.name(), replica)).isTrue();
+    }
+  }
+
+  /** Changes to a temporary object are not reported, and its session drops it without an event. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TYPE pg_temp.shape AS (id int); CREATE TABLE t OF pg_temp.shape",
+        "CREATE TEMP TABLE shape (id int); CREATE TABLE t (whole shape[])",
+        "CREATE TABLE t (id int, v int GENERATED ALWAYS AS (pg_temp.one(id)) STORED)",
+        "CREATE TABLE p (id int) PARTITION BY LIST (pg_temp.one(id)); CREATE TABLE t PARTITION OF p DEFAULT",
+        "CREATE DOMAIN d AS int DEFAULT pg_temp.one(0); CREATE TYPE c AS (v d); CREATE TABLE t (v c)"
+      })
+  void aTableThatWouldGoWithATemporaryObjectIsClosed(String statements) throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server);
+        OpenTransaction owner =
+            OpenTransaction.on(
+                source.database(),
+                "CREATE FUNCTION pg_temp.one(int) RETURNS int IMMUTABLE RETURN sign($1) + 1")) {
+      owner.execute(statements);
+      owner.execute(
+          "CREATE TABLE unharmed (id int DEFAULT pg_temp.one(0) CHECK (pg_temp.one(id) = 1));"
+              + " CREATE TEMP TABLE heir () INHERITS (unharmed); ALTER TABLE unharmed ADD v int");
+      assertThat(source.isClosed("t")).isTrue();
+      assertThat(source.isClosed("unharmed")).isFalse();
+      // A resync goes by this description.
+      assertThat(new SourceCatalog(source.name()).read(source.session()).isClosed(source.oid("t")))
+          .isTrue();
     }
   }
 

@@ -1,19 +1,25 @@
 package tidemark.it.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static tidemark.it.fixture.Replication.eventually;
 
 import java.sql.SQLException;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tidemark.core.ddl.SourceMessage;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.WatchedSource;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.SchemaProbe;
+import tidemark.node.io.source.TableResyncSource;
 import tidemark.node.io.source.objects.SourceCleanup;
 
 /** No ordinary role of the source gets its code run with Tidemark's rights (rule 17). */
@@ -136,6 +142,30 @@ class SourceEscalationTest {
                 + " CREATE FUNCTION public.format(text, text) RETURNS bool LANGUAGE sql AS 'SELECT app.grab()'")) {
       source.remove();
       assertStillOrdinary();
+    }
+  }
+
+  @Test
+  void aSchemaInThePlaceOfADroppedOneIsNotCalled() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server, TRAP);
+        Scope scope = new Scope()) {
+      SchemaProbe probe = source.asSource().schemaProbe(scope, source.slot()).orElseThrow();
+      TableResyncSource resyncs =
+          source.asSource().tableResyncSource(scope, source.slot()).orElseThrow();
+      source.execute(
+          "DROP SCHEMA @ CASCADE; CREATE SCHEMA @ AUTHORIZATION mallory; SET ROLE mallory",
+          "CREATE FUNCTION @.hold_secret() RETURNS bool IMMUTABLE RETURN app.always()",
+          "CREATE FUNCTION @.unpublish(oid) RETURNS bool RETURN true",
+          "CREATE FUNCTION @.announce(text, json) RETURNS bool RETURN app.grab()");
+      SourceMessage message = new SourceMessage.Obstacle("");
+      List<ThrowingCallable> calls =
+          List.of(
+              probe::serveRequests, () -> probe.announce(message), () -> resyncs.announce(message));
+      for (ThrowingCallable call : calls) {
+        Throwable refusal = catchThrowable(call);
+        assertStillOrdinary();
+        assertThat(refusal).hasMessageContaining("is gone from the source");
+      }
     }
   }
 

@@ -8,22 +8,29 @@ import static tidemark.it.source.Sources.assertStoppedAt;
 import static tidemark.it.source.Sources.createSource;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.it.fixture.WatchedSource;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Postgres.Version;
 import tidemark.lab.rig.Scratch;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.Source;
 
 /** A source on which reading would lose data is refused at first, and whenever it becomes so. */
 class UnfitSourceTest {
   private static final String AS_STANDBY = "would take Tidemark for a synchronous standby";
+  private static final String WAITING_FOR_A_STANDBY =
+      "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
   private static final String RELEASE = "(SELECT current_setting('server_version_num')::int)";
 
   @SideBySide
@@ -63,10 +70,7 @@ class UnfitSourceTest {
       try (Replication replication = Replication.between(source, Servers.newDatabase())) {
         replication.assertSame();
         setStandbys(source, "*");
-        CompletableFuture<Void> commit =
-            CompletableFuture.runAsync(
-                () -> source.execute("SET synchronous_commit = on", "INSERT INTO t VALUES (2)"),
-                task -> new Thread(task).start());
+        CompletableFuture<Void> commit = commitSynchronously(source, "INSERT INTO t VALUES (2)");
         eventually(() -> assertThat(commit.isDone() || isRefused(replication)).isTrue());
         assertThat(commit).isNotDone();
         replication.assertStoppedBecause(AS_STANDBY);
@@ -76,6 +80,37 @@ class UnfitSourceTest {
         commit.join();
         replication.assertSame();
       }
+    }
+  }
+
+  /** A failover manager may set "*" just then, and all that is confirmed would be acknowledged. */
+  @Test
+  void aCommitThatWaitsForANamedStandbyIsNotConfirmed() throws Exception {
+    try (Postgres server = Postgres.start(Map.of("synchronous_commit", "local"));
+        WatchedSource watched = WatchedSource.on(server, TABLE);
+        Scope scope = new Scope()) {
+      Database source = watched.database();
+      Source.Watch watch = watched.asSource().watch(scope, watched.slot());
+      setStandbys(source, "absent");
+      List<CompletableFuture<Void>> commits = new ArrayList<>();
+      // The setting takes effect once the checkpointer has read it.
+      eventually(
+          () -> {
+            if (commits.stream().allMatch(CompletableFuture::isDone)) {
+              commits.add(commitSynchronously(source, "CREATE TABLE t" + commits.size() + " ()"));
+            }
+            assertThat(source.rows(WAITING_FOR_A_STANDBY)).isNotEmpty();
+          });
+      Lsn committed = Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()"));
+      for (int polls = 0; polls < 3; polls++) {
+        watch.poll();
+        assertThat(watch.confirmable().covers(committed)).isFalse();
+      }
+
+      source.execute(WAITING_FOR_A_STANDBY.replace("SELECT", "SELECT pg_cancel_backend(pid)"));
+      commits.forEach(CompletableFuture::join);
+      watch.poll();
+      assertThat(watch.confirmable().covers(committed)).isTrue();
     }
   }
 
@@ -100,6 +135,12 @@ class UnfitSourceTest {
       finish(replication.cluster().command("resync", "--all", "--yes"), 0);
       replication.assertSame();
     }
+  }
+
+  private static CompletableFuture<Void> commitSynchronously(Database source, String statement) {
+    return CompletableFuture.runAsync(
+        () -> source.execute("SET synchronous_commit = on", statement),
+        task -> new Thread(task).start());
   }
 
   private static boolean isRefused(Replication replication) {

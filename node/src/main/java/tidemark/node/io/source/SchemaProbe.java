@@ -47,18 +47,18 @@ public final class SchemaProbe {
 
   /** Returns whether the source had another selection. */
   public boolean select(TableSelection selection) throws SQLException {
-    return SourceObjects.select(session, objectsSchema, selection);
+    return SourceObjects.select(checked(), objectsSchema, selection);
   }
 
   /** See {@link SourceCatalog#versions}. */
   public Map<Integer, Long> versions(Collection<Integer> types) throws SQLException {
-    return catalog.versions(session, types);
+    return catalog.versions(checked(), types);
   }
 
   /** See {@link SourceCatalog#describeUnlocked}. */
   public SchemaChange.Ddl describe(Collection<Integer> relations, Collection<Integer> types)
       throws SQLException {
-    return catalog.describeUnlocked(session, relations, types);
+    return catalog.describeUnlocked(checked(), relations, types);
   }
 
   /** What has to be announced about the names that the catalog's tables print; mostly nothing. */
@@ -75,7 +75,7 @@ public final class SchemaProbe {
     Set<Integer> failed = new HashSet<>();
     for (int table : tables) {
       try {
-        SourceObjects.prepare(session, objectsSchema, table, false);
+        SourceObjects.prepare(checked(), objectsSchema, table, false);
       } catch (SQLException e) {
         skip(e);
         failed.add(table);
@@ -91,7 +91,7 @@ public final class SchemaProbe {
   public void serveRequests() throws SQLException {
     session.call(END_BLOCKING_DECODER, objectsSchema);
     try {
-      catalog.unpublishRequested(session);
+      catalog.unpublishRequested(checked());
     } catch (SQLException e) {
       skip(e);
     }
@@ -112,6 +112,12 @@ public final class SchemaProbe {
   }
 
   public Lsn announce(SourceMessage message) throws SQLException {
-    return SourceObjects.announce(session, objectsSchema, message);
+    return SourceObjects.announce(checked(), objectsSchema, message);
+  }
+
+  /** The session, for a statement that calls the installation's functions. */
+  private Session checked() throws SQLException {
+    SlotProblems.checkSchema(session, objectsSchema);
+    return session;
   }
 }

@@ -7,6 +7,7 @@ import tidemark.core.log.Lsn;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 
 /** The ways in which a source can stop being the one that we were reading. */
 public final class SlotProblems {
@@ -113,6 +114,19 @@ public final class SlotProblems {
         "The slot was dropped or invalidated (see max_slot_wal_keep_size), or this server is a"
             + " backup or a standby that did not have the slot. Changes may have been missed since.",
         RESYNC);
+  }
+
+  /**
+   * Comes before each use of the installation's functions. Once its schema has been dropped, others
+   * can make one of that name, but they cannot make event triggers.
+   */
+  static void checkSchema(Session session, String objectsSchema) throws SQLException {
+    if (!session.queryBoolean(
+        "SELECT EXISTS (SELECT FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid"
+            + " WHERE pronamespace = to_regnamespace(?))",
+        objectsSchema)) {
+      throw lost("an event trigger or a publication of " + objectsSchema);
+    }
   }
 
   static ProblemException lost(String what) {

@@ -28,6 +28,12 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   private static final String FORCE_WAL_FLUSH =
       Sql.load(SourceHealthWatch.class, "force-wal-flush.sql");
 
+  private static final String WRITTEN =
+      "SELECT pg_current_wal_insert_lsn()::text, clock_timestamp()::text";
+
+  /** Where the WAL ended, and the source's time just afterwards. */
+  private record Written(Lsn lsn, String time) {}
+
   private final Database database;
   private final Source.Slot slot;
   private final BacklogPlanner backlogPlanner;
@@ -35,6 +41,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   private volatile Scope connection = new Scope();
   private volatile boolean closed;
   private volatile Lsn confirmable = Lsn.ZERO;
+  private Optional<Written> nextConfirmable = Optional.empty();
   private Optional<Session> cachedSession = Optional.empty();
   private long openedNanos;
 
@@ -90,17 +97,38 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
       throw e.asRetryable();
     }
     // The source may count a confirmation as a standby's, so later commits wait for the next poll.
-    Lsn written = session.lsn("SELECT pg_current_wal_insert_lsn()");
+    Written written =
+        session
+            .first(WRITTEN, row -> new Written(Lsn.parse(row.getString(1)), row.getString(2)))
+            .orElseThrow();
     List<Problem> obstacles = session.problems(PostgresSource.CHECK_READING);
     if (!obstacles.isEmpty()) {
       throw new ProblemException(obstacles);
     }
-    confirmable = written;
+    allowConfirming(session, written);
     forceWalFlush(session);
     if (walEnd.isPresent()) {
       standbySnapshots.addIfDue(session, walEnd.get());
     }
     return session.problems(RISKS, slot.name()).stream().findFirst();
+  }
+
+  /**
+   * A commit that waits for a named standby must not be confirmed either: if the setting then came
+   * to match capture, the source would acknowledge it.
+   */
+  private void allowConfirming(Session session, Written now) throws SQLException {
+    if (session.text("SHOW synchronous_standby_names").isEmpty()) {
+      confirmable = now.lsn();
+    } else if (nextConfirmable.isPresent()) {
+      Written earlier = nextConfirmable.get();
+      if (session.queryBoolean(
+          "SELECT " + slot.name() + ".waits_for_standby(?::timestamptz)", earlier.time())) {
+        return;
+      }
+      confirmable = earlier.lsn();
+    }
+    nextConfirmable = Optional.of(now);
   }
 
   /**

@@ -55,8 +55,8 @@ public final class TableResyncSource {
    * between.
    */
   public Lsn begin(int relation, long token) throws SQLException {
-    SourceObjects.prepare(session, objectsSchema, relation, true);
-    session.call("SELECT " + objectsSchema + ".grant_reading(?::int4::oid)", relation);
+    SourceObjects.prepare(checked(), objectsSchema, relation, true);
+    checked().call("SELECT " + objectsSchema + ".grant_reading(?::int4::oid)", relation);
     List<Integer> relations =
         session.list(
             BELOW.formatted("SELECT ?::int4::oid") + " SELECT oid::int4 FROM below",
@@ -65,7 +65,7 @@ public final class TableResyncSource {
     session.execute("SET lock_timeout = '50ms'");
     try {
       SchemaChange.Ddl present =
-          catalog.describe(session, SchemaChange.Origin.COMPARISON, relations, List.of());
+          catalog.describe(checked(), SchemaChange.Origin.COMPARISON, relations, List.of());
       return announce(present.beginningResync(relation, token));
     } finally {
       session.execute("SET lock_timeout = 0");
@@ -118,18 +118,25 @@ public final class TableResyncSource {
   }
 
   public Lsn announce(SourceMessage message) throws SQLException {
-    return SourceObjects.announce(session, objectsSchema, message);
+    return SourceObjects.announce(checked(), objectsSchema, message);
   }
 
   /** The table of this name, and all below it. Empty if there is none. */
   public List<Integer> tablesUnder(String name) throws SQLException {
-    return session.list(
-        BELOW.formatted(
-                "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
-                    + " WHERE ? IN (nspname || '.' || relname, c.oid::regclass::text, CASE nspname WHEN 'public' THEN relname END)")
-            + " SELECT oid::int4 FROM below JOIN pg_class USING (oid) WHERE relkind = 'r' AND relpersistence = 'p' AND %s.is_selected(oid)"
-                .formatted(objectsSchema),
-        row -> row.getInt(1),
-        name);
+    return checked()
+        .list(
+            BELOW.formatted(
+                    "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+                        + " WHERE ? IN (nspname || '.' || relname, c.oid::regclass::text, CASE nspname WHEN 'public' THEN relname END)")
+                + " SELECT oid::int4 FROM below JOIN pg_class USING (oid) WHERE relkind = 'r' AND relpersistence = 'p' AND %s.is_selected(oid)"
+                    .formatted(objectsSchema),
+            row -> row.getInt(1),
+            name);
+  }
+
+  /** The session, for a statement that calls the installation's functions. */
+  private Session checked() throws SQLException {
+    SlotProblems.checkSchema(session, objectsSchema);
+    return session;
   }
 }

@@ -33,7 +33,7 @@ public final class SourceCatalog {
   /** The key under which {@link #versions} gives one version for all types and schemas. */
   public static final int TYPES_AND_SCHEMAS = 0;
 
-  /** The first key of the advisory lock that asks for a table to be unpublished: "tm" in ASCII. */
+  /** The low half of the first key of a lock that asks for a table to be unpublished: "tm". */
   private static final int REQUEST_LOCK = 0x746d;
 
   private static final int MAX_READINGS = 10;

@@ -257,7 +257,7 @@ public final class SourceObjects {
   public static boolean isBeingRead(Session session, String name) throws SQLException {
     return session.queryBoolean(
         "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ? AND active)"
-            + " OR EXISTS (SELECT FROM pg_stat_activity WHERE application_name = ?)",
+            + " OR EXISTS (SELECT FROM pg_stat_replication WHERE application_name = ?)",
         name,
         "tidemark " + physicalReader(name));
   }
@@ -394,7 +394,7 @@ public final class SourceObjects {
       throws SQLException {
     return session.queryBoolean(
         "SELECT NOT active AND pg_catalog.obj_description(n.oid, 'pg_namespace') = ?"
-            + " AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = ?)"
+            + " AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE application_name = ?)"
             + " FROM pg_replication_slots JOIN pg_namespace n ON nspname = slot_name WHERE slot_name = ?",
         purpose(replica),
         "tidemark " + physicalReader(name),
@@ -402,11 +402,7 @@ public final class SourceObjects {
   }
 
   private static List<Matcher> all(Session session) throws SQLException {
-    return session
-        .texts(
-            "SELECT nspname FROM pg_namespace UNION SELECT pubname FROM pg_publication UNION"
-                + " SELECT slot_name FROM pg_replication_slots WHERE database = current_database()")
-        .stream()
+    return session.texts(Sql.load(SourceObjects.class, "installation-names.sql")).stream()
         .map(NAME::matcher)
         .filter(Matcher::matches)
         .toList();

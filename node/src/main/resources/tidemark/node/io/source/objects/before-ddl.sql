@@ -83,8 +83,10 @@ BEGIN
     IF _action = 'drop index' THEN
       -- DROP INDEX CONCURRENTLY commits the loss of a replica identity long before its end, and refuses to run in a
       -- transaction that has written anything. So this lock asks Tidemark's own connection to take the table out of the
-      -- publication.
-      PERFORM pg_try_advisory_xact_lock_shared({request_lock}, _table::int4);
+      -- publication. Anyone can take such a lock first, so any key with the same low half will do.
+      FOR _high IN 0..65535 LOOP
+        EXIT WHEN pg_try_advisory_xact_lock_shared(_high << 16 | {request_lock}, _table::int4);
+      END LOOP;
       WHILE clock_timestamp() < _until AND (SELECT {published_as} <> 0 FROM pg_class c WHERE oid = _table) LOOP
         PERFORM pg_sleep(0.01);
       END LOOP;

@@ -35,6 +35,7 @@ SELECT id,
                 LIMIT 1)
             THEN 'ASSIGNABLE_GENERATED' END,
         CASE WHEN c.superseded THEN 'SUPERSEDED' END,
+        CASE WHEN {thorough} AND described AND {is_on_temporary} THEN 'ON_TEMPORARY' END,
         CASE WHEN c.relhassubclass THEN 'HAS_CHILDREN' END,
         CASE WHEN c.relreplident = 'f' THEN 'IDENTITY_FULL' END],
       NULL),
@@ -42,7 +43,7 @@ SELECT id,
   {thorough}
     OR (
       c.relpersistence = 'p' AND c.relkind <> 'f' AND columns.common IS NOT FALSE
-        AND indexes.common IS NOT FALSE) AS complete,
+        AND indexes.common IS NOT FALSE AND pg_my_temp_schema() = 0) AS complete,
   columns.types,
   CASE WHEN {in_trigger} AND {is_column_type} THEN c.reltype END AS row_type,
   -- Whether prepare.sql may have something to do.

@@ -1,0 +1,15 @@
+# DDL on the source waits for a lock on the signing secret
+
+Open. Harm to the source.
+
+**How it showed.** While a superuser's `REFRESH` of every materialized view is uncommitted, all DDL on lasting objects waits, whatever its `lock_timeout`.
+A member of `pg_read_all_data` can bring that about too, by queueing for such a lock, as any role can for a system catalog.
+
+**Cause.** The trigger reads the secret to sign its report, and a `REFRESH` without `CONCURRENTLY` locks the view exclusively.
+
+**What was tried.** The trigger used to give up, which [hid the schema change](a-locked-signing-secret-hid-a-schema-change.md). An unsigned report would let any role close all tables.
+[The other places for a secret](../hosted-sources.md) are in dumps or can be read by other roles.
+
+**How to avoid it.** Leave the schemas whose names begin with `tidemark_` out of such a job, or refresh `CONCURRENTLY`.
+
+**Test.** `ddl_waits_for_a_refresh_of_the_secret` in `it/known-issues`.
