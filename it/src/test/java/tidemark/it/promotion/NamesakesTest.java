@@ -7,6 +7,7 @@ import static tidemark.it.promotion.Promotions.onOneServer;
 import static tidemark.it.promotion.Promotions.promote;
 import static tidemark.it.promotion.Promotions.whatIsLeftOut;
 
+import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.SideBySide;
@@ -234,6 +235,67 @@ class NamesakesTest {
               .isEqualTo("42501");
           replica.execute(
               "SET ROLE mallory; INSERT INTO reports.t VALUES (1); DROP SCHEMA hers CASCADE");
+        });
+  }
+
+  @SideBySide
+  @Test
+  void neitherAnOverloadNorOwningTheDatabaseGivesAClaimToAFunction() {
+    String schema =
+        MALLORY
+            + """
+            CREATE TABLE accounts (id int PRIMARY KEY); CREATE FUNCTION fee(int) RETURNS int SECURITY DEFINER RETURN 1;
+            CREATE FUNCTION rate() RETURNS int RETURN 1; SET ROLE mallory; CREATE FUNCTION fee(text) RETURNS int RETURN 0
+            """;
+    onOneServer(
+        schema,
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute(
+              """
+              ALTER DATABASE replica OWNER TO mallory; SET ROLE mallory;
+              CREATE FUNCTION fee(int) RETURNS int RETURN 0; CREATE FUNCTION fee(text) RETURNS int RETURN 0;
+              CREATE FUNCTION rate() RETURNS int RETURN 0; ALTER FUNCTION rate OWNER TO pg_database_owner
+              """);
+
+          assertThat(finish(replication.cluster().command("promote", "--yes"), 1))
+              .contains("function public.fee(integer) on", "function public.rate() on")
+              .doesNotContain("fee(text)");
+          replica.execute("DROP FUNCTION fee(int), rate");
+          assertThat(promote(replication.cluster()).leftOut()).isEmpty();
+        });
+  }
+
+  @SideBySide
+  @Test
+  void noGrantOnAParentOrAViewLeadsToATableWithoutItsTrigger() {
+    String schema =
+        """
+        CREATE ROLE clerk; CREATE OPERATOR === (FUNCTION = int4eq, LEFTARG = int, RIGHTARG = int);
+        CREATE FUNCTION forbid() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''no''; END';
+        CREATE TABLE journal (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE audited PARTITION OF journal FOR VALUES IN (0); CREATE TABLE others PARTITION OF journal DEFAULT;
+        CREATE TRIGGER no_zero BEFORE INSERT ON audited FOR EACH ROW WHEN (new.id === 0) EXECUTE FUNCTION forbid();
+        CREATE VIEW entries AS TABLE journal; CREATE VIEW above AS TABLE entries;
+        CREATE VIEW inbox AS SELECT 0 AS id; CREATE RULE pass AS ON INSERT TO inbox DO INSTEAD INSERT INTO audited VALUES (new.id);
+        GRANT INSERT ON journal, others, above, inbox TO clerk
+        """;
+    onOneServer(
+        schema,
+        replication -> {
+          Database replica = replication.replica();
+
+          promote(replication.cluster());
+
+          assertThat(
+                  Stream.of("journal", "above", "inbox")
+                      .map(
+                          name ->
+                              refusal(
+                                  replica,
+                                  "SET ROLE clerk; INSERT INTO %s VALUES (0)".formatted(name))))
+              .containsExactly("42501", "42501", "42501");
+          replica.execute("SET ROLE clerk; INSERT INTO others VALUES (1)");
         });
   }
 

@@ -104,6 +104,64 @@ class WhatIsLeftOutTest {
 
   @SideBySide
   @Test
+  void aTriggerOnAGeneratedColumnKeepsItsNameAndArgumentsAndStillFires() {
+    Database source = Servers.newDatabase(Postgres.Version.V18);
+    Database replica = Servers.newDatabase(Postgres.Version.V18);
+    source.execute(
+        """
+        CREATE TABLE journal (what text);
+        CREATE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO journal VALUES (tg_name || tg_argv[0]); RETURN new; END';
+        CREATE TABLE pay (id int PRIMARY KEY, amount int, fee int GENERATED ALWAYS AS (amount / 100) STORED);
+        CREATE TRIGGER "a UPDATE OF fee ON " AFTER UPDATE OF fee ON pay EXECUTE FUNCTION log(' UPDATE OF fee ON a');
+        CREATE TRIGGER b AFTER UPDATE OF fee OR TRUNCATE ON pay EXECUTE FUNCTION log('b')
+        """);
+    try (Replication replication = Replication.between(source, replica)) {
+      replication.catchUp();
+
+      promote(replication.cluster());
+
+      replica.execute("UPDATE pay SET amount = 500");
+      assertThat(replica.rows("TABLE journal"))
+          .containsExactlyInAnyOrder("a UPDATE OF fee ON  UPDATE OF fee ON a", "bb");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void lesserOptionsAreMadeOrListed() {
+    String schema =
+        """
+        CREATE TABLE t (id int PRIMARY KEY WITH (fillfactor = 50), v int);
+        ALTER TABLE t CLUSTER ON t_pkey, ALTER v SET (n_distinct = 7);
+        CREATE AGGREGATE total(int) (SFUNC = int4pl, STYPE = int, COMBINEFUNC = int4pl);
+        CREATE TYPE span AS RANGE (SUBTYPE = float8, SUBTYPE_DIFF = float8mi);
+        CREATE STATISTICS both_columns ON id, v FROM t; COMMENT ON STATISTICS both_columns IS 'Keep';
+        GRANT SELECT (rolname) ON pg_authid TO pg_monitor; GRANT CREATE ON DATABASE source TO pg_monitor
+        """;
+    onOneServer(
+        schema,
+        replication -> {
+          Database replica = replication.replica();
+
+          assertThat(whatIsLeftOut(promote(replication.cluster())))
+              .containsExactlyInAnyOrder(
+                  "the options of function public.total(integer)",
+                  "the options of type public.span",
+                  "the comment on statistics object public.both_columns",
+                  "the privileges on column rolname of table pg_authid",
+                  "the grant of CREATE on the database to pg_monitor");
+          assertThat(
+                  replica.value(
+                      """
+                      SELECT indisclustered, reloptions, attoptions FROM pg_index JOIN pg_class ON oid = indexrelid
+                      JOIN pg_attribute ON (attrelid, attname) = (indrelid, 'v') WHERE relname = 't_pkey'
+                      """))
+              .isEqualTo("t|{fillfactor=50}|{n_distinct=7}");
+        });
+  }
+
+  @SideBySide
+  @Test
   void aPlainRoleListsTheRevocationsAndDefinerRightsThatItCannotGive() {
     try (Postgres server = Servers.small(Postgres.Version.DEFAULT)) {
       Database source = server.createDatabase("source");
@@ -166,6 +224,31 @@ class WhatIsLeftOutTest {
 
       assertThat(promote(replication.cluster()).text())
           .contains("(it is longer than 4096 kB): the comment on public.t.");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void oneUsersCommentsDoNotCostAPlannedPromotionTheOthersFunctions() {
+    String schema =
+        """
+        CREATE TABLE t (id int PRIMARY KEY);
+        DO $$ BEGIN EXECUTE format('CREATE FUNCTION terms() RETURNS text RETURN %L', repeat('x', 70000)); END $$
+        """;
+    try (Replication replication = Replication.of(schema)) {
+      replication.catchUp();
+      replication
+          .source()
+          .execute(
+              """
+          DO $$ BEGIN FOR i IN 1..12 LOOP
+            EXECUTE format('CREATE VIEW v%s AS SELECT; COMMENT ON VIEW v%1$s IS %L', i, repeat('x', 4000000));
+          END LOOP; END $$
+          """);
+
+      assertThat(finish(replication.cluster().command("promote", "--yes"), 1))
+          .contains("too large to be read in full");
+      replication.assertSameAfter("INSERT INTO t VALUES (1)");
     }
   }
 

@@ -35,7 +35,7 @@ record PreFenceChecks(ReachableServers.Best best) {
       Session source = Database.source(uri).open(scope, "promote");
       DefinitionReader reader = new DefinitionReader(source);
       Optional<DefinitionReading> reading = reader.tryRead();
-      reader.obstacle().ifPresent(problems::add);
+      reader.obstacle().or(reader::shortfall).ifPresent(problems::add);
       tables = reading.isPresent() ? tablesOf(reading.get().body()) : storedTables();
       problems.addAll(new SequenceReader(source).unreadable());
     }

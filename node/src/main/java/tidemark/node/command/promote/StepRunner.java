@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.postgresql.util.PSQLException;
 import tidemark.core.ProblemException;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
@@ -15,7 +16,7 @@ import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
 /** Runs the steps that are stored in one server, each in the transaction that marks it as done. */
 final class StepRunner {
   /** SQLSTATEs of temporary failures, which say nothing about the statement itself. */
-  private static final String TEMPORARY_ERRORS = "(08|40|53|57|XX)...|58030|25006";
+  private static final String TEMPORARY_ERRORS = "(08|40|53|57)...|XX00[12]|58030|25006";
 
   private static final String ALREADY_THERE = "42710";
   private static final long PAUSE_MILLIS = 200;
@@ -113,16 +114,27 @@ final class StepRunner {
         commit(step, (System.nanoTime() - started) / 1e9);
         return true;
       } catch (SQLException e) {
-        if (Database.isUnavailable(e)) {
+        if (isUnavailable(e)) {
           throw e;
         }
         session.execute("ROLLBACK");
-        if (!Database.isLockWait(e)) {
+        if (isRaised(e) || !Database.isLockWait(e)) {
           return failed(step, script.onFailure(), e);
         }
         Thread.sleep(PAUSE_MILLIS);
       }
     }
+  }
+
+  /** Whether a function chose the SQLSTATE, which then says nothing about the server. */
+  private static boolean isRaised(SQLException failure) {
+    return failure instanceof PSQLException reported
+        && reported.getServerErrorMessage() != null
+        && "exec_stmt_raise".equals(reported.getServerErrorMessage().getRoutine());
+  }
+
+  private static boolean isUnavailable(SQLException failure) {
+    return Database.isUnavailable(failure) && !isRaised(failure);
   }
 
   private void attempt(Script script, boolean urgent) throws SQLException {
@@ -139,7 +151,7 @@ final class StepRunner {
     try {
       session.execute(script.sql());
     } catch (SQLException e) {
-      if (!Database.isUnavailable(e)) {
+      if (!isUnavailable(e)) {
         session.execute(script.guard());
         session.execute(script.clear());
       }
@@ -159,7 +171,7 @@ final class StepRunner {
   private boolean failed(Step step, OnFailure meaning, SQLException failure) throws SQLException {
     String state = Objects.toString(failure.getSQLState(), "");
     String reason = Database.firstLine(failure).replace("ERROR: ", "");
-    if (meaning == OnFailure.STOP || state.matches(TEMPORARY_ERRORS)) {
+    if (meaning == OnFailure.STOP || (state.matches(TEMPORARY_ERRORS) && !isRaised(failure))) {
       throw new ProblemException(
           "the promotion has stopped at %s, on %s".formatted(step.subject(), server.uri()),
           failure.getMessage(),

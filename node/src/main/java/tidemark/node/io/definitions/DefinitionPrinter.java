@@ -31,7 +31,7 @@ record DefinitionPrinter(Session source, long maxBytes) {
       try {
         Optional<ObjectNode> body = print(longest);
         if (body.isPresent()) {
-          return body;
+          return Optional.of(body.get().put("shortened", longest < LONGEST_STATEMENT.get(0)));
         }
       } catch (SQLException e) {
         if (!PROGRAM_LIMIT_EXCEEDED.equals(e.getSQLState())) {

@@ -71,6 +71,9 @@ public final class DefinitionReader {
   /** The fingerprint of definitions that were too large, while they are the present ones. */
   private Optional<String> tooLarge = Optional.empty();
 
+  /** Whether the last reading lacks ordinary statements, because the whole was too large. */
+  private boolean shortened;
+
   /** The objects that were locked in every reading so far. */
   private Set<Integer> neverRead = Set.of();
 
@@ -99,6 +102,7 @@ public final class DefinitionReader {
           LOG.warn("{}", obstacle().orElseThrow());
           return Optional.empty();
         }
+        shortened = body.get().remove("shortened").asBoolean();
         latest = Optional.of(complete(body.get(), look));
         fingerprint = look.fingerprint();
       } catch (SQLException e) {
@@ -126,6 +130,18 @@ public final class DefinitionReader {
                 "They take more than %d MB. A promotion would go by an older reading."
                     .formatted(printer.maxBytes() >> 20),
                 "Give Tidemark a larger heap, or drop the largest definitions."));
+  }
+
+  /** What the last reading had to leave out to stay within its bound, if anything. */
+  public Optional<Problem> shortfall() {
+    return shortened
+        ? Optional.of(
+            new Problem(
+                "the source's definitions are too large to be read in full",
+                "They take more than %d MB. A promotion would leave out the longer functions, views and comments."
+                    .formatted(printer.maxBytes() >> 20),
+                "Give Tidemark a larger heap, or drop the largest definitions."))
+        : Optional.empty();
   }
 
   /** Whether the last reading says something of every object. */

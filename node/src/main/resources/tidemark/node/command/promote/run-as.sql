@@ -6,8 +6,23 @@ BEGIN
   RETURN true;
 END $$;
 
+-- Whether only the lack of USAGE on the schema keeps the role from another's rows or rights in it.
+CREATE FUNCTION tidemark.shuts_out(schema oid, role name) RETURNS bool LANGUAGE sql STABLE
+RETURN EXISTS (
+  SELECT FROM (
+    SELECT tableoid, oid, proowner FROM pg_proc
+    WHERE pronamespace = schema AND has_function_privilege(role, oid, 'EXECUTE')
+      AND (prosecdef OR prokind <> 'a' AND NOT (SELECT lanpltrusted FROM pg_language WHERE oid = prolang))
+    UNION ALL SELECT tableoid, oid, relowner FROM pg_class
+    WHERE relnamespace = schema AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S')
+      AND (has_any_column_privilege(role, oid, 'SELECT, INSERT, UPDATE') OR has_table_privilege(role, oid, 'DELETE, TRUNCATE')))
+    usable(catalog, id, owner)
+  WHERE NOT pg_has_role(role, owner, 'USAGE')
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (catalog, id) AND deptype IN ('e', 'i')));
+
 -- Runs a statement while the role may create in the object's schema, and use the schemas that a text mentions.
--- On the source, a superuser may have made the object on the role's behalf.
+-- On the source, a superuser may have made the object on the role's behalf. But the role can mention any schema, so
+-- it gets none that would give its code something.
 CREATE FUNCTION tidemark.with_schemas(role name, object text, mentions text, statement text) RETURNS void
   LANGUAGE plpgsql AS $$
 DECLARE
@@ -15,7 +30,10 @@ DECLARE
     SELECT format('%s ON SCHEMA %I', privilege, nspname) FROM pg_namespace, unnest(ARRAY['USAGE', 'CREATE']) privilege
     WHERE (
         nspname = (parse_ident(object))[1] OR privilege = 'USAGE' AND strpos(mentions, quote_ident(nspname) || '.') > 0)
-      AND nspname !~ '^(pg_|tidemark(_|$))' AND NOT has_schema_privilege(role, oid, privilege));
+      AND nspname !~ '^(pg_|tidemark(_|$))'
+      AND CASE
+        WHEN has_schema_privilege(role, oid, privilege) THEN false
+        ELSE nspname = (parse_ident(object))[1] OR NOT tidemark.shuts_out(oid, role) END);
 BEGIN
   PERFORM tidemark.run(format('GRANT %s TO %I', loan, role)) FROM unnest(loans) loan;
   EXECUTE statement;
@@ -108,6 +126,13 @@ BEGIN
         UNION ALL SELECT 'TRIGGER', ftrelid FROM unnest(tables) name JOIN pg_inherits ON inhparent = to_regclass(name)
                                                  JOIN pg_foreign_table ON ftrelid = inhrelid) needed(privilege, target)
   WHERE NOT has_table_privilege(id, target, privilege);
+  IF statement ~ '^CREATE (CONSTRAINT )?TRIGGER ' THEN
+    SELECT concat(lend, string_agg(format('GRANT EXECUTE ON FUNCTION %s TO %I;', oid::regprocedure, role), '')),
+           concat(take_back, string_agg(format('REVOKE EXECUTE ON FUNCTION %s FROM %I;', oid::regprocedure, role), ''))
+    INTO lend, take_back FROM pg_proc
+    WHERE prorettype = 'trigger'::regtype AND strpos(statement, format(' EXECUTE FUNCTION %s(', oid::regproc)) > 0
+      AND NOT has_function_privilege(id, oid, 'EXECUTE');
+  END IF;
   IF current_setting('is_superuser')::bool THEN
     UPDATE tidemark.ddl_depth SET depth = (statement ^@ 'ANALYZE')::int; -- It fires no event trigger.
     refresh := 'CREATE EVENT TRIGGER tidemark_step_start ON ddl_command_start EXECUTE FUNCTION tidemark.limit_ddl();

@@ -39,6 +39,8 @@ WITH locked AS MATERIALIZED (
 ), col AS MATERIALIZED (
   SELECT r.oid, r.name AS of, r.relkind, attnum, quote_ident(attname) AS name, attnotnull, attgenerated, attacl,
     atttypid,
+    (SELECT string_agg(format('%s = %L', option_name, option_value), ', ')
+     FROM pg_options_to_table(attoptions) WHERE option_name ^@ 'n_distinct') AS options,
     nullif(attstattarget, -1) AS statistics, nullif(attstorage, typstorage) AS storage, attcompression,
     format_type(atttypid, atttypmod)
       || CASE WHEN attcollation <> typcollation THEN ' COLLATE ' || attcollation::regcollation ELSE '' END AS type,
@@ -56,7 +58,10 @@ WITH locked AS MATERIALIZED (
     AND (typtype IN ('e', 'd', 'r') OR typtype = 'c' AND (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c')
 ), routine AS MATERIALIZED (
   SELECT p.oid, prokind, proowner, proacl, prosqlbody IS NOT NULL AS parsed, pronargdefaults > 0 AS has_defaults,
-    prosecdef,
+    prosecdef, oidvectortypes(proargtypes) AS arguments,
+    (prokind <> 'a' AND NOT (SELECT lanpltrusted FROM pg_language WHERE oid = prolang)
+        OR prosecdef AND prorettype = 'trigger'::regtype)
+      AND NOT has_function_privilege('public', p.oid, 'EXECUTE') AS privileged,
     proleakproof OR prosupport::oid <> 0
       OR prokind <> 'a' AND NOT (SELECT lanpltrusted FROM pg_language WHERE oid = prolang) AS by_superuser,
     format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)) AS name,
@@ -146,9 +151,12 @@ WITH locked AS MATERIALIZED (
   SELECT id, u.role, name, false, word || ' ' || signature, o.role FROM used_code u JOIN object o USING (catalog, id)
   WHERE u.role <> o.role AND takes_code
 ), printed_routine AS (
-  -- Until its owner and its grants are right, a function is SECURITY INVOKER.
+  -- Until its owner and its grants are right, a function is SECURITY INVOKER. That is not enough for one in an
+  -- untrusted language, nor for a trigger's, whose privileges only CREATE TRIGGER checks. They are closed at once.
   SELECT *, CASE WHEN needs_tables THEN 'CODE' ELSE 'FUNCTION' END AS stage,
-    CASE WHEN prosecdef THEN format('; ALTER ROUTINE %s SECURITY INVOKER', name) ELSE '' END AS suffix
+    concat(
+      CASE WHEN prosecdef THEN format('; ALTER ROUTINE %s SECURITY INVOKER', name) END,
+      CASE WHEN privileged THEN format('; REVOKE ALL ON ROUTINE %s FROM PUBLIC', name) END) AS suffix
   FROM routine WHERE prokind <> 'a'
 ), statement(stage, owner, rank, subject, sql) AS (
   SELECT 'FOUNDATION', oid, 0::oid, 'schema ' || quote_ident(nspname),
@@ -247,7 +255,7 @@ WITH locked AS MATERIALIZED (
   SELECT 'PROTECTION', r.oid, t.oid, format('trigger %I on %s', tgname, name),
     concat_ws(
       '; ',
-      CASE WHEN tgparentid = 0 THEN replace(pg_get_triggerdef(t.oid), watched || ' ON ', watched || inputs || ' ON ') END,
+      CASE WHEN tgparentid = 0 THEN coalesce(head || inputs || substr(definition, 1 + length(head)), definition) END,
       CASE
         WHEN tgenabled <> inherited THEN format(
           'ALTER TABLE %s %s TRIGGER %I', name,
@@ -256,14 +264,11 @@ WITH locked AS MATERIALIZED (
           tgname) END)
   FROM rel r JOIN pg_trigger t ON tgrelid = r.oid,
     coalesce((SELECT p.tgenabled FROM pg_trigger p WHERE p.oid = t.tgparentid), 'O') inherited,
-    concat(
-      ' UPDATE OF ',
-      (SELECT string_agg(quote_ident(attname), ', ' ORDER BY place)
-       FROM unnest(tgattr::int2[]) WITH ORDINALITY listed(attnum, place) JOIN pg_attribute USING (attnum)
-       WHERE attrelid = tgrelid)) watched,
+    pg_get_triggerdef(t.oid) definition,
+    regexp_substr(definition, '^CREATE (CONSTRAINT )?TRIGGER (("[^"]*")+|[a-z0-9_]+) [A-Z ]+ UPDATE OF ') head,
     -- From 18 on, a stored generated column becomes a plain one, which no UPDATE names. So its inputs are watched too.
     concat((
-      SELECT string_agg(DISTINCT ', ' || quote_ident(input.attname), '')
+      SELECT string_agg(DISTINCT quote_ident(input.attname) || ', ', '')
       FROM pg_attrdef a JOIN pg_attribute g ON (g.attrelid, g.attnum) = (adrelid, adnum)
       JOIN pg_depend ON (classid, objid, refobjid) = (a.tableoid, a.oid, adrelid)
       JOIN pg_attribute input ON (input.attrelid, input.attnum) = (adrelid, refobjsubid)
@@ -357,13 +362,23 @@ WITH locked AS MATERIALIZED (
   FROM col,
     unnest(
       ARRAY[
-        'STATISTICS ' || statistics,
+        'STATISTICS ' || statistics, '(' || options || ')',
         'STORAGE '
           || CASE storage
             WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' WHEN 'x' THEN 'EXTENDED' END,
         'COMPRESSION ' || CASE attcompression WHEN 'l' THEN 'lz4' WHEN 'p' THEN 'pglz' END]) setting
-  WHERE relkind IN ('r', 'p') AND (statistics IS NOT NULL OR storage IS NOT NULL OR attcompression <> '')
+  WHERE relkind IN ('r', 'p') AND (num_nonnulls(statistics, options, storage) > 0 OR attcompression <> '')
     AND setting IS NOT NULL
+  UNION ALL
+  SELECT 'TUNING', r.oid, x.oid, 'the options of ' || x.oid::regclass, sql
+  FROM rel r JOIN pg_index ON indrelid = r.oid JOIN pg_class x ON x.oid = indexrelid,
+    unnest(
+      ARRAY[
+        format('ALTER INDEX %s SET (', x.oid::regclass)
+          || (SELECT string_agg(format('%I = %L', option_name, option_value), ', ') FROM pg_options_to_table(x.reloptions))
+          || ')',
+        CASE WHEN indisclustered THEN format('ALTER TABLE %s CLUSTER ON %I', name, x.relname) END]) sql
+  WHERE x.relkind = 'i' AND indisvalid AND (indisclustered OR x.reloptions IS NOT NULL) AND sql IS NOT NULL
   UNION ALL
   SELECT 'TUNING', r.oid, s.oid, format('statistics %I', stxname), pg_get_statisticsobjdef(s.oid)
   FROM rel r JOIN pg_statistic_ext s ON stxrelid = r.oid
@@ -427,6 +442,33 @@ WITH locked AS MATERIALIZED (
   FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege
   WHERE NOT has_database_privilege('public', current_database(), privilege)
     AND (privilege, current_setting('tidemark.revoked_connect', true)) IS DISTINCT FROM ('CONNECT', 'true')
+  UNION ALL
+  SELECT DISTINCT 'UNSUPPORTED', 0::oid, 0::oid,
+    format('the grant of %s on the database to %s', privilege_type, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), ''
+  FROM pg_database, aclexplode(datacl)
+  WHERE datname = current_database() AND grantee <> datdba AND pg_get_userbyid(grantee) <> current_user
+    AND (privilege_type = 'CREATE' OR privilege_type = 'TEMPORARY' AND grantee <> 0)
+  UNION ALL
+  SELECT 'UNSUPPORTED', 0, 0, concat(what, pg_describe_object(class, id, part)), ''
+  FROM (
+    SELECT 'the options of ', 'pg_proc'::regclass::oid, p.oid, 0
+    FROM routine JOIN pg_proc p USING (oid) JOIN pg_aggregate ON aggfnoid = p.oid
+    WHERE greatest(aggcombinefn::oid, aggmtransfn::oid, aggsortop) <> 0 OR aggtransspace <> 0 OR proparallel <> 'u'
+      OR aggfinalmodify <> CASE aggkind WHEN 'n' THEN 'r' ELSE 'w' END::"char"
+    UNION ALL SELECT 'the options of ', 'pg_type'::regclass, y.oid, 0
+    FROM typ y JOIN pg_range ON rngtypid = y.oid JOIN pg_opclass c ON c.oid = rngsubopc
+    WHERE greatest(rngcanonical::oid, rngsubdiff::oid) <> 0 OR NOT opcdefault
+    UNION ALL SELECT 'the comment on ', classoid, objoid, objsubid FROM pg_description
+    WHERE objoid >= 16384
+      AND (classoid IN ('pg_collation'::regclass, 'pg_rewrite'::regclass, 'pg_statistic_ext'::regclass)
+        OR classoid = 'pg_constraint'::regclass AND objoid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0)
+        OR classoid = 'pg_class'::regclass AND objoid IN (SELECT typrelid FROM typ))
+    UNION ALL SELECT 'the privileges on ', 'pg_class'::regclass, attrelid, attnum FROM pg_attribute
+    WHERE attrelid < 16384 AND attacl IS NOT NULL
+      AND attacl IS DISTINCT FROM (
+        SELECT initprivs FROM pg_init_privs WHERE (objoid, classoid, objsubid) = (attrelid, 'pg_class'::regclass, attnum)))
+    detail(what, class, id, part)
+  WHERE id NOT IN (SELECT oid FROM foreign_to_us)
   UNION ALL
   SELECT 'UNSUPPORTED', 0, 0, 'the large objects', '' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
   UNION ALL
@@ -495,13 +537,14 @@ SELECT json_build_object(
       'target', target, 'owning_role', owning_role::regrole::text)
     FROM author ORDER BY owner, owns DESC, role),
   'names', ARRAY(
-    SELECT json_build_object('owner', owner::int4, 'kind', kind, 'name', name, 'role', pg_get_userbyid(role))
+    SELECT json_build_object(
+      'owner', owner::int4, 'kind', kind, 'name', name, 'role', pg_get_userbyid(role), 'arguments', arguments)
     FROM (
-      SELECT oid, 'SCHEMA', quote_ident(nspname), nspowner FROM space
-      UNION ALL SELECT oid, 'RELATION', name, relowner FROM rel
-      UNION ALL SELECT oid, 'TYPE', name, typowner FROM typ
-      UNION ALL SELECT oid, 'TYPE', rngmultitypid::regtype::text, typowner FROM typ JOIN pg_range ON rngtypid = oid
-      UNION ALL SELECT oid, 'ROUTINE', bare_name, proowner FROM routine) named(owner, kind, name, role)
+      SELECT oid, 'SCHEMA', quote_ident(nspname), nspowner, '' FROM space
+      UNION ALL SELECT oid, 'RELATION', name, relowner, '' FROM rel
+      UNION ALL SELECT oid, 'TYPE', name, typowner, '' FROM typ
+      UNION ALL SELECT oid, 'TYPE', rngmultitypid::regtype::text, typowner, '' FROM typ JOIN pg_range ON rngtypid = oid
+      UNION ALL SELECT oid, 'ROUTINE', bare_name, proowner, arguments FROM routine) named(owner, kind, name, role, arguments)
     ORDER BY owner, name),
   'relations', ARRAY(
     SELECT json_build_object(

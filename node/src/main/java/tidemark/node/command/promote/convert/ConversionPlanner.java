@@ -36,6 +36,7 @@ public final class ConversionPlanner {
   private final IndexSteps indexes;
   private final RowProofs proofs;
   private final SharedSchemas sharedSchemas;
+  private final GrantReach reach;
 
   public ConversionPlanner(
       Session session,
@@ -56,6 +57,7 @@ public final class ConversionPlanner {
             ? new ForeignTables(session, tableShards, rights, logins)
             : new LocalTables(session, tableShards);
     sharedSchemas = new SharedSchemas(session, promotedTables);
+    reach = new GrantReach(promotedTables);
     proofs = RowProofs.on(session, promotedTables);
     tables = new TableSteps(promotedTables, tableConversion, rights, proofs, steps);
     List<Index> wanted =
@@ -199,13 +201,11 @@ public final class ConversionPlanner {
       step.onFailure(OnFailure.ACCEPT_DUPLICATE);
     }
     switch (statement.stage()) {
-      case OWNER, LATE_OWNER -> step.provides(Fact.OWNED, object);
+      case OWNER, LATE_OWNER -> step.handsOver(object);
       case PROTECTION, RULE, REVOCATION -> step.provides(Fact.PROTECTED, object);
       case GRANT -> {
-        step.needs(Fact.ACCEPTED, ConversionSteps.DEFINITIONS).needs(Fact.PROTECTED, object);
-        promotedTables
-            .partitionedAbove(object)
-            .forEach(parent -> step.needs(Fact.PROTECTED, parent.owner()));
+        step.needs(Fact.ACCEPTED, ConversionSteps.DEFINITIONS);
+        reach.protectorsOf(object).forEach(each -> step.needs(Fact.PROTECTED, each));
       }
       case SECURITY_DEFINER ->
           step.needs(Fact.ACCEPTED, ConversionSteps.DEFINITIONS)

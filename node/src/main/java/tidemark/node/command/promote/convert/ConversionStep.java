@@ -61,13 +61,14 @@ public final class ConversionStep {
   private final int number;
   private final ConversionPhase phase;
   private final String subject;
-  private final String sql;
+  private String sql;
   private final Set<Integer> created = new LinkedHashSet<>();
   private final Set<String> provides = new LinkedHashSet<>();
   private final Set<String> needs = new LinkedHashSet<>();
   private final List<String> definitions = new ArrayList<>();
   private int object;
   private boolean namesMayBeMissing;
+  private boolean changesOwner;
   private String guard = "";
   private String clear = "";
   private OnFailure onFailure = OnFailure.GO_ON;
@@ -101,6 +102,16 @@ public final class ConversionStep {
   ConversionStep mayUse(String definition) {
     namesMayBeMissing = true;
     return uses(definition);
+  }
+
+  /** The step gives the object its owner. */
+  ConversionStep handsOver(int id) {
+    changesOwner = true;
+    return provides(Fact.OWNED, id);
+  }
+
+  void append(String statement) {
+    sql += ";\n" + statement;
   }
 
   ConversionStep provides(Fact fact, Object id) {
@@ -151,12 +162,14 @@ public final class ConversionStep {
       } else if (!namesMayBeMissing) {
         relations.forEach(relation -> needed.add(Fact.MADE.of(relation.owner())));
       }
-      if (relations.isEmpty() || names.objectsNamed(name).size() > 1 || namesMayBeMissing) {
-        claims.add(names.claim(name, object, !namesMayBeMissing));
-      }
+      // Even what this promotion has made: a schema's owner can replace it.
+      claims.add(names.claim(name, object, !namesMayBeMissing));
     }
     needed.removeAll(provides);
-    String checkNames = claims.isEmpty() ? "" : TableSteps.call("check_names", Json.write(claims));
+    String checkNames =
+        claims.isEmpty()
+            ? ""
+            : TableSteps.call("check_names", Json.write(claims), Boolean.toString(changesOwner));
     return new Row(
         number,
         phase,

@@ -3,6 +3,7 @@ package tidemark.node.command.promote.convert;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.node.Json;
@@ -54,6 +55,16 @@ public final class ConversionSteps {
   /** Adds a step that stops the promotion if it fails. It must have none of a user's text. */
   public void require(ConversionPhase phase, String subject, String sql) {
     add(phase, subject, sql).onFailure(ConversionStep.OnFailure.STOP);
+  }
+
+  /** Runs each object's statement in the transaction that creates it, if any does. */
+  public void whenCreated(Map<Integer, String> statements) {
+    for (ConversionStep step : steps) {
+      step.created().stream()
+          .filter(statements::containsKey)
+          .map(statements::get)
+          .forEach(step::append);
+    }
   }
 
   void leaveOut(String subject, String reason) {

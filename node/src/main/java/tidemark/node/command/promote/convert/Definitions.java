@@ -41,8 +41,10 @@ public record Definitions(List<Item> items) {
    * The name of an object, without a function's arguments.
    *
    * @param role the object's owner, not quoted
+   * @param arguments the types of a function's arguments
    */
-  record Name(int owner, Namespace kind, String name, String role) implements Item {
+  record Name(int owner, Namespace kind, String name, String role, String arguments)
+      implements Item {
     enum Namespace {
       SCHEMA,
       RELATION,
@@ -51,7 +53,9 @@ public record Definitions(List<Item> items) {
     }
 
     Name renamed(UnaryOperator<String> tables) {
-      return kind == Namespace.RELATION ? new Name(owner, kind, tables.apply(name), role) : this;
+      return kind == Namespace.RELATION
+          ? new Name(owner, kind, tables.apply(name), role, arguments)
+          : this;
     }
   }
 

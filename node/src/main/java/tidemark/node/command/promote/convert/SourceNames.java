@@ -23,6 +23,7 @@ public final class SourceNames {
    *
    * @param kinds all if empty
    * @param roles who may hold it beside Tidemark
+   * @param overloads for a function's argument types, the only one of those roles that may
    * @param required whether it has to exist
    */
   record Claim(
@@ -30,6 +31,7 @@ public final class SourceNames {
       String name,
       List<Name.Namespace> kinds,
       List<String> roles,
+      Map<String, String> overloads,
       boolean required) {}
 
   /** An object of the replica that has a claimed name. */
@@ -90,6 +92,9 @@ public final class SourceNames {
             .map(Name::role)
             .distinct()
             .toList(),
+        objects.stream()
+            .filter(each -> each.kind() == Name.Namespace.ROUTINE)
+            .collect(Collectors.toMap(Name::arguments, Name::role, (first, second) -> first)),
         required && !objects.isEmpty());
   }
 }

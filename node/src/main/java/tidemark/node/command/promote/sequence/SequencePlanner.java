@@ -3,13 +3,14 @@ package tidemark.node.command.promote.sequence;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.Definitions.Sequence;
 import tidemark.node.command.promote.convert.PromotedTables;
@@ -46,19 +47,18 @@ public final class SequencePlanner {
           "The end of the source's WAL was last seen at %s, %,d bytes beyond the final LSN."
               .formatted(recorded.lsn(), recorded.lsn().bits() - finalLsn.bits()));
     }
+    Map<Integer, String> values = new HashMap<>();
     for (Sequence sequence : promotedTables.all(Sequence.class)) {
       Optional<SequenceReading.Value> known = exact.of(sequence.owner());
-      steps
-          .add(
-              ConversionPhase.CONVERT,
-              "the value of " + sequence.name(),
-              "SELECT setval(to_regclass(%s), %d, %b)"
-                  .formatted(
-                      Sql.literal(sequence.name()),
-                      known.isPresent() ? known.get().last() : estimate(sequence, steps),
-                      known.map(SequenceReading.Value::called).orElse(true)))
-          .of(sequence.owner());
+      values.put(
+          sequence.owner(),
+          "SELECT setval(%s::regclass, %d, %b)"
+              .formatted(
+                  Sql.literal(sequence.name()),
+                  known.isPresent() ? known.get().last() : estimate(sequence, steps),
+                  known.map(SequenceReading.Value::called).orElse(true)));
     }
+    steps.whenCreated(values); // No client may find one at its start.
   }
 
   private long estimate(Sequence sequence, ConversionSteps steps) throws SQLException {

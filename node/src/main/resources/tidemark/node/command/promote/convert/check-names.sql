@@ -1,9 +1,14 @@
 -- Fails if a stranger holds one of the names, or could still take one that a step is about to use.
-CREATE FUNCTION tidemark.check_names(claims json) RETURNS void LANGUAGE plpgsql AS $$
+-- If the holders have to "stay", it also fails if an earlier call in this transaction found others: once an object has
+-- been given an owner, that no longer shows who made it.
+CREATE FUNCTION tidemark.check_names(claims json, stay bool) RETURNS void
+  LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   holder record;
+  held oid[] := '{}';
 BEGIN
-  FOR holder IN {holders} LOOP
+  FOR holder IN {holders} ORDER BY id LOOP
+    held := held || holder.id;
     IF holder.stranger THEN
       RAISE '% on the replica belongs to %, and is not the source''s', holder.description, holder.role
         USING ERRCODE = '42501';
@@ -11,4 +16,10 @@ BEGIN
       RAISE 'it needs %, which is missing', format('%I.%I', holder.schema, holder.name) USING ERRCODE = '42704';
     END IF;
   END LOOP;
+  IF stay THEN
+    IF current_setting('tidemark.holders', true) NOT IN ('', held::text) THEN
+      RAISE 'another object has taken its name meanwhile' USING ERRCODE = '42501';
+    END IF;
+    PERFORM set_config('tidemark.holders', held::text, true);
+  END IF;
 END $$;

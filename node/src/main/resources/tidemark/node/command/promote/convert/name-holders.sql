@@ -1,10 +1,15 @@
 -- What holds each of the claimed names on this server (see SourceNames). A name that is free has one row of nulls.
-SELECT claim.schema, claim.name, required, pg_describe_object(catalog, id, 0) AS description,
+SELECT claim.schema, claim.name, required, id, pg_describe_object(catalog, id, 0) AS description,
   owner::regrole::text AS role,
   NOT (
-    pg_get_userbyid(owner) = ANY (roles || ARRAY['pg_database_owner', 'tidemark_views']) OR pg_has_role(owner, current_user, 'USAGE')
+    -- Whoever owns one overload of a function has no claim to another.
+    coalesce(
+        pg_get_userbyid(owner) = overloads ->> (SELECT oidvectortypes(proargtypes) FROM pg_proc WHERE kind = 'ROUTINE' AND oid = id),
+        pg_get_userbyid(owner) = ANY (roles))
+      OR (kind, pg_get_userbyid(owner)) = ('SCHEMA', 'pg_database_owner') OR pg_get_userbyid(owner) = 'tidemark_views'
+      OR pg_has_role(owner, current_user, 'USAGE')
       OR pg_has_role(owner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')) AS stranger
-FROM json_to_recordset({claims}) claim(schema name, name name, kinds text[], roles text[], required bool)
+FROM json_to_recordset({claims}) claim(schema name, name name, kinds text[], roles text[], overloads json, required bool)
 LEFT JOIN pg_namespace n ON nspname = claim.schema
 LEFT JOIN LATERAL (
   SELECT 'SCHEMA', n.tableoid, n.oid, nspowner WHERE kinds = ARRAY['SCHEMA']
