@@ -1,0 +1,78 @@
+"""What a promotion still gets wrong, after a loss or with a hostile user."""
+from runner import *
+
+
+def promote(rig, *options):
+    code, said = rig.command("promote", "--yes", *options)
+    if code:
+        raise RuntimeError(said)
+
+
+def lose_source_after(rig, statement, table, known):
+    """Once the replica's `table` has the text `known`, a lock keeps it so, as if the source were lost before capture had looked again."""
+    deadline = time.monotonic() + 60
+    while not rig.replica.sql(f"SELECT FROM {table} WHERE body ~ '{known}'"):
+        if time.monotonic() > deadline:
+            raise TimeoutError(table)
+        time.sleep(0.1)
+    with contextlib.closing(session(rig.replica)) as blocker:
+        ask(blocker, f"BEGIN; LOCK {table} IN SHARE MODE")
+        rig.source.sql(statement)
+        if not rig.caught_up(60):
+            raise TimeoutError(statement)
+        rig.source.stop()
+        rig.kill()
+        rig.replica.sql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name ~ '^tidemark '")
+    promote(rig, "--source-lost", "--replica", rig.replica.uri)
+
+
+@expected_to_fail("lost-change-of-owner-is-undone-by-a-promotion", fails_with="the former owner reads")
+@case()
+def lost_change_of_owner_is_undone(rig):
+    """A table is taken from its owner just before the source is lost."""
+    rig.follow("CREATE ROLE clerk; CREATE TABLE cards (id int PRIMARY KEY); ALTER TABLE cards OWNER TO clerk")
+    lose_source_after(rig, "ALTER TABLE cards OWNER TO postgres; INSERT INTO cards VALUES (1)", "tidemark.definitions", "clerk")
+    assert attempt(rig.replica, "SET ROLE clerk; TABLE cards") != [(1,)], "the former owner reads a later row"
+
+
+@expected_to_fail("promotion-misses-a-setval-of-the-last-second", fails_with="the sequence has gone back")
+@case()
+def promotion_misses_a_setval_of_the_last_second(rig):
+    """A sequence that no column names is set far ahead just before the source is lost."""
+    rig.follow("CREATE SEQUENCE tickets; SELECT setval('tickets', 987654)")
+    lose_source_after(rig, f"SELECT setval('tickets', {10**15}); INSERT INTO bystander DEFAULT VALUES", "tidemark_data.sequences", "987654")
+    (value,), = rig.replica.sql("SELECT nextval('tickets')")
+    assert value > 10**15, f"the sequence has gone back to {value}"
+
+
+@expected_to_fail("promotion-runs-a-function-that-a-superusers-calls-by-name", fails_with="ran as a superuser")
+@case()
+def promotion_runs_a_function_that_a_superusers_calls_by_name(rig):
+    """A superuser's index calls a superuser's function, whose body names an ordinary role's."""
+    rig.follow("""CREATE ROLE mallory; CREATE FUNCTION allowed() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+          IF current_setting('is_superuser')::bool AND current_user = 'postgres' THEN RAISE LOG 'run as a %', 'superuser'; END IF;
+          RETURN true; END $$;
+        ALTER FUNCTION allowed OWNER TO mallory;
+        CREATE FUNCTION wanted() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.allowed(); END';
+        CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1); CREATE INDEX ON accounts (id) WHERE wanted()""")
+    promote(rig)
+    assert "run as a superuser" not in Path(f"{rig.replica.folder}.log").read_text(), "an ordinary role's code ran as a superuser"
+
+
+@expected_to_fail("endless-function-holds-up-a-promotion", fails_with="neither database takes writes")
+@case()
+def endless_function_holds_up_a_promotion(rig):
+    """An ordinary role's policy has a literal of a domain whose check never returns on the replica."""
+    rig.follow(f"""CREATE ROLE mallory; GRANT CREATE ON SCHEMA public TO mallory; SET ROLE mallory;
+        CREATE FUNCTION nap() RETURNS bool LANGUAGE plpgsql AS
+          'BEGIN PERFORM pg_sleep(1e6) WHERE inet_server_port() = {rig.replica.port}; RETURN true; END';
+        CREATE DOMAIN sleepy AS int CHECK (nap()); CREATE TABLE hers (id int PRIMARY KEY);
+        CREATE POLICY p ON hers USING ('{{1}}'::sleepy[] IS NULL)""")
+    asleep = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND now() - query_start > '10 s'"
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        command = pool.submit(rig.command, "promote", "--yes")
+        while not command.done() and not rig.replica.sql(asleep):
+            time.sleep(0.2)
+        answers = [attempt(server, "INSERT INTO bystander VALUES (1)") for server in (rig.source, rig.replica)]
+        rig.replica.stop()
+    assert None in answers, f"neither database takes writes: {answers}"
