@@ -46,12 +46,14 @@ class GeneratedColumnsTest {
           "text: CASE WHEN j ? 'a' AND k IN (1, 2) OR m = 'calm' THEN j ->> 'a' WHEN t LIKE 'a%' THEN encode(b, 'hex') END",
           "int: extract(year FROM d + k) + (d - date '2000-01-01') + cardinality(tags || t)",
           "date: (at AT TIME ZONE 'UTC')::date",
+          "timestamp: interval '1 day' + (at AT TIME ZONE 'Etc/UTC')",
           "daterange: daterange(d, d + 1)",
           "pair: ROW(k, f)");
 
   private static final List<String> ON_THE_SAME_RELEASE =
       List.of(
           "numeric: n ^ 360",
+          "interval: age('infinity'::timestamp, d::timestamp)",
           "tsvector: to_tsvector('english', t)",
           "tsvector: setweight(to_tsvector('english', t), 'A') || to_tsvector('simple', j)",
           "jsonb: jsonb_path_query_first(j, '$.a.b')");
@@ -66,6 +68,7 @@ class GeneratedColumnsTest {
           "text: point(f, f)::text",
           "text: quote_ident(left(t, 5))",
           "float8: exp(f)",
+          "interval: age(at, '2024-01-31 23:00Z')",
           "timestamp: at AT TIME ZONE 'Europe/Berlin'");
 
   @SideBySide
@@ -105,6 +108,26 @@ class GeneratedColumnsTest {
           ON_ANY_RELEASE.stream().filter(each -> !each.matches("pair.*|.*\\b[rm] .*")).toList();
       assertComputed(replication, "any", builtIn, "VIRTUAL");
       assertClosed(replication, "same", ON_THE_SAME_RELEASE, "VIRTUAL");
+    }
+  }
+
+  /** PostgreSQL takes these for immutable, whatever they return. */
+  @SideBySide
+  @Test
+  void withSqlJson() {
+    try (Replication replication = between(Postgres.Version.V17, Postgres.Version.V17)) {
+      List<String> proven =
+          List.of(
+              "float8: JSON_VALUE(j, '$.a.b' RETURNING float8)",
+              "int[]: JSON_QUERY(j, '$.c' RETURNING int[])",
+              "jsonb: JSON_OBJECT('b': JSON_VALUE(j, '$.a.b') RETURNING jsonb)");
+      List<String> bySession =
+          List.of(
+              "date: JSON_VALUE(j || '{\"d\": \"01/02/2024\"}', '$.d' RETURNING date)",
+              "text: JSON_VALUE(j, '$.a.b' RETURNING float8)::text",
+              "jsonb: jsonb_path_query_first(j || '{\"z\": \"2024-02-01T23:00:00Z\"}', '$.z.time_tz()')");
+      assertClosed(replication, "by_session", bySession, "STORED");
+      assertComputed(replication, "proven", proven, "STORED");
     }
   }
 

@@ -20,6 +20,8 @@ DECLARE
     16, 18, 19, 20, 21, 23, 25, 26, 114, 650, 774, 829, 869, 1042, 1043, 1083, 1266, 1560, 1562, 1700, 2950, 3220, 3614,
     3802];
   readable oid[] := printable || ARRAY[17, 600, 700, 701]::oid[];
+  -- The constants UTC, utc and Etc/UTC.
+  utc text := ':consttype 25 .* \[ (28 0 0 0 (85 84 67|117 116 99)|44 0 0 0 69 116 99 47 85 84 67) \]';
   fix text := 'Make it an ordinary column that a trigger fills, or exclude the table.';
 BEGIN
   BEGIN
@@ -47,9 +49,18 @@ BEGIN
       HINT = fix;
   END IF;
 
+  -- Since PostgreSQL 17, and the tree does not show what a path says.
+  IF tree ~ 'type 4072 ' AND (source -> 'release')::int >= 17
+    AND (expression ~ '[.]time_tz[(]' OR tree ~ ':(var|result|refres)type 4072 ') THEN
+    RAISE 'generated column % uses a JSON path that may call time_tz(), which is not proven to give the same result '
+        'on the replica', {name}
+      USING ERRCODE = '0A000', HINT = fix, DETAIL = 'Its result depends on the time zone of the writer''s session.';
+  END IF;
+
   own := ({own_basis});
   tree := regexp_replace(tree, '\\.', '', 'g'); -- A name may have an escaped brace.
-  -- Each innermost node is judged, and then replaced by its type, as in <25>.
+  -- Each innermost node is judged, and then replaced by its type, as in <25>. A RETURNING clause gives its type to the
+  -- node above it, and is no argument of that.
   LOOP
     node := substring(tree FROM '[{][^{}]*[}]');
     EXIT WHEN node IS NULL;
@@ -60,13 +71,15 @@ BEGIN
     result := coalesce(
       substring(
         node FROM ':(?:(?:var|const|(?:func|op)?result|case|coalesce|minmax|refres)type|typeId|(?:array|row)_typeid) (\d+)')::oid,
+      substring(node FROM '(?::typid|<RETURNING) (\d+)')::oid,
       CASE WHEN kind ~ '^(COLLATE|NAMEDARG)' THEN arguments[1] ELSE 16 END);
     WHILE (SELECT typtype = 'd' FROM pg_type WHERE oid = result) LOOP
       result := (SELECT typbasetype FROM pg_type WHERE oid = result);
     END LOOP;
     tree := replace(
       tree, node,
-      concat('<', result, CASE WHEN node ~ ':consttype 25 .* 7 \[ 28 0 0 0 (85 84 67|117 116 99) \]' THEN ' UTC' END, '>'));
+      concat(
+        '<', CASE WHEN kind = 'JSONRETURNING' THEN 'RETURNING ' END, result, CASE WHEN node ~ utc THEN ' UTC' END, '>'));
     -- These only pass values on.
     CONTINUE WHEN kind ~ ('^(VAR|CONST|NULLTEST|BOOLEANTEST|COERCETODOMAIN|FIELDSELECT|JSON(FORMAT|RETURNING|BEHAVIOR)'
       '|(BOOL|COLLATE|CASE|CASETEST|ARRAY|ARRAYCOERCE|ROW|COALESCE|NAMEDARG)(EXPR)?|(CASE)?WHEN)$');
@@ -96,8 +109,12 @@ BEGIN
       needs := '';
     ELSE
       subject := CASE WHEN kind ^@ 'JSON' THEN 'an SQL/JSON function' ELSE 'an expression of kind ' || kind END;
+      -- It reads its result from text, so a date would follow the writer's DateStyle.
       needs := CASE
-        WHEN kind ^@ 'JSON' AND arguments <@ (printable || 4072::oid) THEN 'release, encoding, default locale' END;
+        WHEN kind ^@ 'JSON' AND arguments <@ (printable || '{705,4072}')
+          AND (SELECT oid = ANY (readable) OR typcategory = 'A' AND typelem = ANY (readable) FROM pg_type
+               WHERE oid = result)
+          THEN 'release, encoding, default locale' END;
     END IF;
 
     -- The stored form of xml is not what it prints, and regconfig is an OID. An extension's type or a row brings
