@@ -25,7 +25,7 @@ class ReplicaUsersCodeTest {
   private static final String TRAPS =
       """
       GRANT CREATE ON SCHEMA public TO pg_checkpoint; CREATE SCHEMA hers AUTHORIZATION pg_checkpoint;
-      CREATE FUNCTION sound(int) RETURNS int IMMUTABLE RETURN $1;
+      CREATE FUNCTION sound(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT pg_catalog.abs($1 * 1.0)::int';
       CREATE FUNCTION hers.lodged(int) RETURNS int IMMUTABLE RETURN $1;
       SET ROLE pg_checkpoint;
       CREATE FUNCTION trap(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
@@ -36,7 +36,9 @@ class ReplicaUsersCodeTest {
       RESET ROLE; REVOKE CREATE ON SCHEMA public FROM pg_checkpoint;
       CREATE SCHEMA shared; GRANT CREATE ON SCHEMA shared TO PUBLIC;
       CREATE FUNCTION shared.exposed(anyelement) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1';
-      CREATE FUNCTION wrapper(int) RETURNS int IMMUTABLE RETURN trap($1)
+      CREATE FUNCTION wrapper(int) RETURNS int IMMUTABLE RETURN trap($1);
+      CREATE FUNCTION by_name(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT public.trap($1)';
+      CREATE FUNCTION by_path(int) RETURNS int IMMUTABLE SET search_path = public LANGUAGE sql AS 'SELECT trap($1)'
       """;
 
   private static final String NAMESAKES =
@@ -47,6 +49,8 @@ class ReplicaUsersCodeTest {
       CREATE FUNCTION hers.lodged(int) RETURNS int IMMUTABLE RETURN $1;
       CREATE FUNCTION trap(int) RETURNS int IMMUTABLE RETURN $1;
       CREATE FUNCTION wrapper(int) RETURNS int IMMUTABLE RETURN $1;
+      CREATE FUNCTION by_name(int) RETURNS int IMMUTABLE RETURN $1;
+      CREATE FUNCTION by_path(int) RETURNS int IMMUTABLE RETURN $1;
       CREATE FUNCTION "it's ""odd"".x"(int) RETURNS int IMMUTABLE RETURN $1;
       CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = int4um);
       CREATE DOMAIN checked AS int
@@ -60,6 +64,7 @@ class ReplicaUsersCodeTest {
       CREATE INDEX ON %1$s (wrapper(k)); CREATE INDEX ON %1$s (hers.lodged(k));
       CREATE INDEX ON %1$s (k) WHERE k = ANY ('{1}'::checked[]);
       CREATE INDEX ON %1$s (shared.exposed(k));
+      CREATE INDEX ON %1$s (by_name(k)); CREATE INDEX ON %1$s (by_path(k));
       CREATE INDEX ON %1$s (sound(k)) WHERE note <> 'public.trap(k)'
       """;
 
@@ -117,6 +122,38 @@ class ReplicaUsersCodeTest {
           CREATE TABLE keyed (m mood PRIMARY KEY, v int); INSERT INTO keyed VALUES ('calm', 1)
           """);
       replication.catchUp();
+      replication.source().execute("UPDATE keyed SET v = 2");
+      replication.catchUp();
+      assertNotSprung(replica);
+      assertThat(refusal(replica, "TABLE keyed")).isEqualTo("40001");
+    }
+  }
+
+  /** Rows are found by a cast to the key's base type, whose name the schema's owner controls. */
+  @SideBySide
+  @Test
+  void asATypeInASchemaThatItOwns() {
+    try (Replication replication = Replication.of("CREATE TABLE first (k int)")) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute(TRAPS, "GRANT CREATE ON DATABASE " + replica.name() + " TO pg_checkpoint");
+      replication
+          .source()
+          .execute(
+              """
+              CREATE SCHEMA hers; CREATE TYPE hers.mood AS ENUM ('calm'); CREATE DOMAIN feeling AS hers.mood;
+              CREATE TABLE keyed (m feeling PRIMARY KEY, v int); INSERT INTO keyed VALUES ('calm', 1)
+              """);
+      replication.catchUp();
+      replica.execute(
+          """
+          SET ROLE pg_checkpoint; ALTER SCHEMA hers RENAME TO aside; CREATE SCHEMA hers;
+          CREATE TYPE hers.mood AS ENUM ('calm');
+          DO $$ BEGIN IF to_regtype('aside.mood') IS NOT NULL THEN
+            CREATE FUNCTION hers.convert(aside.mood) RETURNS hers.mood RETURN CASE public.trap(1) WHEN 1 THEN 'calm'::hers.mood END;
+            CREATE CAST (aside.mood AS hers.mood) WITH FUNCTION hers.convert;
+          END IF; END $$; RESET ROLE
+          """);
       replication.source().execute("UPDATE keyed SET v = 2");
       replication.catchUp();
       assertNotSprung(replica);

@@ -325,10 +325,13 @@ public final class ReaderViews {
   private String create(int id, Lsn since, String shardGuard) {
     View view = after.get(id);
     String forShards = shardGuard.isEmpty() ? "" : shardGuard + moneyGuard(view.columns());
-    String create = view.create().apply(readable(id, since, shardGuard), forShards);
+    String name = Sql.literal(view.qualified());
+    String create =
+        view.create().apply(readable(id, since, shardGuard), forShards)
+            + "SELECT tidemark_data.require_own_view(%s)".formatted(name);
     // A head sends row locks on to its shards, which refuse them.
     return shardGuard.isEmpty()
-        ? create + "SELECT tidemark_data.forbid_row_locks(" + Sql.literal(view.qualified()) + ")"
+        ? create + "; SELECT tidemark_data.forbid_row_locks(" + name + ")"
         : create;
   }
 

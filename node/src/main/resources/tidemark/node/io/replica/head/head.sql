@@ -163,11 +163,18 @@ END $$;
 CREATE SCHEMA tidemark_portions;
 CREATE FUNCTION tidemark.permitted(whole text) RETURNS boolean
   LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  view regclass := whole;
+  -- A schema's owner can give the name to a relation of its own.
+  is_tidemarks boolean := tidemark.has_trusted_owner(view);
 BEGIN
-  IF has_table_privilege(whole, 'SELECT') THEN
-    RETURN true;
+  IF NOT has_table_privilege(view, 'SELECT') OR NOT is_tidemarks THEN
+    RAISE 'permission denied for view %', whole USING ERRCODE = '42501';
+  ELSIF is_tidemarks IS NULL THEN
+    RAISE 'table % has been changed since this snapshot', whole USING ERRCODE = '40001',
+      HINT = 'Try again, in a new transaction.';
   END IF;
-  RAISE 'permission denied for view %', whole USING ERRCODE = '42501';
+  RETURN true;
 END $$;
 
 -- Called by the planner, like guard_planning(), so that not even an estimate is fetched for a user without the

@@ -1,6 +1,6 @@
 -- See TrustedNames. Every object of each name, and all that it is built from, must belong to a role with our rights.
--- So must the schema of a function or operator, whose owner could put another in its place. Whoever may create in that
--- schema could add a closer match just after this check, unless the "signature" is given and matched exactly.
+-- So must its schema, whose owner could put another in its place. Whoever may create in the schema of a function or
+-- operator could add a closer match just after this check, unless the "signature" is given and matched exactly.
 DECLARE
   named record;
   catalog regclass;
@@ -36,20 +36,36 @@ BEGIN
           SELECT 'pg_class'::regclass, typrelid FROM pg_type
           WHERE class = 'pg_type'::regclass AND oid = id AND typrelid <> 0 OFFSET 0) part
     )
-    SELECT pg_describe_object(class, id, 0) AS name, owner::regrole INTO foreign_object
+    SELECT pg_describe_object(class, id, 0) AS name, owner::regrole, is_opaque INTO foreign_object
     FROM used,
       LATERAL (
         SELECT CASE class
           WHEN 'pg_proc'::regclass THEN (SELECT proowner FROM pg_proc WHERE oid = id)
           WHEN 'pg_operator'::regclass THEN (SELECT oprowner FROM pg_operator WHERE oid = id)
           WHEN 'pg_type'::regclass THEN (SELECT typowner FROM pg_type WHERE oid = id)
-          WHEN 'pg_namespace'::regclass THEN (SELECT nspowner FROM pg_namespace WHERE oid = id AND named.kind <> 'type')
+          WHEN 'pg_class'::regclass THEN (SELECT relowner FROM pg_class WHERE oid = id)
+          WHEN 'pg_namespace'::regclass THEN (SELECT nspowner FROM pg_namespace WHERE oid = id)
           END OFFSET 0) owned(recorded),
       LATERAL (
         SELECT CASE recorded WHEN 'pg_database_owner'::regrole THEN datdba ELSE recorded END FROM pg_database
-        WHERE datname = current_database()) acting(owner)
-    WHERE NOT pg_has_role(owner, current_user, 'USAGE') LIMIT 1;
-    IF FOUND THEN
+        WHERE datname = current_database()) acting(owner),
+      -- PostgreSQL does not record what a body in a string calls. It reaches beyond pg_catalog only with a qualified
+      -- name, or with a search path of its own.
+      LATERAL (
+        SELECT EXISTS (
+          SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+          WHERE class = 'pg_proc'::regclass AND p.oid = id AND lanname NOT IN ('c', 'internal')
+            AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, id, 'e'))
+            AND (
+              replace(prosrc, 'pg_catalog.', '') ~* '[[:alpha:]_"][0-9]*[[:space:]]*[.]|search_path'
+                OR EXISTS (
+                  SELECT FROM unnest(proconfig) setting
+                  WHERE setting ~ '^search_path=(?!(""|pg_catalog(, pg_temp)?)$)')))) body(is_opaque)
+    WHERE NOT pg_has_role(owner, current_user, 'USAGE') OR is_opaque ORDER BY is_opaque LIMIT 1;
+    IF FOUND AND foreign_object.is_opaque THEN
+      RAISE '% may call another role''s code by name, which Tidemark does not run', foreign_object.name
+        USING ERRCODE = '0A000', HINT = 'On the replica, give it a body of RETURN or BEGIN ATOMIC.';
+    ELSIF FOUND THEN
       RAISE '% belongs to %, whose code Tidemark does not run', foreign_object.name, foreign_object.owner
         USING ERRCODE = '0A000',
           HINT = format('On the replica, drop it, or review it and make %I its owner.', current_user);

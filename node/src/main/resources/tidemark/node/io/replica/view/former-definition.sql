@@ -19,5 +19,9 @@ SELECT format(
   CASE
     WHEN successor IS NULL THEN format(
       'FROM tidemark_retired_views.missing_table(%1$L) WHERE tidemark_retired_views.missing_table(%1$L)', table_name)
-    ELSE format('FROM %1$s WHERE (SELECT tidemark_retired_views.still_permitted(%2$L, %1$L))', successor, former) END)
+    ELSE format(
+      'FROM %1$s WHERE (SELECT tidemark_retired_views.still_permitted(%2$L, %1$L, %3$L))', successor, former,
+      ARRAY(
+        SELECT attnum FROM unnest(names) WITH ORDINALITY kept(name, place)
+        LEFT JOIN pg_attribute ON attrelid = successor AND attname = name::name ORDER BY place)) END)
 FROM (SELECT ?::regclass, ?::text, nullif(?, '')::regclass, ?::text[]) given(former, table_name, successor, names)

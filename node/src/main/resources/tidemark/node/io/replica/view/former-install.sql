@@ -31,22 +31,36 @@ BEGIN
     HINT = 'Drop that view or function.';
 END $$;
 
--- A former view keeps the privileges that it had, so a later REVOKE on its successor has to be checked for.
-CREATE FUNCTION tidemark_retired_views.still_permitted(former regclass, successor regclass) RETURNS bool
+-- A former view keeps the privileges that it had, so a later REVOKE on its successor has to be checked for. A view reads
+-- it with its owner's. A function, a policy or a view with security_invoker reads it with the current user's.
+-- "columns" has the successor's number for each of the former view's columns.
+CREATE FUNCTION tidemark_retired_views.still_permitted(former regclass, successor regclass, columns int2[]) RETURNS bool
   LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  revoked regclass := (
-    SELECT c.oid FROM pg_depend d JOIN pg_rewrite r ON r.oid = d.objid JOIN pg_class c ON c.oid = r.ev_class
-    WHERE (d.classid, d.refclassid, d.refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, former)
-      AND (
-        has_table_privilege(relowner, former, 'SELECT') AND NOT has_table_privilege(relowner, successor, 'SELECT')
-          OR has_any_column_privilege(relowner, former, 'SELECT')
-            AND NOT has_any_column_privilege(relowner, successor, 'SELECT')) LIMIT 1);
+  revoked record;
 BEGIN
-  IF revoked IS NOT NULL THEN
+  SELECT reader, pg_describe_object(d.classid, d.objid, 0) AS object INTO revoked
+  FROM pg_depend d,
+    coalesce(
+      (SELECT pg_get_userbyid(relowner) FROM pg_rewrite r JOIN pg_class c ON c.oid = r.ev_class
+       WHERE d.classid = 'pg_rewrite'::regclass AND r.oid = d.objid
+         AND NOT EXISTS (
+           SELECT FROM pg_options_to_table(reloptions) WHERE option_name = 'security_invoker' AND option_value::bool)),
+      current_user) reader
+  WHERE (d.refclassid, d.refobjid, d.deptype) = ('pg_class'::regclass, former, 'n')
+    AND (
+      has_table_privilege(reader, former, 'SELECT') AND NOT has_table_privilege(reader, successor, 'SELECT')
+        OR has_any_column_privilege(reader, former, 'SELECT')
+          AND NOT has_any_column_privilege(reader, successor, 'SELECT')
+        OR EXISTS (
+          SELECT FROM unnest(columns) WITH ORDINALITY numbers(after, before)
+          WHERE has_column_privilege(reader, former, before::int2, 'SELECT')
+            AND NOT has_column_privilege(reader, successor, after, 'SELECT')))
+  LIMIT 1;
+  IF FOUND THEN
     RAISE 'permission denied for view %', successor USING ERRCODE = '42501',
-      DETAIL = format('The owner of view %s has lost the privilege to read it.', revoked),
-      HINT = format('Drop view %s, or grant the privilege again.', revoked);
+      DETAIL = format('%I has lost the privilege to read it, which %s needs.', revoked.reader, revoked.object),
+      HINT = 'Drop that, or grant the privilege again.';
   END IF;
   RETURN true;
 END $$;

@@ -1,6 +1,16 @@
 -- The only CASCADE that Tidemark runs on a replica. It refuses to drop a user's table, column, view or function (see
 -- SafeDrop).
 
+-- Whether only a role with Tidemark's rights can have made this relation. Null if the snapshot does not have it.
+CREATE FUNCTION tidemark.has_trusted_owner(relation oid) RETURNS bool
+  LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT pg_get_userbyid(relowner) = 'tidemark_views'
+      OR pg_has_role(relowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')
+    FROM pg_class WHERE oid = relation);
+END $$;
+
 -- Whether Tidemark made this view for a replicated table. Such a view lives in one of the users' schemas. Anyone's view
 -- can call the guard, so the owner counts too.
 CREATE FUNCTION tidemark.is_replicated_view(view oid) RETURNS bool
@@ -11,9 +21,7 @@ BEGIN
     JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
     WHERE c.oid = view AND relkind = 'v' AND refclassid = 'pg_proc'::regclass
       AND refobjid IN (to_regproc('tidemark.guard'), to_regproc('tidemark_data.refusal'))
-      AND (
-        relowner = to_regrole('tidemark_views')
-          OR pg_has_role(relowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')));
+      AND tidemark.has_trusted_owner(view));
 END $$;
 
 -- All that would be dropped or altered along with an object, or with one column of a table and its children.
