@@ -29,8 +29,8 @@ fences it first. Afterwards it fills the gaps in its other ledgers, and takes on
 auto-recovery only re-replicates to a spare bookie, and a cluster of three has none.
 Replace the next disk only after the node's log says "queue: this node has caught up".
 
-**A replication factor of one.** If the queues are empty, or end before what the replica has applied, capture stops with an error. The error's hint is
-to remove the data directory, after which the queues are rebuilt from the source. For this check, capture must reach the replica once each time that it starts.
+**A replication factor of one.** Queues that end before what the replica has applied are rebuilt from the source. If they are empty, capture stops with an error, whose hint is
+to remove the data directory, which has the same effect. For this check, capture must reach the replica once each time that it starts.
 
 ## The price
 A first start needs all three ZooKeeper servers. If two or three went down together, all must come back; replace one that is

@@ -46,7 +46,3 @@ are unpublished at a time, so other tables' changes do not queue behind a backlo
 - We assumed that locking the table for one piece at a time keeps the source's DDL from waiting long. A test with DDL from several sessions hung the *source*: a
   resync that had been superseded left its session, and its lock, behind. Also, a piece is read only as fast as the replica accepts it. Tidemark now terminates a reading session
   that has kept anyone waiting for 2 s, and the source terminates one whose process has stopped.
-
-## Still open
-Suppose that a shard is rebuilt from the source while a table is being resynced, and the message that opens the table falls between the rebuild's snapshot and its request
-to restart the resync. Another shard's replay can then wait for a moved row that the rebuilt shard has dropped. That stalls the consistent LSN, but gives no wrong answer.

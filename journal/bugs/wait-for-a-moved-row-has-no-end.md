@@ -2,8 +2,8 @@
 
 Open. Stop.
 
-**How it showed.** By reading: a shard is rebuilt from the source while a table is resynced, and another shard's replay waits for a row that
-the rebuilt one has dropped. The case removes such a row by hand.
+**How it showed.** The case removes a saved row by hand. [Two ways to lose one](shard-waited-for-a-row-that-a-closed-table-had-dropped.md) are fixed. In the
+simulation, a shard and its head that both return with old disks on new queues also wait for a row that is gone, until `apply.give-up`.
 
 **Cause.** A channel polls for the row even when its sender is past that commit.
 

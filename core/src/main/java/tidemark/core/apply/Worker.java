@@ -20,6 +20,7 @@ import tidemark.core.log.Tuple;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.publish.ResolvedLsn;
 import tidemark.core.quarantine.TableFailureException;
+import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 
 /** Applies one channel's changes: in order, exactly once, and only up to the gate. */
@@ -260,6 +261,9 @@ public final class Worker {
       return false;
     }
     Change replay = part.changes().get(0);
+    if (replay.token() == Catalog.STALE) {
+      return dropDeferred(StagedChanges.deferredStream(replay.table()), batch, staged);
+    }
     XidSnapshot snapshot = XidSnapshot.of(replay);
     return !batch.catalog().isResyncing(replay.table(), replay.token())
         || applyChunks(
@@ -268,6 +272,19 @@ public final class Worker {
             part,
             batch,
             staged);
+  }
+
+  /**
+   * For a resync whose rows were lost with the queues. While a deferred chunk is left, the ordinal
+   * counts changes of that chunk, which a replay from the old queues may have begun. It must not
+   * skip the part's barriers. Returns whether none is left.
+   */
+  private boolean dropDeferred(long stream, Batch batch, StagedChanges staged) {
+    if (!stageChanged && staged.nextChunk(channel, stream, -1).isPresent()) {
+      ordinal = passed;
+      changeStage(batch, new StagedChanges.RollBack(channel, stream, 0));
+    }
+    return !stageChanged;
   }
 
   /** Returns whether no chunk of the stream is left. */

@@ -5,12 +5,13 @@ import tidemark.core.log.Lsn;
 
 /**
  * These queues have had the rows of every resync that was ended on them up to here. It is stored
- * with the queues before a table is reopened, so it goes back in time when they do.
+ * with the queues before a table is reopened, so it goes back in time when they do. It begins where
+ * the WAL ended when they were made, which is beyond every resync of earlier queues.
  */
 public record ResyncedRows(long queues, Lsn through) {
-  /** Whether that resync wrote to these queues, and they have since gone back to before its end. */
+  /** Whether these queues have gone back to before that resync, which was on them or later ones. */
   public boolean lack(SchemaChange.Open open) {
-    return open.queues() == queues && !through.covers(open.rowsEnd());
+    return !through.covers(open.rowsEnd());
   }
 
   public ResyncedRows with(Lsn rowsEnd) {

@@ -299,7 +299,13 @@ final class SiteState {
 
   /** What the site may publish once all its shards have applied this much. */
   TimedLsn publishable(TimedLsn applied) {
-    return spec.waitsForClosedTables() ? lastWhole(applied) : applied;
+    if (!spec.waitsForClosedTables()) {
+      return applied;
+    }
+    // Copies can disagree on whether a table was open in between, so one answer is not enough.
+    TimedLsn whole = lastWhole(applied);
+    TimedLsn before = catalogs.at(whole.lsn()).catalog().lastWhole(whole);
+    return before.covers(whole) ? whole : publishable(before);
   }
 
   /** A copy that was filled from the source cannot show what came before its snapshot. */

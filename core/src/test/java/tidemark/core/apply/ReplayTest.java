@@ -85,6 +85,47 @@ class ReplayTest {
         .containsExactly("101");
   }
 
+  /** The old queues' replay had got two changes into a deferred chunk. */
+  @Test
+  void halfAReplaySkipsNoBarrierWhenTheResyncIsLostWithTheQueues() {
+    insertInTransactions(100);
+    TimedLsn before = at(lastCommit);
+    TimedLsn commit = at(++lastCommit);
+    List<Change> changes =
+        List.of(
+            XidSnapshot.parse("90:90:").asReplay(TABLE, Catalog.STALE),
+            new Change(Change.Kind.BARRIER, 0, 0, 1, row()),
+            new Change(Change.Kind.BARRIER, 0, 0, 2, row()));
+    ByteWriter body = new ByteWriter(0);
+    new FrameItem.Part(commit, 200, FrameItem.NO_STREAM, changes).writeTo(body);
+    ApplyLimit all = new ApplyLimit(commit, TimedLsn.MAX, DurableWatermark.UNKNOWN);
+    ChannelProgress.Cursor start = ChannelProgress.Cursor.start(QueueOffset.start(before));
+    Worker next = new Worker(0, new ChannelProgress(before, 2, before, start));
+    next.receive(new Frame(0, 0, next.received(), commit, false, body.toArray()));
+
+    Batch first = new Batch(COPYING, COPYING.tablesById());
+    next.fill(first, all, stage, 1 << 20);
+    assertThat(first.steps())
+        .containsExactly(new StagedChanges.RollBack(0, StagedChanges.deferredStream(TABLE), 0));
+    stage.chunks.clear();
+
+    Batch second = new Batch(COPYING, COPYING.tablesById());
+    next.fill(second, all, stage, 1 << 20);
+    assertThat(second.steps()).containsExactly(new StagedChanges.Arrive(0, 1, 2));
+  }
+
+  @Test
+  void aCopyThatAwaitsAResyncLetsNoOtherShardWaitForAMovedRow() {
+    Catalog stale =
+        COPYING.withClosed(Map.of(TABLE, ClosureReason.of(ClosureReason.Cause.NOT_COPIED, "")));
+    Batch batch = new Batch(stale, stale.tablesById());
+    Change move = new Change(Change.Kind.HAND_OVER, TABLE, 0, 5, row("1", "a", "b"));
+
+    batch.addToClosed(0, move, new FrameItem.Part(at(9), 100, FrameItem.NO_STREAM, List.of(move)));
+
+    assertThat(batch.steps()).containsExactly(new StagedChanges.LoseHandover(5, at(9).lsn()));
+  }
+
   /** Each inserts a row whose key is the transaction's id. They commit in this order. */
   private void insertInTransactions(int... xids) {
     for (int xid : xids) {

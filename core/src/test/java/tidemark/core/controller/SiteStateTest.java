@@ -5,10 +5,14 @@ import static tidemark.core.controller.Specs.at;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.core.Fixtures;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.gate.MaxSkew;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
 
-/** The limit of in-step mode rests only on what a server is known to hold now. */
+/** How far a site's copies may apply, and what it may publish. */
 class SiteStateTest {
   private static final QueueCursors CURSORS = new QueueCursors(List.of(0L), List.of(0L));
 
@@ -42,6 +46,24 @@ class SiteStateTest {
 
     assertThat(site.applyLimit(site.copies().get(0)).lsn()).isEqualTo(new Lsn(5100));
     assertThat(site.applyLimit(site.copies().get(1)).lsn()).isEqualTo(new Lsn(2100));
+  }
+
+  @Test
+  void aSiteThatWaitsDoesNotPublishWhereOnlyOneCopyHadAllTablesOpen() {
+    SiteState site = site(new ClusterSpec.Site("main", 1, Specs.sharded(1, 1, 2).copies(), true));
+    site.catalogs().add(closed(200, 500));
+    site.catalogs().add(closed(600, 600));
+
+    assertThat(site.publishable(at(700)).lsn()).isEqualTo(new Lsn(199));
+  }
+
+  /** A catalog from {@code lsn} on, in which a table has been closed since {@code closing}. */
+  private static CatalogVersion closed(long closing, long lsn) {
+    Catalog catalog =
+        new SchemaChange.Close(List.of(7), ClosureReason.Cause.NOT_COPIED, "")
+            .applyTo(Catalog.of(List.of(Fixtures.table(7))))
+            .catalog();
+    return new CatalogVersion(lsn, new Lsn(lsn), catalog.committedAt(at(closing)), "");
   }
 
   private static SiteState site(ClusterSpec.Site site) {

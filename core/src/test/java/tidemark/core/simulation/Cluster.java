@@ -58,6 +58,8 @@ final class Cluster {
   private Optional<Image> image = Optional.empty();
   private boolean witnessesLost;
   private boolean restoredBeforeAResync;
+  private Lsn lastResyncedRow = Lsn.ZERO;
+  private long lastQueuesId;
   private long resyncsDelayedUntil;
 
   Cluster(World world, Scenario scenario, Sabotage sabotage) {
@@ -98,7 +100,7 @@ final class Cluster {
           channel ->
               positions.put(channel, ChannelProgress.start(start, QueueOffset.start(start))));
       copy.fillFromSource(
-          copy.beginBuilding(), history(), start.lsn(), workload.schema().first(), positions);
+          copy.beginBuilding(), start.lsn(), start.lsn(), workload.schema().first(), positions);
     }
     startAll();
     workload.start();
@@ -123,16 +125,18 @@ final class Cluster {
             NewQueues.after(source.released(), onlyFirst ? known.subList(0, 1) : known).start(), 0);
     world.reachIf(
         !start.lsn().covers(known.get(0).since()), Rare.QUEUES_STARTED_BELOW_A_REBUILT_COPY);
-    makeQueues(queues.id() + 1, start);
+    makeQueues(++lastQueuesId, start); // As a random id, it differs from those of lost futures.
     firstCopies().forEach(copy -> copy.attachToNewQueues(start));
     copies().stream().filter(copy -> !copy.isAttached()).forEach(trimming::diskReplaced);
     startAll();
   }
 
-  /** The source may have restarted too: its slot is no further than the copies. */
+  /** Among restores, the source has restarted too: its slot is no further than the copies. */
   void loseQueuesIfCopiesAreBuilt() {
     if (firstCopies().stream().allMatch(CopyServer::isAttached)) {
-      firstCopies().forEach(copy -> source.setBack(copy.durable().lsn()));
+      if (scenario.kind() == Scenario.Kind.RESTORES) {
+        firstCopies().forEach(copy -> source.setBack(copy.durable().lsn()));
+      }
       loseQueues();
     }
   }
@@ -166,8 +170,7 @@ final class Cluster {
       world.reach(Rare.ALL_DISKS_RESTORED);
       stopAll();
       queues = image.get().queues().image();
-      restoredBeforeAResync |=
-          !image.get().zooKeeper().resyncedThrough.covers(zooKeeper.resyncedThrough);
+      restoredBeforeAResync = !image.get().zooKeeper().resyncedThrough.covers(lastResyncedRow);
       zooKeeper = image.get().zooKeeper().image();
       source.setBack(image.get().released());
       image.get().servers().forEach(Runnable::run);
@@ -198,6 +201,12 @@ final class Cluster {
     return restoredBeforeAResync;
   }
 
+  /** As {@code ResyncRecord.end}. */
+  void recordResync(Lsn rowsEnd) {
+    zooKeeper.resyncedThrough = zooKeeper.resyncedThrough.max(rowsEnd);
+    lastResyncedRow = lastResyncedRow.max(rowsEnd);
+  }
+
   /** As if the closed tables could not be replicated as they stand. */
   void delayResyncs(int millis) {
     resyncsDelayedUntil = world.now() + millis;
@@ -220,6 +229,7 @@ final class Cluster {
             new Lsn(history().end()),
             queueHosts.stream().map(host -> new Queue(world, host, sabotage, start)).toList());
     zooKeeper = new ZooKeeper(world, zooKeeperHost);
+    zooKeeper.resyncedThrough = queues.madeAt();
     restoredBeforeAResync = false;
   }
 

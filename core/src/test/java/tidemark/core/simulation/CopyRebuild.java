@@ -158,10 +158,8 @@ final class CopyRebuild {
             archived.closed().keySet().stream().sorted().toList(),
             ClosureReason.Cause.NOT_COPIED,
             "");
-    if (!close.tables().isEmpty()) {
-      gate.world.reach(Rare.REBUILT_WITH_CLOSED_TABLE);
-      cluster.workload().announce(close);
-    }
+    gate.world.reachIf(!close.tables().isEmpty(), Rare.REBUILT_WITH_CLOSED_TABLE);
+    Lsn floor = close.tables().isEmpty() ? snapshot : cluster.workload().announce(close);
     Catalog catalog = close.applyTo(archived).catalog();
     Map<Integer, ChannelProgress> positions = new TreeMap<>();
     offsets.forEach(
@@ -183,9 +181,7 @@ final class CopyRebuild {
                   loadMillis(),
                   () ->
                       connection.execute(
-                          () ->
-                              target.fillFromSource(
-                                  attempt, cluster.history(), snapshot, catalog, positions),
+                          () -> target.fillFromSource(attempt, snapshot, floor, catalog, positions),
                           () -> {
                             if (--left[0] == 0) {
                               finish(kind);

@@ -112,10 +112,11 @@ final class CopyServer extends Server {
   /** {@code Installation.attachAt}: it has the source's state at the snapshot. */
   void fillFromSource(
       long attempt,
-      History history,
       Lsn snapshot,
+      Lsn floor,
       Catalog catalog,
       Map<Integer, ChannelProgress> positions) {
+    History history = cluster.history();
     require(attempt == number(Column.ATTEMPT), "another build has begun");
     Map<RowId, Values> own = new TreeMap<>(history.stateAt(snapshot));
     own.keySet()
@@ -127,7 +128,7 @@ final class CopyServer extends Server {
         channel -> progress.put(channel, new ProgressRow(0, 0, positions.get(channel))));
     lsns.put(Column.CONSISTENT, positions.get(channels.get(0)).resolved());
     lsns.put(Column.DURABLE, consistent());
-    attach(snapshot);
+    attach(floor);
   }
 
   /** {@code PeerSnapshot.attach}: it has the peer's tables, but its own fencing tokens. */

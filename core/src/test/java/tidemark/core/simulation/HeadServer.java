@@ -124,6 +124,7 @@ final class HeadServer extends Server {
   /** New queues begin the fencing tokens again. */
   void adopt(Queues queues) {
     if (!belongsTo(queues)) {
+      lease = Optional.empty();
       set(
           new State(
               consistent(),

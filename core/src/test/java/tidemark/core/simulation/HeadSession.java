@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import tidemark.core.controller.HeadAction;
 import tidemark.core.controller.HeadEvent;
 import tidemark.core.controller.ProbeCopy;
+import tidemark.core.election.HeadEpoch;
 import tidemark.core.log.TimedLsn;
 
 /** The gate's session with a site's active head, and the probes that go through that head. */
@@ -124,7 +125,7 @@ final class HeadSession {
         () ->
             gate.askZooKeeper(
                 connection,
-                () -> zooKeeper.gate.nextEpoch(gate.term()),
+                () -> HeadEpoch.of(gate.queues.id(), zooKeeper.gate.nextEpoch(gate.term())),
                 issued -> resume(step, issued),
                 () -> fail("no fencing token")));
   }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   /** Such as {@code CLUSTER:146}. */
@@ -66,6 +67,14 @@ class SimulationTest {
     for (long seed = 0; seed < 50; seed++) {
       assertThat(runOrFail(kind, seed)).isEqualTo(runOrFail(kind, seed));
     }
+  }
+
+  /** These lie beyond the default seeds. Their bugs are in the journal. */
+  @ParameterizedTest
+  @ValueSource(longs = {2416, 3478, 9002, 12515, 15844, 24279})
+  @DisabledIfSystemProperty(named = SEED, matches = ".+")
+  void aSeedThatFoundABugKeepsEveryPromise(long seed) {
+    runOrFail(Scenario.Kind.RESTORES, seed);
   }
 
   private static Simulation.Outcome runOrFail(Scenario.Kind kind, long seed) {

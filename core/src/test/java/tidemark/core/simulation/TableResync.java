@@ -66,7 +66,7 @@ final class TableResync {
       sendPiece();
     } else if (step == Step.SENT
         && (safe.covers(announced) || cluster.sabotage() == Sabotage.OPEN_BEFORE_ROWS_ARE_SAFE)) {
-      cluster.zooKeeper().resyncedThrough = cluster.zooKeeper().resyncedThrough.max(announced);
+      cluster.recordResync(announced);
       announced =
           source.announce(
               new SchemaChange.Open(table, token, snapshot, cluster.queues().id(), announced));

@@ -8,9 +8,11 @@ import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.recovery.Rebuilds.cluster;
 import static tidemark.it.recovery.Rebuilds.replicate;
 
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Replication;
@@ -22,6 +24,10 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.head.HeadLayout;
+import tidemark.node.io.replica.head.HeadSession;
 
 /** Queues that are new, or have gone back in time, know less than the replica's readers. */
 class NewQueuesTest {
@@ -171,6 +177,83 @@ class NewQueuesTest {
       replication.run().restart();
 
       replication.assertSameAfter(ROWS.formatted(11, 20));
+    }
+  }
+
+  /** The other site has the only trace of a commit, and a resync of all tables would end that. */
+  @SideBySide
+  @Test
+  void aRestoredSourceIsNotCopiedAgainForAReplicaThatIsBehindTheSlot() {
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer();
+        Site other = Site.start("other", Site.Layout.ONE_SERVER, Site::smallServer)) {
+      Database source = sourceServer.createDatabase("source");
+      source.execute(TABLE);
+      Database witness = other.servers().get(0).database();
+      try (Replication replication =
+          Replication.between(source, server.createDatabase("replica"), it -> it.site(other))) {
+        awaitCount(replication, witness, "0");
+        goAheadOfAnImage(replication, server);
+        sourceServer.stop();
+        new Disk(sourceServer.dataFolder()).keepImage();
+        sourceServer.restart();
+        source.execute(ROWS.formatted(11, 20));
+        awaitCount(replication, witness, "20");
+
+        replication.run().kill();
+        dataDirectory(replication).erase();
+        for (Postgres restored : List.of(sourceServer, server)) {
+          restored.stop();
+          new Disk(restored.dataFolder()).restoreImage();
+          restored.restart();
+        }
+        for (int segment = 0; segment < 3; segment++) {
+          source.execute("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()");
+        }
+        replication.run().restart();
+
+        eventually(
+            () ->
+                assertThat(replication.run().log())
+                    .containsAnyOf(
+                        "is no longer in the source's WAL", "all tables are copied again"));
+        assertThat(replication.run().log()).doesNotContain("all tables are copied again");
+        assertThat(witness.value(COUNT)).isEqualTo("20");
+      }
+    }
+  }
+
+  /**
+   * A head that was replaced may still have a lease, and the shards' fence is all that stops it.
+   */
+  @SideBySide
+  @Test
+  void noEpochOfEarlierQueuesIsLetInAgain() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE);
+    try (Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
+        Replication replication = replicate(source, site, cluster(source.uri(), site));
+        Scope scope = new Scope()) {
+      replication.assertSame();
+      Database head = replication.replica();
+      String epoch = "SELECT epoch FROM tidemark.consistent";
+      long earlier = Long.parseLong(head.value(epoch));
+      replication.run().kill();
+
+      // What new queues do to the shards and to the head, before a gate activates one.
+      IntStream.range(0, 2)
+          .mapToObj(shard -> site.copiesOf(shard).get(0).database())
+          .forEach(shard -> shard.execute("UPDATE tidemark_data.shard SET fence = 0"));
+      DatabaseUri uri = DatabaseUri.parse(head.uri());
+      String id = head.value("SELECT replicator FROM tidemark_data.head");
+      var unchanged = new tidemark.node.base.config.Site("main", List.of(uri), List.of(), false);
+      new HeadSession(scope, uri, new HeadLayout(unchanged, null, id, 1, Duration.ZERO));
+      assertThat(refusal(head, COUNT)).isEqualTo("40001");
+
+      dataDirectory(replication).erase();
+      replication.run().restart();
+      replication.assertSameAfter(ROWS.formatted(1, 10));
+      assertThat(Math.abs(Long.parseLong(head.value(epoch)) - earlier)).isGreaterThan(1000);
     }
   }
 

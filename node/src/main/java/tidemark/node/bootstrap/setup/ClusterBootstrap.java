@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.core.capture.NewQueues;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.RoutingPlan;
 import tidemark.core.routing.RoutingPlanner;
@@ -39,6 +40,7 @@ import tidemark.node.io.queue.QueueReset;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.source.Source;
+import tidemark.node.io.source.WalFingerprint;
 
 /** Gets from whatever state the cluster is found in to a stored {@link Setup}. */
 public final class ClusterBootstrap {
@@ -293,6 +295,7 @@ public final class ClusterBootstrap {
         && config.queue().replicationFactor() == 1
         && source.isIdleSlotOfReplica(scope, earlier.slot())) {
       // No other disk has the frames, and the slot is of no use to anyone any more.
+      checkNotRestored(scope, earlier, released);
       new FullResync(config).check(installation.session());
       FullResyncRequest.make(installation.session());
       throw new IOException(
@@ -305,6 +308,20 @@ public final class ClusterBootstrap {
       target.attach(setup);
     }
     return setup;
+  }
+
+  /** A copy that is beyond the slot may have the only trace of commits that the source has lost. */
+  private void checkNotRestored(Scope parent, Setup earlier, Lsn released) throws Exception {
+    try (Scope scope = parent.own(new Scope())) {
+      WalFingerprint fingerprint =
+          new WalFingerprint(
+              Optional.empty(),
+              WalFingerprint.KnownCommit.at(released),
+              new TimedLsn(released, 0),
+              ReceivedWal.ask(scope, config, earlier),
+              false);
+      source.wal(scope, earlier.slot()).checkContinues(fingerprint, released);
+    }
   }
 
   private static void checkNothingLost(Lsn consistent, Lsn released) {

@@ -122,8 +122,7 @@ public final class CaptureRole {
     UnreadDdl unreadDdl = new UnreadDdl(setup.slot().name());
     DefinitionWatch.start(scope, config, setup.queues(), unreadDdl);
     Task discardQueues = () -> bootstrap.discard(setup, zooKeeper, leadership);
-    ResyncRecord resyncRecord =
-        new ResyncRecord(zooKeeper, leadership, setup.queues(), discardQueues);
+    ResyncRecord resyncRecord = new ResyncRecord(zooKeeper, leadership, setup, discardQueues);
     CaptureAttempt attempt =
         new CaptureAttempt(
             scope,

@@ -7,6 +7,7 @@ import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.XidSnapshot;
 import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
@@ -18,15 +19,15 @@ final class ResyncRecord {
   private final Task discardQueues;
   private volatile ResyncedRows stored;
 
-  ResyncRecord(ZooKeeperSession zooKeeper, Leadership leadership, long queues, Task discardQueues)
+  ResyncRecord(ZooKeeperSession zooKeeper, Leadership leadership, Setup setup, Task discardQueues)
       throws Exception {
     this.discardQueues = discardQueues;
     this.leadership = leadership;
     stored =
         zooKeeper
             .read(PATH, ResyncedRows.class)
-            .filter(found -> found.queues() == queues)
-            .orElse(new ResyncedRows(queues, Lsn.ZERO));
+            .filter(found -> found.queues() == setup.queues())
+            .orElse(new ResyncedRows(setup.queues(), setup.madeAt()));
   }
 
   /** Queues that turn out to have an old disk are discarded, and this fails. */

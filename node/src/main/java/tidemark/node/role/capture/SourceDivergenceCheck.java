@@ -1,26 +1,18 @@
 package tidemark.node.role.capture;
 
-import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.WalEvent;
 import tidemark.node.base.config.Config;
-import tidemark.node.base.config.Copy;
-import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
-import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.setup.ReceivedWal;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
-import tidemark.node.io.replica.ReceivedWalExtent;
 import tidemark.node.io.source.MonotonicCommitClock;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.WalFingerprint;
@@ -95,7 +87,8 @@ final class SourceDivergenceCheck {
     // queues usually know as much.
     boolean ask =
         !before.equals(Optional.of(now)) || !queued.lsn().covers(lastVerified.get().copied());
-    WalFingerprint.Copies copies = copies(ask ? extents(scope) : List.of());
+    WalFingerprint.Copies copies =
+        ask ? ReceivedWal.ask(scope, config, setup) : ReceivedWal.unknown(setup);
     try {
       wal.checkContinues(
           new WalFingerprint(before, knownCommit(), queued, copies, amidLargeTransaction()),
@@ -177,36 +170,5 @@ final class SourceDivergenceCheck {
     return lastVerified
         .map(VerifiedSourceRecord::knownCommit)
         .orElse(WalFingerprint.KnownCommit.at(setup.start()));
-  }
-
-  private WalFingerprint.Copies copies(Collection<ReceivedWalExtent> extents) {
-    return new WalFingerprint.Copies(
-        setup.plans().get(0).since(),
-        extents.stream().map(ReceivedWalExtent::lastCommit).reduce(TimedLsn.ZERO, TimedLsn::max),
-        extents.stream().map(ReceivedWalExtent::furthest).reduce(Lsn.ZERO, Lsn::max),
-        extents.stream().map(ReceivedWalExtent::loaded).reduce(Lsn.ZERO, Lsn::max),
-        new TimedLsn(
-            extents.stream().map(each -> each.resolved().lsn()).reduce(Lsn.ZERO, Lsn::max),
-            extents.stream().mapToLong(each -> each.resolved().micros()).max().orElse(0)));
-  }
-
-  private Collection<ReceivedWalExtent> extents(Scope parent) throws Exception {
-    Queue<ReceivedWalExtent> extents = new ConcurrentLinkedQueue<>();
-    try (Scope scope = parent.own(new Scope())) {
-      List<Task> questions =
-          config.copies().stream()
-              .<Task>map(copy -> () -> extent(scope, copy).ifPresent(extents::add))
-              .toList();
-      scope.runAll("extent", questions.size(), questions);
-    }
-    return extents;
-  }
-
-  private Optional<ReceivedWalExtent> extent(Scope scope, Copy copy) {
-    try {
-      return ReceivedWalExtent.read(Database.replica(copy.uri()).open(scope, "check"), setup.id());
-    } catch (SQLException e) {
-      return Optional.empty(); // Capture may go on filling the queues while a copy is unreachable.
-    }
   }
 }

@@ -90,9 +90,11 @@ public final class HeadSession {
           "Give it a new database.");
     }
     Installation.requireReadable(session, "head");
-    // Rebuilt queues restart the fencing tokens of leases, as on the shards.
+    // Rebuilt queues restart the fencing tokens of leases, as on the shards. A lease must end
+    // with that, since its epoch would equal their fence again.
     session.call(
-        "WITH rebuilt AS (UPDATE tidemark_data.head SET queues = ? WHERE queues <> ? RETURNING 1)"
+        "WITH rebuilt AS (UPDATE tidemark_data.head SET queues = ? WHERE queues <> ? RETURNING 1),"
+            + " ended AS (DELETE FROM tidemark.serving USING rebuilt)"
             + " UPDATE tidemark.consistent SET epoch = 0, gate_token = 0 FROM rebuilt",
         layout.queues(),
         layout.queues());

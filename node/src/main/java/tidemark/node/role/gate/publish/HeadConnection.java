@@ -9,6 +9,7 @@ import java.util.Optional;
 import tidemark.core.controller.HeadAction;
 import tidemark.core.controller.HeadEvent;
 import tidemark.core.controller.ProbeCopy;
+import tidemark.core.election.HeadEpoch;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
@@ -83,7 +84,7 @@ public final class HeadConnection {
     DatabaseUri head = site.heads().get(connect.head());
     String database = head.address() + "/" + head.database();
     HeadSession session = new HeadSession(scope, head, layout);
-    long token = term.leadership().nextEpoch();
+    long token = HeadEpoch.of(layout.queues(), term.leadership().nextEpoch());
     Optional<TimedLsn> resumedAt = session.resume(connect.recordedEpoch(), token);
     controller.post(
         new HeadEvent.Connected(

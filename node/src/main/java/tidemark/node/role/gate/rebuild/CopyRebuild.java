@@ -74,6 +74,9 @@ final class CopyRebuild {
 
   private record Target(Copy copy, Installation installation, Installation.Stored attempt) {}
 
+  /** The catalog of a copy from the source, and the LSN from which the other copies agree. */
+  private record Basis(Catalog catalog, Lsn floor) {}
+
   private final Config config;
   private final SchemaHistory schemaHistory;
   private final Setup setup;
@@ -185,10 +188,11 @@ final class CopyRebuild {
     Source.Snapshot snapshot = source.snapshot(scope, setup.slot());
     checkAdmitted(scope, start);
     check(snapshot, start);
-    Catalog catalog =
+    Basis basis =
         resyncSource.isEmpty()
-            ? setup.catalog()
-            : catalogAt(snapshot.lsn(), queues, resyncSource.get());
+            ? new Basis(setup.catalog(), snapshot.lsn())
+            : basisAt(snapshot.lsn(), queues, resyncSource.get());
+    Catalog catalog = basis.catalog();
     List<Target> targets = new ArrayList<>();
     Map<Shard, CopyLoader> loaders = new LinkedHashMap<>();
     for (Copy copy : copies) {
@@ -199,7 +203,7 @@ final class CopyRebuild {
     Catalog built =
         new InitialSync(snapshot, new Router(catalog, setup.plan()), loaders, progress)
             .run(scope, snapshot.lsn(), InitialSync.connections(config));
-    Lsn floor = snapshot.lsn();
+    Lsn floor = basis.floor();
     if (!built.closed().equals(catalog.closed())) {
       // The other copies must close those tables too, and until then this one shows nothing.
       floor = resyncSource.orElseThrow().announce(closing(built));
@@ -239,17 +243,16 @@ final class CopyRebuild {
 
   /**
    * Only the WAL tells which tables are closed at the snapshot. Some of their new rows may lie
-   * before the cursors, so their resync has to start over.
+   * before the cursors, so their resync has to start over. Until the other shards learn that, they
+   * may open such a table and wait for its moved rows, which a floor tells the gate are gone.
    */
-  private Catalog catalogAt(Lsn snapshot, Queues queues, TableResyncSource resyncSource)
+  private Basis basisAt(Lsn snapshot, Queues queues, TableResyncSource resyncSource)
       throws Exception {
     queues.keepTo(snapshot);
     Catalog catalog = schemaHistory.at(snapshot);
     SchemaChange.Close close = closing(catalog);
-    if (!close.tables().isEmpty()) {
-      resyncSource.announce(close);
-    }
-    return close.applyTo(catalog).catalog();
+    Lsn floor = close.tables().isEmpty() ? snapshot : resyncSource.announce(close);
+    return new Basis(close.applyTo(catalog).catalog(), floor);
   }
 
   private static SchemaChange.Close closing(Catalog catalog) {
