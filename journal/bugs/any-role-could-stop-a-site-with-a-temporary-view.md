@@ -12,4 +12,4 @@ former fail.
 
 **Cost.** None.
 
-**Test.** `KnownTablesTest.aReadersViewIsNotTakenForAPlaceholder`
+**Test.** `KnownTablesTest.aReadersViewIsNotTakenForAPlaceholder`, and `ReplicaUsersViewsTest.soOneThatLooksLikeAPlaceholderStopsNothing`
