@@ -10,6 +10,8 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Replication;
 import tidemark.node.base.config.Config;
@@ -29,6 +31,12 @@ class PrivatePortsTest {
       Path folder = replication.cluster().dataFolder("run");
       Config config = DataDir.readLastRun(folder);
       NodeConfig run = config.members().get(0);
+      for (String role : List.of("queue", "coordination")) {
+        assertThat(
+                PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve(role))))
+            .as("a data directory that the operator has made may be open to all")
+            .isEqualTo("rwx------");
+      }
 
       try (Socket bookie = RawClient.connect(run.queuePort())) {
         byte[] readEntry = ByteBuffer.allocate(20).putInt(0x02020000).array();

@@ -11,6 +11,7 @@ import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.security.PrivateFolder;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 
@@ -32,7 +33,7 @@ public final class EmbeddedZooKeeper {
 
   /** Returns once it listens. A server that fails is started anew, from what its files hold. */
   public static void start(Scope scope, Config config, NodeConfig self) throws Exception {
-    Path folder = Files.createDirectories(self.dataDir().resolve("coordination"));
+    Path folder = PrivateFolder.create(self.dataDir().resolve("coordination"));
     Path files = Files.createDirectories(folder.resolve(FILES));
     Properties settings = new Properties();
     settings.put("dataDir", files.getParent().toString());

@@ -13,6 +13,7 @@ import tidemark.core.ProblemException;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.security.PrivateFolder;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.embedded.bookkeeper.BookKeeperTls;
@@ -49,7 +50,7 @@ public final class QueueServer {
 
   private void serve(Scope scope) throws Exception {
     // BookKeeper stores the directory's path as text, so it must always be spelled the same way.
-    Path folder = Files.createDirectories(self.dataDir().resolve("queue")).toRealPath();
+    Path folder = PrivateFolder.create(self.dataDir().resolve("queue")).toRealPath();
     if (folder.toString().contains(",")) {
       throw new ConfigException(
           "the bookie cannot store its data in " + folder,
