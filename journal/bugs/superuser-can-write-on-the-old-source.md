@@ -3,7 +3,9 @@
 Open. Lost data.
 
 **How it showed.** A superuser, or a member of Tidemark's role, connects to the old source after the promotion has stopped
-watching it, and says `BEGIN READ WRITE`. The commit succeeds, and is not in the promoted database.
+watching it, and says `BEGIN READ WRITE`. The commit succeeds, and is not in the promoted database. The same holds for a
+background worker that was running before, and for a replication connection that was streaming then and goes on to run SQL: ending
+that one would cut another consumer off from the source's last commits.
 
 **Cause.** PostgreSQL checks neither `CONNECT` nor a connection limit for a superuser, and has no read-only mode that a session
 cannot turn off.

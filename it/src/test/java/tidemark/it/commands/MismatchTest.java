@@ -6,14 +6,17 @@ import static tidemark.it.fixture.Commands.finish;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Commands;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Scratch;
@@ -77,7 +80,7 @@ class MismatchTest {
 
   @SideBySide
   @Test
-  void aClusterFileWithAnotherSourceOrAnotherReplica() throws IOException {
+  void aClusterFileWithAnotherSourceOrAnotherReplica() throws IOException, SQLException {
     Database source = Servers.newDatabase();
     source.execute(TABLE);
     ClusterShape alone = ClusterShape.parse("coordination+queue+capture+gate+apply");
@@ -106,9 +109,23 @@ class MismatchTest {
         assertThat(refused(scratch, command, file(scratch, otherBoth)))
             .contains(one.cluster().dataFolder(node).toString(), other.replica().uri());
       }
+      assertRefusesOneThatAnswersLate(other.replica(), scratch, file(scratch, otherBoth));
       assertThat(one.cluster().dataFolder(node).resolve("queue")).exists();
       assertThat(state(one, other)).isEqualTo(before);
     }
+  }
+
+  /** The first check does not wait for a server that hangs. */
+  private static void assertRefusesOneThatAnswersLate(
+      Database replica, Scratch scratch, String file) throws SQLException {
+    ChildProcess command;
+    try (OpenTransaction hang = OpenTransaction.on(replica, "BEGIN; LOCK tidemark_data.setup")) {
+      command = Commands.start(scratch, "late", List.of("promote", "--yes", "--source-lost", file));
+      String past =
+          "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark promote'";
+      Replication.eventually(() -> assertThat(replica.rows(past)).isNotEmpty());
+    }
+    assertThat(finish(command, 2)).contains("belongs to another replicator");
   }
 
   private static List<String> with(List<String> commands, String... more) {

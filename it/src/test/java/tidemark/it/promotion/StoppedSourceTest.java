@@ -8,7 +8,10 @@ import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.promotion.Promotions.promote;
 
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +20,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -24,9 +28,12 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
+import tidemark.node.command.promote.PromotionReport;
 
 /** A planned promotion ends with one writable database, which has every acknowledged commit. */
 class StoppedSourceTest {
@@ -39,7 +46,7 @@ class StoppedSourceTest {
 
   private static final String ACCESS =
       """
-      SELECT concat_ws(' ', grantee::regrole, privilege_type, is_grantable) FROM pg_database, aclexplode(datacl)
+      SELECT concat_ws(' ', grantor::regrole, grantee::regrole, privilege_type, is_grantable) FROM pg_database, aclexplode(datacl)
       WHERE datname = current_database()
       UNION ALL SELECT setconfig::text FROM pg_db_role_setting ORDER BY 1
       """;
@@ -115,6 +122,29 @@ class StoppedSourceTest {
   }
 
   @SideBySide
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT nextval('numbers')", "INSERT INTO drafts DEFAULT VALUES"})
+  void soDoesOneOfWhatIsNotReplicated(String write) throws Exception {
+    try (Postgres server = Site.smallServer();
+        Replication replication = replicate(server)) {
+      Database source = replication.source();
+      source.execute("CREATE SEQUENCE numbers; CREATE UNLOGGED TABLE drafts ()");
+
+      // A superuser's session makes it watch for longer.
+      try (Connection idle = source.connect()) {
+        ChildProcess command = replication.cluster().command("promote", "--yes");
+        Wait.until(
+            TIMEOUT,
+            () -> {
+              refusal(source, "BEGIN READ WRITE; " + write + "; COMMIT");
+              return !command.isAlive();
+            });
+        assertThat(finish(command, 1)).contains("is still being written to");
+      }
+    }
+  }
+
+  @SideBySide
   @Test
   void oneThatIsInterruptedGivesTheSourceBackThoughAnEarlierOneHadStoppedIt() throws Exception {
     try (Postgres server = Site.smallServer();
@@ -145,18 +175,7 @@ class StoppedSourceTest {
     try (Postgres server = Site.smallServer();
         Replication replication = replicate(server)) {
       Database replica = replication.replica();
-      replica.execute(
-          """
-          CREATE FUNCTION public.halt() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
-            IF to_regclass('tidemark.promotion') IS NOT NULL THEN
-              IF EXISTS (SELECT FROM tidemark.promotion WHERE decision IS NOT NULL) THEN RAISE 'halted'; END IF;
-            END IF;
-          END $$;
-          CREATE EVENT TRIGGER halt ON ddl_command_start EXECUTE FUNCTION public.halt();
-          ALTER EVENT TRIGGER halt ENABLE ALWAYS
-          """);
-      assertThat(finish(replication.cluster().command("promote", "--yes"), 1)).contains("halted");
-      replica.execute("DROP EVENT TRIGGER halt");
+      failBehindTheFence(replication);
       replication
           .source()
           .execute(
@@ -166,8 +185,114 @@ class StoppedSourceTest {
 
       assertThat(finish(replication.cluster().command("promote", "--yes"), 1))
           .contains("has been opened to its clients", "--source-lost");
+      replication.source().execute("ALTER DATABASE source SET default_transaction_read_only = on");
+      assertThat(finish(replication.cluster().command("promote", "--yes"), 1))
+          .as("that it is stopped again does not bring the commit")
+          .contains("has been opened to its clients");
       assertThat(promote(replication.cluster(), "--source-lost").sourceLost()).isTrue();
       assertThat(refusal(replica, WRITE)).isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void norIsOneThatCannotBeAskedWhetherItWas() {
+    try (Postgres server = Site.smallServer();
+        Replication replication = replicate(server)) {
+      failBehindTheFence(replication);
+      server.stop();
+
+      for (String attempt : List.of("the one that finishes", "a later one")) {
+        PromotionReport report = promote(replication.cluster());
+        assertThat(report.sourceLost()).as(attempt).isTrue();
+        assertThat(report.text()).doesNotContain("has all rows");
+        assertThat(report.definitionsProven()).isTrue();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void whatIsGivenBackKeepsItsGrantorAndASettingThatWasOff() throws Exception {
+    try (Postgres server = Site.smallServer();
+        Replication replication = replicate(server)) {
+      Database source = replication.source();
+      source.execute(
+          "ALTER DATABASE source SET default_transaction_read_only = off",
+          "CREATE ROLE clerk",
+          "SET ROLE auditor",
+          "GRANT CONNECT ON DATABASE source TO teller WITH GRANT OPTION",
+          "SET ROLE teller",
+          "GRANT CONNECT ON DATABASE source TO clerk");
+      List<String> access = source.rows(ACCESS);
+
+      holdAfterTheStop(replication, ChildProcess::stop);
+
+      assertThat(source.rows(ACCESS)).isEqualTo(access);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aLoginTriggerThatWritesDoesNotLockTidemarkOut() throws Exception {
+    try (Postgres server = Servers.small(Postgres.Version.V18);
+        Replication replication = replicate(server)) {
+      Database source = replication.source();
+      source.execute(
+          """
+          CREATE TABLE logins (who text);
+          CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO public.logins VALUES (session_user);
+          END $$;
+          CREATE EVENT TRIGGER audit ON login EXECUTE FUNCTION audit()
+          """);
+      List<String> access = source.rows(ACCESS);
+
+      holdAfterTheStop(replication, ChildProcess::stop);
+      assertThat(source.rows(ACCESS)).isEqualTo(access);
+
+      holdAfterTheStop(replication, ChildProcess::kill);
+      assertThat(promote(replication.cluster()).sourceLost()).isFalse();
+      replication.run().kill();
+      finish(replication.cluster().command("destroy", "--yes"), 0);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aPlainRoleEndsAReplicationConnectionThatRunsSqlButNobodyWhileASuperuserIsThere()
+      throws Exception {
+    try (Postgres server = Site.smallServer();
+        Scratch scratch = Scratch.create("grants")) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          SCHEMA,
+          "ALTER ROLE teller REPLICATION; ALTER ROLE auditor LOGIN; CREATE ROLE plain LOGIN REPLICATION",
+          "ALTER DATABASE source OWNER TO plain",
+          "GRANT pg_signal_backend, pg_read_all_stats TO plain");
+      String uri = source.uri().replace("postgres@", "plain@");
+      source.execute(
+          finish(Commands.start(scratch, "grants", List.of("grants", "--source", uri)), 0));
+      try (LocalCluster cluster =
+              Replication.usual(LocalCluster.between(uri, Servers.newDatabase())).start();
+          Connection walsender =
+              DriverManager.getConnection(
+                  "jdbc:postgresql://%s:%d/source?user=teller&replication=database&preferQueryMode=simple&assumeMinServerVersion=10"
+                      .formatted(source.host(), source.port()));
+          Statement writer = walsender.createStatement()) {
+        cluster.awaitReadable(TIMEOUT);
+        try (Connection superuser = source.connect();
+            Connection client = StubbornWriters.connect(source, "auditor")) {
+          assertThat(finish(cluster.command("promote", "--yes"), 1))
+              .contains("superusers are connected");
+          assertThat(List.of(superuser.isValid(0), client.isValid(0))).containsOnly(true);
+        }
+        writer.execute(WRITE);
+
+        promote(cluster);
+
+        assertThatThrownBy(() -> writer.execute(WRITE)).isInstanceOf(SQLException.class);
+      }
     }
   }
 
@@ -193,6 +318,22 @@ class StoppedSourceTest {
       replication.run().kill();
       assertThat(finish(replication.cluster().command("wait"), 1)).contains("has lost WAL");
     }
+  }
+
+  private static void failBehindTheFence(Replication replication) {
+    Database replica = replication.replica();
+    replica.execute(
+        """
+          CREATE FUNCTION public.halt() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF to_regclass('tidemark.promotion') IS NOT NULL THEN
+              IF EXISTS (SELECT FROM tidemark.promotion WHERE decision IS NOT NULL) THEN RAISE 'halted'; END IF;
+            END IF;
+          END $$;
+          CREATE EVENT TRIGGER halt ON ddl_command_start EXECUTE FUNCTION public.halt();
+          ALTER EVENT TRIGGER halt ENABLE ALWAYS
+          """);
+    assertThat(finish(replication.cluster().command("promote", "--yes"), 1)).contains("halted");
+    replica.execute("DROP EVENT TRIGGER halt");
   }
 
   /** Meanwhile the command cannot get any further, since a session that it has to end is frozen. */

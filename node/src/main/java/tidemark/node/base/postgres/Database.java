@@ -2,6 +2,7 @@ package tidemark.node.base.postgres;
 
 import java.io.IOException;
 import java.net.UnknownHostException;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -86,10 +87,7 @@ public final class Database {
   public Session open(Scope scope, String purpose, Map<String, String> driverSettings)
       throws SQLException {
     DriverSettings settings = DriverSettings.of(uri, "tidemark " + purpose, driverSettings);
-    Session session =
-        new Session(
-            scope.ownConnection(
-                DriverManager.getConnection(settings.url(), settings.properties())));
+    Session session = new Session(scope.ownConnection(connect(settings)));
     int version = session.connection().getMetaData().getDatabaseMajorVersion();
     if (version < OLDEST_VERSION) {
       throw new SQLException("the server runs PostgreSQL " + version, "0A000");
@@ -100,6 +98,23 @@ public final class Database {
     return driverSettings.containsKey("socketTimeout")
         ? session
         : session.withNetworkTimeout(Duration.ZERO);
+  }
+
+  /**
+   * A login trigger that writes admits nobody to a database that is read-only by default, as a
+   * planned promotion leaves the source. The option is not sent at first, since poolers refuse it.
+   */
+  private static Connection connect(DriverSettings settings) throws SQLException {
+    try {
+      return DriverManager.getConnection(settings.url(), settings.properties());
+    } catch (SQLException e) {
+      if (!"25006".equals(e.getSQLState())) {
+        throw e;
+      }
+      String options = settings.properties().getProperty("options", "");
+      settings.properties().put("options", options + " -c default_transaction_read_only=off");
+      return DriverManager.getConnection(settings.url(), settings.properties());
+    }
   }
 
   /** Whether the failure suggests a server that is temporarily down, rather than wrong settings. */

@@ -72,9 +72,9 @@ final class PromoteCommand implements Callable<Integer> {
         config
             .map(this::servers)
             .orElseGet(() -> Promotion.serversBehind(OptionConverters.replica(replica.get())));
-    config.ifPresent(this::checkBelongsTogether);
+    Optional<String> id = config.flatMap(this::checkBelongsTogether);
     try (Scope scope = new Scope()) {
-      scope.runInterruptibly("promote", () -> promote(scope, config, servers));
+      scope.runInterruptibly("promote", () -> promote(scope, config, id, servers));
       return 0;
     } catch (SQLException e) {
       throw new ProblemException(
@@ -84,21 +84,29 @@ final class PromoteCommand implements Callable<Integer> {
     }
   }
 
-  /** What stands at the address of a source that is lost does not matter. */
-  private void checkBelongsTogether(Config config) {
+  /**
+   * Returns the replicator's id. What stands at the address of a source that is lost does not
+   * matter.
+   */
+  private Optional<String> checkBelongsTogether(Config config) {
     SameReplicatorCheck check = SameReplicatorCheck.ofReplica(config);
     if (!sourceLost) {
       check.andSource();
     }
+    return check.replicator();
   }
 
-  private void promote(Scope scope, Optional<Config> config, List<DatabaseUri> servers)
+  private void promote(
+      Scope scope, Optional<Config> config, Optional<String> id, List<DatabaseUri> servers)
       throws Exception {
     Promotion promotion = new Promotion(scope, servers, System.err::println);
     if (acceptOldGrants) {
       promotion.acceptOldGrants();
     }
     Optional<PromotionInputs> begun = promotion.begun();
+    if (begun.isEmpty() && id.isPresent()) {
+      promotion.checkBelongsTo(id.get()); // A server may have been too slow for the first check.
+    }
     PromotionReport report =
         promotion.run(
             begun.isPresent() ? resume(promotion, begun.get(), config) : drain(promotion, config));
@@ -107,9 +115,12 @@ final class PromoteCommand implements Callable<Integer> {
 
   private PromotionInputs resume(
       Promotion promotion, PromotionInputs begun, Optional<Config> config) throws SQLException {
-    return config.map(Config::source).orElse(null) instanceof DatabaseUri source
-        ? promotion.resumed(begun, source, sourceLost)
-        : begun;
+    Optional<DatabaseUri> source =
+        config
+            .map(Config::source)
+            .filter(DatabaseUri.class::isInstance)
+            .map(DatabaseUri.class::cast);
+    return promotion.resumed(begun, source, sourceLost);
   }
 
   private PromotionInputs drain(Promotion promotion, Optional<Config> given) throws Exception {

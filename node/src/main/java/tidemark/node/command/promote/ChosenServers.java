@@ -92,7 +92,7 @@ record ChosenServers(
             ? null
             : Instant.EPOCH.plus(decision.micros(), ChronoUnit.MICROS).toString(),
         inputs.gate().equals(Lsn.ZERO) ? null : inputs.gate().toString(),
-        !inputs.planned(),
+        inputs.sourceLost(),
         readerEndpoint()
             .session()
             .queryBoolean("SELECT definitions_proven FROM tidemark.promotion"),

@@ -36,10 +36,16 @@ final class OldSource implements AutoCloseable {
         AND NOT (application_name ~ '^tidemark ' AND has_database_privilege(usesysid, datid, 'CONNECT'))
       """;
 
-  /** Those that connected before a given time. Not every role may see when a client connected. */
+  /**
+   * Those that connected before a given time. Not every role may see when a client connected. A
+   * replication connection can run SQL too, unless it is streaming.
+   */
   private static final String EARLIER =
       CLIENTS
-          + "AND coalesce(backend_type = 'client backend' AND backend_start < ?::timestamptz, true)";
+          + """
+          AND coalesce(backend_start < ?::timestamptz AND (backend_type = 'client backend'
+            OR pid IN (SELECT pid FROM pg_stat_replication WHERE state = 'startup')), true)
+          """;
 
   /** A session holds this lock from before it reads the database's settings until it is listed. */
   private static final String CONNECTING =
@@ -171,6 +177,7 @@ final class OldSource implements AutoCloseable {
    * could come back.
    */
   boolean stopWrites() throws SQLException {
+    checkCanEndAll();
     keepClientsOut();
     stoppedAt = awaitConnecting(session);
     List<String> privileged =
@@ -181,6 +188,21 @@ final class OldSource implements AutoCloseable {
     return !privileged.isEmpty();
   }
 
+  /** Or else all other clients would be disconnected in vain. */
+  private void checkCanEndAll() throws SQLException {
+    List<String> superusers =
+        session.texts(
+            EARLIER
+                + "AND usesysid IN (SELECT oid FROM pg_roles WHERE rolsuper) AND NOT current_setting('is_superuser')::bool",
+            stoppedAt);
+    if (!superusers.isEmpty()) {
+      throw new ProblemException(
+          "superusers are connected to the source, and Tidemark's role may not disconnect them",
+          "Those are the processes " + superusers + ".",
+          "End them, and try again.");
+    }
+  }
+
   private synchronized void keepClientsOut() throws SQLException {
     checkNotReleased();
     SourceAccess now = SourceAccess.read(session);
@@ -189,7 +211,8 @@ final class OldSource implements AutoCloseable {
       site.noteSourceAccess(Optional.of(original));
       before = Optional.of(original);
       listener.say(
-          "If this command is killed, run it again. Or, to give up, run on the source: " + undo());
+          "If this command is killed, run it again. Or, to give up before the replica takes writes, run on the source: "
+              + undo());
       // A statement that we had given up on could still stop the source later.
       session.withNetworkTimeout(DDL_TIMEOUT).execute("SET lock_timeout = '10s'");
       session.execute(inTransaction(change(now, SourceAccess.stopped(role))));
@@ -215,13 +238,14 @@ final class OldSource implements AutoCloseable {
 
   private void endEarlierSessions() throws SQLException {
     long since = System.nanoTime();
-    while (session.queryBoolean(
-        "SELECT count(pg_terminate_backend(pid::int)) > 0 FROM (" + EARLIER + ") clients",
-        stoppedAt)) {
+    for (List<String> pids = session.texts(EARLIER, stoppedAt);
+        !pids.isEmpty();
+        pids = session.texts(EARLIER, stoppedAt)) {
+      SiteServer.end(session, pids);
       if (System.nanoTime() - since > DDL_TIMEOUT.toNanos()) {
         throw new ProblemException(
             "sessions on the source do not end",
-            "Those are the processes " + session.texts(EARLIER, stoppedAt) + ".",
+            "Those are the processes " + pids + ".",
             "Try again when they have gone.");
       }
       session.execute("SELECT pg_sleep(0.02)");
@@ -239,6 +263,18 @@ final class OldSource implements AutoCloseable {
       throw stillWrites();
     }
     checkOnlyClientsWrite();
+  }
+
+  /**
+   * A count that grows with the writes to any table, replicated or not. A session reports its own
+   * up to a second late, or when it is idle or ends.
+   */
+  long rowsWritten() throws SQLException {
+    return session.number(
+        """
+        SELECT coalesce(sum(pg_stat_get_tuples_inserted(c.oid) + pg_stat_get_tuples_updated(c.oid) + pg_stat_get_tuples_deleted(c.oid)), 0)::int8
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r' AND nspname !~ '^pg_'
+        """);
   }
 
   ProblemException stillWrites() {

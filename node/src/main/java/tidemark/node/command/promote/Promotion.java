@@ -14,7 +14,6 @@ import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
-import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.command.promote.convert.ConversionPhase;
@@ -51,6 +50,11 @@ public final class Promotion {
     } catch (SQLException e) {
       throw new ProblemException(List.of(database.cannotUse(e)));
     }
+  }
+
+  /** For a site that is not fenced yet. */
+  public void checkBelongsTo(String replicator) throws SQLException {
+    reachable.checkBelongTo(replicator);
   }
 
   /** The inputs of an earlier attempt, if one got as far as fencing the servers. */
@@ -126,31 +130,39 @@ public final class Promotion {
    * The inputs with which to resume. If the source of a planned promotion has been opened again
    * before the site was, it may have commits that the fenced site will never get.
    */
-  public PromotionInputs resumed(PromotionInputs inputs, DatabaseUri uri, boolean sourceLost)
-      throws SQLException {
-    if (!inputs.planned() || hasOpened() || !isOpenAgain(uri)) {
+  public PromotionInputs resumed(
+      PromotionInputs inputs, Optional<DatabaseUri> uri, boolean sourceLost) throws SQLException {
+    if (inputs.sourceLost() || hasOpened()) {
+      return inputs;
+    }
+    Optional<String> stop = uri.flatMap(Promotion::versionOfAccess);
+    if (stop.isEmpty()) {
+      return store(inputs.withoutWitness());
+    } else if (stop.get().equals(inputs.stop())) {
       return inputs;
     } else if (!sourceLost) {
       throw new ProblemException(
-          "the source has been opened to its clients since this promotion stopped it",
+          "the source has been opened to its clients, or altered, since this promotion stopped it",
           "The replica is fenced, and cannot get what the source has committed since.",
           "To promote it without those commits, add --source-lost.");
     }
-    PromotionInputs without =
+    return store(
         PromotionInputs.ofLostSource(
-            inputs.gate(), List.of("The source was opened again during the promotion."), 0);
-    for (SiteServer server : fenced()) {
-      server.session().call("UPDATE tidemark.promotion SET basis = ?", Json.write(without));
-    }
-    return without;
+            inputs.gate(), List.of("The source was opened again during the promotion."), 0));
   }
 
-  private boolean isOpenAgain(DatabaseUri uri) {
+  private PromotionInputs store(PromotionInputs inputs) throws SQLException {
+    for (SiteServer server : fenced()) {
+      server.session().call("UPDATE tidemark.promotion SET basis = ?", Json.write(inputs));
+    }
+    return inputs;
+  }
+
+  private static Optional<String> versionOfAccess(DatabaseUri source) {
     try (Scope asking = new Scope()) {
-      Session session = Database.source(uri).open(asking, "promote");
-      return !SourceAccess.read(session).isStoppedFor(session.text("SELECT session_user::text"));
+      return Optional.of(SourceAccess.version(Database.source(source).open(asking, "promote")));
     } catch (SQLException e) {
-      return false; // A promotion that has begun needs no source.
+      return Optional.empty(); // A promotion that has begun needs no source.
     }
   }
 

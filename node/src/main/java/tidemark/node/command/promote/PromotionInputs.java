@@ -1,8 +1,10 @@
 package tidemark.node.command.promote;
 
 import java.util.List;
+import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.node.io.sequence.SequenceReading;
+import tidemark.node.io.source.objects.SourceAccess;
 
 /**
  * What was learnt from the source and the queues before the servers were fenced. It is stored in
@@ -11,9 +13,16 @@ import tidemark.node.io.sequence.SequenceReading;
  * @param gate how far the queues were applied; zero if there were none
  * @param definitions read from a source that had stopped writing; otherwise empty
  * @param sequences likewise
+ * @param stop the {@link SourceAccess#version} of the source that has stopped; empty if it is not
+ *     known to have stayed so
  */
 public record PromotionInputs(
-    Lsn gate, String definitions, SequenceReading sequences, List<String> notes, double seconds) {
+    Lsn gate,
+    String definitions,
+    SequenceReading sequences,
+    String stop,
+    List<String> notes,
+    double seconds) {
   /** For a promotion with neither the source nor the queues. */
   public static PromotionInputs withoutQueues() {
     return ofLostSource(
@@ -23,7 +32,24 @@ public record PromotionInputs(
   }
 
   static PromotionInputs ofLostSource(Lsn gate, List<String> notes, double seconds) {
-    return new PromotionInputs(gate, "", SequenceReading.NONE, notes, seconds);
+    return new PromotionInputs(gate, "", SequenceReading.NONE, "", notes, seconds);
+  }
+
+  /** The same, when there is no telling whether the source has stayed stopped. */
+  PromotionInputs withoutWitness() {
+    String note =
+        "The promotion was resumed without the source, which may have been opened again meanwhile.";
+    return new PromotionInputs(
+        gate,
+        definitions,
+        sequences,
+        "",
+        Stream.concat(notes.stream(), Stream.of(note)).toList(),
+        seconds);
+  }
+
+  boolean sourceLost() {
+    return stop.isEmpty();
   }
 
   boolean planned() {

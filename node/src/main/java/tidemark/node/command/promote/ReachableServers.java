@@ -84,6 +84,18 @@ final class ReachableServers {
     return absent;
   }
 
+  void checkBelongTo(String replicator) throws SQLException {
+    for (Map.Entry<SiteServer, CopyContents> copy : contents().entrySet()) {
+      if (!copy.getValue().replicator().equals(replicator)) {
+        throw new ConfigException(
+            "the replica %s belongs to another replicator".formatted(copy.getKey().uri()),
+            "That database belongs to %s, and not to %s."
+                .formatted(copy.getValue().replicator(), replicator),
+            "Check --config, --data-dir and the URIs. Nothing was changed.");
+      }
+    }
+  }
+
   /** How the source was before an attempt that has not undone its changes there. */
   Optional<SourceAccess> notedSourceAccess() throws SQLException {
     List<String> notes = new ArrayList<>();

@@ -23,6 +23,7 @@ import tidemark.node.bootstrap.setup.SourcePositionCheck;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.sequence.SequenceReading;
 import tidemark.node.io.source.Source;
+import tidemark.node.io.source.objects.SourceAccess;
 import tidemark.node.status.PauseClient;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
@@ -72,9 +73,10 @@ final class ReplicationDrain {
     Lsn end = awaitWithResyncs(source.endOfWal());
     String definitions = source.definitions();
     SequenceReading sequences = source.sequences();
-    Lsn last = proveStopped(source, end, watch);
+    String stop = SourceAccess.version(source.session());
+    Lsn last = proveStopped(source, end, sequences, watch);
     return new PromotionInputs(
-        last, definitions, sequences, List.of(source.describeStop()), seconds());
+        last, definitions, sequences, stop, List.of(source.describeStop()), seconds());
   }
 
   private void checkNotBehind(OldSource source) throws SQLException, InterruptedException {
@@ -83,12 +85,18 @@ final class ReplicationDrain {
 
   /**
    * Nothing can keep a superuser out. So this watches the source for a moment, and fails if any
-   * commit above {@code end} has changed a table. Returns how far it has looked.
+   * commit above {@code end} has changed a table. What capture does not carry shows in the
+   * sequences and the statistics. Returns how far it has looked.
    */
-  private Lsn proveStopped(OldSource source, Lsn end, Duration watch)
+  private Lsn proveStopped(OldSource source, Lsn end, SequenceReading sequences, Duration watch)
       throws SQLException, InterruptedException {
+    long rowsWritten = source.rowsWritten();
     Thread.sleep(watch.toMillis());
     source.checkStillStopped();
+    if (source.rowsWritten() > rowsWritten
+        || !source.sequences().values().equals(sequences.values())) {
+      throw source.stillWrites();
+    }
     Lsn last = source.endOfWal();
     awaitWithResyncs(last);
     for (SiteServer shard : reachable.best(last).shards()) {
