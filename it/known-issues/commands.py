@@ -29,3 +29,43 @@ def local_user_reads_the_queues_of_a_cluster(rig):
             while chunk := bookie.recv(1 << 20):
                 seen += chunk
     assert b"CARD-4111-1111" not in seen, "a client without a secret has read a row"
+
+
+@expected_to_fail("killed-promotion-leaves-the-source-stopped", fails_with="the source is still stopped")
+@case()
+def killed_promotion_leaves_the_source_stopped(rig):
+    """The command is killed between the stop and the fence, where a frozen client holds it. Then the replica goes down."""
+    write = "DELETE FROM bystander WHERE false"
+    rig.follow()
+    client = session(rig.source)
+    frozen = client.get_backend_pid()
+    os.kill(frozen, signal.SIGSTOP)
+    command = subprocess.Popen(["./tidemark", "promote", "--yes", "--config", rig.config], stderr=subprocess.DEVNULL)
+    try:
+        while not str(attempt(rig.source, write)).startswith("25006"):
+            assert command.poll() is None, "the promotion ended before it had stopped the source"
+            time.sleep(0.05)
+    finally:
+        command.kill()
+        command.wait()
+        os.kill(frozen, signal.SIGCONT)
+    rig.replica.stop()
+    rig.command("promote", "--yes")
+    assert attempt(rig.source, write) is None, "the source is still stopped"
+
+
+@expected_to_fail("verify-does-not-read-indexes", fails_with="verify has found no difference")
+@case()
+def verify_misses_a_damaged_index(rig):
+    """An index of the replica is not kept up to date for one row."""
+    rig.follow("CREATE TABLE cards (id int PRIMARY KEY, holder text); CREATE INDEX ON cards (holder)")
+    ready = "UPDATE pg_index SET indisready = %s WHERE pg_get_indexdef(indexrelid) ~ 'current_cards.*holder' RETURNING 1"
+    deadline = time.monotonic() + 30
+    while not rig.replica.sql(ready % "false"):
+        assert time.monotonic() < deadline, "the replica has no such index"
+        time.sleep(0.1)
+    rig.source.sql("INSERT INTO cards VALUES (1, 'a')")
+    rig.goes_on()
+    rig.replica.sql(ready % "true")
+    assert not rig.replica.sql("SET enable_seqscan = off; SELECT * FROM cards WHERE holder = 'a'"), "the index is whole"
+    assert rig.command("verify")[0] == 1, "verify has found no difference"
