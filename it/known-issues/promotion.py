@@ -11,7 +11,7 @@ def promote(rig, *options):
 def lose_source_after(rig, statement, table, known):
     """Once the replica's `table` has the text `known`, a lock keeps it so, as if the source were lost before capture had looked again."""
     deadline = time.monotonic() + 60
-    while not rig.replica.sql(f"SELECT FROM {table} WHERE body ~ '{known}'"):
+    while not rig.replica.sql(f"SELECT 1 FROM {table} WHERE body ~ '{known}'"):
         if time.monotonic() > deadline:
             raise TimeoutError(table)
         time.sleep(0.1)
@@ -68,7 +68,7 @@ def endless_function_holds_up_a_promotion(rig):
           'BEGIN PERFORM pg_sleep(1e6) WHERE inet_server_port() = {rig.replica.port}; RETURN true; END';
         CREATE DOMAIN sleepy AS int CHECK (nap()); CREATE TABLE hers (id int PRIMARY KEY);
         CREATE POLICY p ON hers USING ('{{1}}'::sleepy[] IS NULL)""")
-    asleep = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND now() - query_start > '10 s'"
+    asleep = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND now() - query_start > '10 s'"
     with concurrent.futures.ThreadPoolExecutor() as pool:
         command = pool.submit(rig.command, "promote", "--yes")
         while not command.done() and not rig.replica.sql(asleep):
