@@ -183,3 +183,17 @@ def replaced_gate_posts_an_older_status(rig):
     answers = watch(monitor, "SELECT consistent_lsn FROM tidemark.sites WHERE consistent_lsn IS NOT NULL", 15, pause=0.001)
     lsns = [answer[0][0] for answer in answers if answer]
     assert lsns == sorted(lsns, key=number), f"tidemark.sites showed {lsns[:12]}"
+
+
+@expected_to_fail("head-stays-closed-after-an-early-power-loss", fails_with="stays closed.*bad magic number")
+@case(Cluster, **ONE_COPY, settings={"head": "checkpoint_timeout = 1h"})
+def head_opens_after_a_power_loss(rig):
+    """There has been no checkpoint, so the initial forks of unlogged sequences have not reached the disk."""
+    rig.follow()
+    files = rig.head.sql("SELECT pg_relation_filepath(oid) FROM pg_class WHERE relkind = 'S' AND relpersistence = 'u'")
+    rig.head.sql("CREATE TABLE flushes_the_wal ()")
+    rig.head.stop()
+    for file, in files:
+        (rig.head.folder / f"{file}_init").write_bytes(bytes(8192))
+    rig.head.start()
+    assert eventually(rig.head.lsn, 20), f"the head stays closed: {attempt(rig.head, 'TABLE tidemark.lease')}"
