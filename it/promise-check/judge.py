@@ -508,6 +508,9 @@ class Judge:
         for note in self.record["revoked"]:
             self.check(59, not (note["covered"] and note["kept"]), "kept a right that was revoked below the final LSN, " +
                        ("and called that proven" if note["proven"] else "with a warning"), note)
+        for note in self.record["granted"]:
+            self.check(59, note["code"] == 0 and note["held"] is True, "lacks a grant" + " after --accept-old-grants" * note["withheld"], note,
+                       f"code {note['code']}, {note['held']}")
 
     # What operators and users do.
 
