@@ -186,7 +186,7 @@ def replaced_gate_posts_an_older_status(rig):
 
 
 @expected_to_fail("head-stays-closed-after-an-early-power-loss", fails_with="stays closed.*bad magic number")
-@case(Cluster, **ONE_COPY, settings={"head": "checkpoint_timeout = 1h"})
+@case(Cluster, **ONE_COPY, versions={"head": "18", "a": "18"}, settings={"head": "checkpoint_timeout = 1h"})
 def head_opens_after_a_power_loss(rig):
     """There has been no checkpoint, so the initial forks of unlogged sequences have not reached the disk."""
     rig.follow()
@@ -196,4 +196,4 @@ def head_opens_after_a_power_loss(rig):
     for file, in files:
         (rig.head.folder / f"{file}_init").write_bytes(bytes(8192))
     rig.head.start()
-    assert eventually(rig.head.lsn, 20), f"the head stays closed: {attempt(rig.head, 'TABLE tidemark.lease')}"
+    assert eventually(rig.head.lsn, 20), f"the head stays closed: {attempt(rig.head, 'SELECT tidemark.consistent_lsn()')}"

@@ -6,6 +6,7 @@ Open. Stop.
 and both sites refused all reads until the pass was ended.
 
 **Cause.** `tidemark.lease` and `tidemark.lease_end` are unlogged sequences. Crash recovery resets them from their initial fork on disk, which is not synced before the next checkpoint.
+It happens on PostgreSQL 18.1, and not on 15.20.
 
 **What was tried.** Nothing yet. The plan: make them ordinary sequences.
 
