@@ -56,8 +56,9 @@ CREATE UNLOGGED TABLE tidemark.serving (
   since timestamptz NOT NULL, until float8 NOT NULL, lease int8 NOT NULL, made_in oid[] DEFAULT tidemark.incarnation());
 
 -- The latest lease, and its end in milliseconds. No snapshot hides a sequence, so an old one learns of renewals here.
-CREATE UNLOGGED SEQUENCE tidemark.lease;
-CREATE UNLOGGED SEQUENCE tidemark.lease_end;
+-- They are logged, since a power loss before the first checkpoint would leave an unlogged one unreadable.
+CREATE SEQUENCE tidemark.lease;
+CREATE SEQUENCE tidemark.lease_end;
 
 CREATE FOREIGN TABLE tidemark.fence (fence int8) SERVER tidemark_0
   OPTIONS (schema_name 'tidemark_data', table_name 'trusted_fence');
