@@ -311,3 +311,21 @@ def short_lock_timeout_fails_behind_the_initial_sync(rig):
     """The sync gives way after 0.2 to 0.3 s, so a statement with a shorter lock_timeout fails because of Tidemark."""
     start_and_await_rows(rig)
     assert not (error := attempt(rig.source, "SET lock_timeout = '100ms'; ALTER TABLE big ADD c int")), error
+
+
+@expected_to_fail("waiting-commit-that-cannot-be-seen-is-acknowledged", fails_with="that no standby has", race=True)
+@case(source={"extra": "track_activities = off\nsynchronous_commit = local"})
+def waiting_commit_that_cannot_be_seen_is_acknowledged(rig):
+    """A commit waits for a standby that is gone, and then the setting becomes '*'."""
+    def set_standbys(names):
+        rig.source.sql(f"ALTER SYSTEM SET synchronous_standby_names = '{names}'")
+        rig.source.sql("SELECT pg_reload_conf()")
+        time.sleep(2)
+
+    rig.follow()
+    settle(rig, "bystander")
+    set_standbys("absent")
+    commit = in_background(rig.source, "SET synchronous_commit = on; INSERT INTO bystander DEFAULT VALUES")
+    if not concurrent.futures.wait([commit], 8).done:
+        set_standbys("*")
+        assert not concurrent.futures.wait([commit], 5).done, "a commit was acknowledged that no standby has"

@@ -185,15 +185,10 @@ def replaced_gate_posts_an_older_status(rig):
     assert lsns == sorted(lsns, key=number), f"tidemark.sites showed {lsns[:12]}"
 
 
-@expected_to_fail("head-stays-closed-after-an-early-power-loss", fails_with="stays closed.*bad magic number")
-@case(Cluster, **ONE_COPY, versions={"head": "18", "a": "18"}, settings={"head": "checkpoint_timeout = 1h"})
-def head_opens_after_a_power_loss(rig):
-    """There has been no checkpoint, so the initial forks of unlogged sequences have not reached the disk."""
+@expected_to_fail("late-fence-from-earlier-queues-keeps-a-site-closed", fails_with="the head stays closed")
+@case(Cluster, **ONE_COPY)
+def late_fence_from_earlier_queues_keeps_a_site_closed(rig):
+    """The UPDATE stands for that of a gate of the earlier queues, which arrives after the new ones have reset the fence."""
     rig.follow()
-    files = rig.head.sql("SELECT pg_relation_filepath(oid) FROM pg_class WHERE relkind = 'S' AND relpersistence = 'u'")
-    rig.head.sql("CREATE TABLE flushes_the_wal ()")
-    rig.head.stop()
-    for file, in files:
-        (rig.head.folder / f"{file}_init").write_bytes(bytes(8192))
-    rig.head.start()
+    rig.a.sql("UPDATE tidemark_data.shard SET fence = fence + (1::int8 << 32)")
     assert eventually(rig.head.lsn, 20), f"the head stays closed: {attempt(rig.head, 'SELECT tidemark.consistent_lsn()')}"

@@ -7,6 +7,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Kind | Bug |
 |---|---|
 | Lost data | [A superuser can still commit on the old source after a planned promotion](superuser-can-write-on-the-old-source.md) |
+| Lost data | [A waiting commit that Tidemark cannot see is acknowledged once the setting matches capture](waiting-commit-that-cannot-be-seen-is-acknowledged.md) |
+| Lost data | [After a lost source, a promotion leaves out a table that was being resynced](promotion-leaves-out-a-table-in-its-resync.md) |
 | Lost data | [Two bad disks at once lose acknowledged frames](two-bad-disks-lose-acknowledged-frames.md) |
 | Wrong answer | [`FROM ONLY` shows the children's rows, and `pg_dump` of a table has no rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
 | Wrong answer | [`verify` finds no difference though an index of the replica lacks a row](verify-does-not-read-indexes.md) |
@@ -41,6 +43,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A channel's wait for a moved row has no end](wait-for-a-moved-row-has-no-end.md) |
 | Stop | [A cluster of one node stops when a second is added to its file](a-cluster-of-one-node-could-not-grow.md) |
 | Stop | [A large migration in one transaction exhausts the heap](large-migration-exhausts-the-heap.md) |
+| Stop | [A late fence from the earlier queues keeps a site closed](late-fence-from-earlier-queues-keeps-a-site-closed.md) |
 | Stop | [A read on a frozen copy hangs, and stops the site at the next DDL](read-on-a-frozen-copy-stops-the-site.md) |
 | Stop | [A reader that Tidemark may not end holds up a schema change, and all tables](superusers-session-holds-up-a-schema-change.md) |
 | Stop | [A reader's view can hold up a schema change, and so the replica](a-readers-view-can-hold-up-a-schema-change.md) |
@@ -218,6 +221,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [`promote --source-lost` accepted another replicator's replica if that answered late](promote-accepted-a-foreign-replica-that-answered-late.md) |
 | Stop | [`run` exited if it started before its databases](run-exited-if-it-started-before-its-databases.md) |
 | Stop | [A commit whose changes were all rolled back was taken for a restore of the source](empty-commit-was-taken-for-a-restore.md) |
+| Stop | [A head that loses power soon after it was installed never opened again](head-stays-closed-after-an-early-power-loss.md) |
 | Stop | [A long comment killed capture, and large definitions broke a promotion](long-definitions-killed-capture-and-broke-promotion.md) |
 | Stop | [A node with an old data directory stood still until someone removed it](node-with-an-old-data-directory-stood-still.md) |
 | Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
@@ -250,6 +254,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [A concurrent detach failed on a table that the installer could not lock](a-concurrent-detach-failed-on-a-hosted-source.md) |
 | Harm to the source | [A failed promotion gave the source back with other grantors, and without its setting](failed-promotion-changed-the-sources-grantors.md) |
 | Harm to the source | [A plain role's promotion disconnected the source's clients, and then failed at a superuser's session](promotion-disconnected-clients-and-failed-at-a-superuser.md) |
+| Harm to the source | [A procedure that commits in a loop held the slot back, though the standby was healthy](long-procedure-held-the-slot-back.md) |
 | Harm to the source | [A promotion that did not happen left the source read-only](failed-promotion-left-the-source-read-only.md) |
 | Harm to the source | [After a refused `run`, `destroy` removed another replicator's slot](refused-run-made-destroy-remove-another-slot.md) |
 | Harm to the source | [An index build waited for `check`](an-index-build-waited-for-the-check.md) |

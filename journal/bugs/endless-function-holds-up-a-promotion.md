@@ -3,7 +3,8 @@
 Open. Stop.
 
 **How it showed.** An ordinary role of the source has a policy whose literal runs a domain's check, which sleeps on the replica. The
-conversion waits in that step, and neither database takes writes. The progress lines name the step.
+conversion waits in that step, and neither database takes writes. The progress lines name the step. A function that makes its
+transaction read-only and then writes stops the conversion too, with 25006; that was seen in plain SQL only.
 
 **Cause.** All tables open together after the last step, and no step has a time limit.
 

@@ -16,4 +16,4 @@ says so (`LoseHandover`), and a shard that needs the row closes the table by its
 
 **Test.** `SimulationTest.aSeedThatFoundABugKeepsEveryPromise`, which shows the floor only in the simulation's own rebuild, and
 `ReplayTest.aCopyThatAwaitsAResyncLetsNoOtherShardWaitForAMovedRow`. The simulation has no table that a copy closes by itself, so
-there the second way still ends in `CatchesUp` (`RESTORES:5889`).
+there the second way still ends in `CatchesUp` (`RESTORES:5889`, and probably `RESTORES:10793`; that the product escapes both is not proved).

@@ -116,6 +116,27 @@ class UnfitSourceTest {
 
   @SideBySide
   @Test
+  void aLaterCommitOfALongProcedureDoesNotHoldTheSlotBack() throws Exception {
+    try (Postgres server = Postgres.start(Map.of("synchronous_commit", "local"));
+        WatchedSource watched = WatchedSource.on(server, TABLE)) {
+      Database source = watched.database();
+      setStandbys(source, "absent");
+      // Once the checkpointer has read the setting, a commit of this loop waits.
+      commitSynchronously(
+          source,
+          "DO $$ BEGIN PERFORM pg_sleep(0.01); COMMIT; FOR i IN 2..100000 LOOP INSERT INTO t VALUES (i); COMMIT; PERFORM pg_sleep(0.01); END LOOP; END $$");
+      eventually(() -> assertThat(source.rows(WAITING_FOR_A_STANDBY)).isNotEmpty());
+
+      String waits =
+          WAITING_FOR_A_STANDBY.replace(
+              "SELECT", "SELECT " + watched.slot().name() + ".waits_for_standby(%s)");
+      assertThat(source.value(waits.formatted("query_start"))).isEqualTo("f");
+      assertThat(source.value(waits.formatted("now()"))).isEqualTo("t");
+    }
+  }
+
+  @SideBySide
+  @Test
   void walFromBeforeAMoveOfTheDatabaseNamesTheRemedy() {
     try (Postgres server = Postgres.start(Map.of("allow_in_place_tablespaces", "on"));
         Replication replication =

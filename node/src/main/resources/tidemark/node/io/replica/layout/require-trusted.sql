@@ -36,7 +36,8 @@ BEGIN
           SELECT 'pg_class'::regclass, typrelid FROM pg_type
           WHERE class = 'pg_type'::regclass AND oid = id AND typrelid <> 0 OFFSET 0) part
     )
-    SELECT pg_describe_object(class, id, 0) AS name, owner::regrole, is_opaque INTO foreign_object
+    SELECT pg_describe_object(class, id, 0) AS name, owner::regrole, is_opaque,
+      class = 'pg_namespace'::regclass AS is_schema INTO foreign_object
     FROM used,
       LATERAL (
         SELECT CASE class
@@ -68,7 +69,10 @@ BEGIN
     ELSIF FOUND THEN
       RAISE '% belongs to %, whose code Tidemark does not run', foreign_object.name, foreign_object.owner
         USING ERRCODE = '0A000',
-          HINT = format('On the replica, drop it, or review it and make %I its owner.', current_user);
+          HINT = format(
+            CASE WHEN foreign_object.is_schema
+              THEN 'On the replica, make %I its owner, by ALTER SCHEMA ... OWNER TO.'
+              ELSE 'On the replica, drop it, or review it and make %I its owner.' END, current_user);
     END IF;
 
     SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END INTO creator

@@ -126,10 +126,10 @@ BEGIN
   END IF;
 END $body$;
 
--- Whether a statement that had begun by $1 still waits for a synchronous standby. Tidemark's own role may not see that.
+-- Whether a transaction that had begun by $1 still waits for a synchronous standby. Tidemark's role may not see that.
 CREATE FUNCTION {name}.waits_for_standby(timestamptz) RETURNS boolean LANGUAGE sql SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp
-  AS $body$ SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query_start <= $1) $body$;
+  AS $body$ SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND xact_start <= $1) $body$;
 
 -- The event triggers --------------------------------------------------------------------------------------------------
 
