@@ -324,6 +324,8 @@ def waiting_commit_that_cannot_be_seen_is_acknowledged(rig):
 
     rig.follow()
     settle(rig, "bystander")
+    rig.source.sql("CREATE TABLE ticks (n int)")
+    in_background(rig.source, "DO $$ BEGIN LOOP INSERT INTO ticks VALUES (1); COMMIT; PERFORM pg_sleep(0.02); END LOOP; END $$")
     set_standbys("absent")
     commit = in_background(rig.source, "SET synchronous_commit = on; INSERT INTO bystander DEFAULT VALUES")
     if not concurrent.futures.wait([commit], 8).done:
