@@ -102,6 +102,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [The LSN in `tidemark.sites` can go back for a second after a change of gate](replaced-gate-posts-an-older-status.md) |
 | Status | [The status blames a healthy copy while the head is silent](status-blames-a-copy-for-a-silent-head.md) |
 | Status | [The status does not name a table that refuses behind a stalled shard or a backlog](status-does-not-name-a-table-that-refuses.md) |
+| Status | [The status forgets the holder of a lock for a moment](status-forgets-the-holder-of-a-lock-for-a-moment.md) |
 
 ## Fixed
 
