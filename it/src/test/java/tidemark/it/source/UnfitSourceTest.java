@@ -122,9 +122,10 @@ class UnfitSourceTest {
       Database source = watched.database();
       setStandbys(source, "absent");
       // Once the checkpointer has read the setting, a commit of this loop waits.
-      commitSynchronously(
-          source,
-          "DO $$ BEGIN PERFORM pg_sleep(0.01); COMMIT; FOR i IN 2..100000 LOOP INSERT INTO t VALUES (i); COMMIT; PERFORM pg_sleep(0.01); END LOOP; END $$");
+      CompletableFuture<Void> job =
+          commitSynchronously(
+              source,
+              "DO $$ BEGIN PERFORM pg_sleep(0.01); COMMIT; FOR i IN 2..100000 LOOP INSERT INTO t VALUES (i); COMMIT; PERFORM pg_sleep(0.01); END LOOP; END $$");
       eventually(() -> assertThat(source.rows(WAITING_FOR_A_STANDBY)).isNotEmpty());
 
       String waits =
@@ -132,6 +133,7 @@ class UnfitSourceTest {
               "SELECT", "SELECT " + watched.slot().name() + ".waits_for_standby(%s)");
       assertThat(source.value(waits.formatted("query_start"))).isEqualTo("f");
       assertThat(source.value(waits.formatted("now()"))).isEqualTo("t");
+      assertThat(job).isNotDone();
     }
   }
 
