@@ -16,18 +16,18 @@ public enum VersionedFormat {
    * A message between nodes. In every version, the first byte is the version and the last four are
    * a checksum.
    */
-  MESSAGE(2, 2, 2),
+  MESSAGE(3, 3, 3),
   /** A frame in a queue. Like a message, it starts with its version and ends with a checksum. */
-  FRAME(2, 2, 2),
+  FRAME(3, 3, 3),
   /**
    * The values in ZooKeeper, and the functions on the source with the logical messages that they
    * write.
    */
-  STATE(2, 2, 2),
+  STATE(3, 3, 3),
   /** Tidemark's tables and functions on a copy or a head. */
-  LAYOUT(2, 2, 2),
+  LAYOUT(3, 3, 3),
   /** A node's data directory. */
-  FOLDER(2, 2, 2);
+  FOLDER(3, 3, 3);
 
   private final int oldest;
   private final int written;

@@ -47,7 +47,7 @@ class OtherReleasesTest {
   @Test
   void whatWasWrittenBeforeTheFirstReleaseIsRefused() {
     assertThat(VersionedFormat.values())
-        .allSatisfy(format -> assertThat(format.refusal("it", 1)).isPresent());
+        .allSatisfy(format -> assertThat(format.refusal("it", 2)).isPresent());
   }
 
   @SideBySide
