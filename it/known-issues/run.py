@@ -42,7 +42,7 @@ def run_here(name):
             body(rig) if make else body()
         return PASSED
     except AssertionError as failure:
-        if re.search(BUGS[name].fails_with, str(failure)):
+        if re.search(BUGS[name].fails_with, str(failure)) and not str(failure).startswith("the set-up has failed"):
             print(str(failure).partition("\n")[0][:200])
             return SHOWN
         traceback.print_exc()
@@ -84,7 +84,7 @@ def main(words):
     if not words:
         check_all_are_told()
     chosen = [name for name, each in CASES.items() if not words or {name, each.body.__module__ + ".py"} & set(words)]
-    with concurrent.futures.ThreadPoolExecutor(int(os.environ.get("JOBS", max(1, os.cpu_count() // 2)))) as pool:
+    with concurrent.futures.ThreadPoolExecutor(int(os.environ.get("JOBS", max(1, len(os.sched_getaffinity(0)) // 2)))) as pool:
         fine = list(pool.map(run_apart, chosen))
     print(f"{sum(fine)} of {len(fine)} cases of open bugs ended as expected")
     sys.exit(not (fine and all(fine)))
