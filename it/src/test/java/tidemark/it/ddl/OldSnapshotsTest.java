@@ -41,6 +41,8 @@ class OldSnapshotsTest {
 
         // So soon after a TRUNCATE, the table's new filenode may cause a resync.
         source.execute("ALTER TABLE t ADD c int");
+        replication.catchUp();
+        assertThat(Replication.refusal(replication.replica(), "SELECT c FROM t")).isIn("", "40001");
         replication.awaitOpen();
         replication.assertSame();
         assertThatThrownBy(() -> count(reading, "t"))

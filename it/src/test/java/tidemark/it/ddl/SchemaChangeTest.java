@@ -237,7 +237,6 @@ class SchemaChangeTest {
           "SELECT FROM pg_index WHERE indisvalid AND pg_get_indexdef(indexrelid) ~ '1 / d'";
       eventually(() -> assertThat(replication.replica().rows(dividing)).hasSize(2));
 
-      // This comes last, since a table that is altered just after its VACUUM FULL is resynced.
       replication.assertSameAfter(
           "DROP INDEX CONCURRENTLY by_v",
           "CREATE INDEX ON large (k) WHERE k > 5",
@@ -248,6 +247,22 @@ class SchemaChangeTest {
               assertThat(replication.replica().rows(indexes))
                   .containsExactlyInAnyOrder(
                       "btree (k) WHERE (k > 5)", "btree (w, k)", "btree (((1 / d)))"));
+
+      // A table that is altered just after its VACUUM FULL may be resynced, but is never wrong.
+      replication
+          .source()
+          .execute(
+              "VACUUM FULL t",
+              "ALTER TABLE t ADD e int DEFAULT 0",
+              "UPDATE t SET e = 1; CREATE INDEX ON t ((1 / e))");
+      replication.catchUp();
+      assertThat(
+              refusal(
+                  replication.replica(),
+                  "SELECT 1 / (count(*) > 0 AND every(e IS NOT DISTINCT FROM 1))::int FROM t"))
+          .isIn("", "40001");
+      replication.awaitOpen();
+      replication.assertSame();
     }
   }
 

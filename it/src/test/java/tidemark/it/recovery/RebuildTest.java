@@ -93,8 +93,7 @@ class RebuildTest {
           Statement open = connection.createStatement()) {
         try (Transfers load = new Transfers(replication)) {
           load.awaitProgress();
-          lose(site.servers());
-          load.awaitProgress();
+          load.awaitProgressAfterEmptying(() -> lose(site.servers()));
 
           Disk disk = new Disk(server.postgres().dataFolder());
           server.postgres().stop();

@@ -121,6 +121,7 @@ final class SqlClient implements AutoCloseable {
   private Answer inOneTransaction(List<String> queries) throws SQLException {
     execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     Lsn lsn = lsn(fetch(LSN).get(0));
+    answeredHere = true; // A head that gives an LSN is not empty.
     List<String> values = new ArrayList<>();
     for (String query : queries) {
       values.addAll(fetch("SELECT (" + query + ")::text"));

@@ -291,13 +291,9 @@ public final class Postgres implements AutoCloseable {
     }
   }
 
-  /** Until it is restarted, no write to a file succeeds. It needs {@link #canFailWrites}. */
+  /** Until it is restarted, no write to a file succeeds. It needs {@code prlimit}. */
   public void failWrites() {
     server.failWrites();
-  }
-
-  public static boolean canFailWrites() {
-    return Host.onPath("prlimit");
   }
 
   public boolean isAlive() {

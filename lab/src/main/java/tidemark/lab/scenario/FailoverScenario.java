@@ -19,7 +19,6 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.lab.rig.ClusterShape;
-import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.base.config.NodeConfig;
 
@@ -43,12 +42,6 @@ final class FailoverScenario {
     }
 
     List<Fault> faults() {
-      return all().stream()
-          .filter(fault -> fault != FULL_DISK || Postgres.canFailWrites())
-          .toList();
-    }
-
-    private List<Fault> all() {
       return switch (this) {
         case QUEUE -> List.of(KILL, PAUSE, CUT, ONE_WAY, SLOW_DISK, ROLLING, OLD_DISK, EMPTY_DISK);
         case CAPTURE, GATE, APPLY -> List.of(KILL, PAUSE, CUT, ONE_WAY, ROLLING);
