@@ -3,7 +3,7 @@ from runner import *
 
 
 
-@expected_to_fail("head-does-not-leave-a-copy-that-it-cannot-reach", fails_with="'following: ")
+@expected_to_fail("ready-while-no-read-is-answered", fails_with="'following: ")
 @case(shards=2)
 def status_is_healthy_while_the_head_cannot_reach_a_shard(rig):
     """The head cannot connect to a shard's only copy, while the nodes' own sessions there go on, as after a firewall's change or with

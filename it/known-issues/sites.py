@@ -21,49 +21,6 @@ def refuse(machine, rule):
                                f"add rule ip cut in {rule}")
 
 
-def spare_is_lost_during_its_rebuild(rig, fault):
-    rig.follow(BANK + """CREATE TABLE notes (id int PRIMARY KEY, note text);
-                         INSERT INTO notes SELECT i, md5(i::text) FROM generate_series(1, 200000) i;
-                         CREATE INDEX ON notes (md5(repeat(note, 300)))""")
-    rig.b.wipe()
-    building = """SELECT count(*) = 1 AND bool_and(query ~ 'repeat' AND now() - query_start > '500 ms') FROM pg_stat_activity
-                  WHERE application_name ~ '^tidemark load' AND state = 'active' AND backend_type = 'client backend'"""
-    assert eventually(lambda: attempt(rig.b, building) == [(True,)], 60, 0.02), "the set-up has failed"
-    fault()
-    for _ in range(40):
-        rig.source.sql("UPDATE notes SET note = repeat(md5(random()::text), 30) WHERE id <= 1000")
-    assert rig.reaches(rig.head, 90), \
-        f"{[(copy['name'], copy['state']) for copy in rig.status()['copies']]} {rig.status()['summary']}"
-
-
-@expected_to_fail("frozen-copy-in-a-rebuild-stops-the-site", fails_with="'building'")
-@case(Cluster, **TWO_COPIES, config='channels = 4\nqueue.cap = "16MB"\napply.give-up = "10s"')
-def copy_that_freezes_during_its_rebuild_stops_the_site(rig):
-    """The same with a server that is frozen. Its kernel answers, so no keepalive helps: the rebuild has to be given up."""
-    spare_is_lost_during_its_rebuild(rig, lambda: rig.b.signal(signal.SIGSTOP))
-
-
-@expected_to_fail("readers-take-the-connections-of-a-copy", fails_with="behind|Waiting", race=True)
-@case(Cluster, **ONE_COPY, config="", settings=dict.fromkeys(["head", "a"], "max_connections = 100"))
-def readers_take_the_connections_of_a_copy(rig):
-    """Head and copy have PostgreSQL's default of 100 connections. Each session on the head keeps one to the copy. If a
-    pool of 90 gets there while Tidemark restarts, the workers never get all of theirs, and the site stands still."""
-    rig.follow()
-    rig.load()
-    rig.kill()
-    time.sleep(1)
-    rig.head.sql("CREATE ROLE reader LOGIN; GRANT SELECT ON accounts TO reader")
-    pool = []
-    with contextlib.suppress(psycopg2.OperationalError):  # To limit the readers on the head would do too.
-        while len(pool) < (90):
-            pool.append(connect(rig.head.uri.replace("postgres@", "reader@"), "SELECT"))
-            attempt(pool[-1], "SELECT balance FROM accounts WHERE id = 7")
-    rig.start()
-    end = rig.end()
-    published = lambda: rig.head.sql(f"SELECT lsn >= {end} FROM tidemark.consistent")[0][0]
-    assert eventually(published, 60), rig.status()["summary"]
-
-
 @expected_to_fail("head-from-an-earlier-epoch-stays-closed", fails_with="40001")
 @case(Cluster, **TWO_SHARDS, nodes={"one": f"roles = {ALL_ROLES}", "near": 'roles = ["apply"]\nsite = "main"'})
 def head_from_an_earlier_epoch_does_not_reopen_without_a_gate(rig):
@@ -78,30 +35,6 @@ def head_from_an_earlier_epoch_does_not_reopen_without_a_gate(rig):
     rig.kill("one")
     rig.head.restore(image)
     assert eventually(rig.head.lsn, 20), attempt(rig.head, "SELECT count(*) FROM accounts")
-
-
-@expected_to_fail("head-lost-in-a-schema-change-is-not-replaced", fails_with="has not taken over")
-@case(Cluster, **TWO_HEADS, config='channels = 4\napply.evict-after = "10min"')
-def head_that_freezes_in_a_schema_change_is_not_replaced(rig):
-    """A reader holds up a schema change on the serving head, which freezes while the gate's statement waits there."""
-    def freeze_in_the_change():
-        waiting = ("SELECT pid FROM pg_stat_activity WHERE application_name = 'tidemark head' AND wait_event_type = 'Lock'"
-                   " AND query !~ 'autovacuum'")
-        for pid, in serving.sql(waiting):
-            os.kill(pid, signal.SIGSTOP)
-            if (pid,) in serving.sql(waiting):
-                return True
-            os.kill(pid, signal.SIGCONT)
-
-    rig.follow()
-    serving = eventually(lambda: next((head for head in (rig.first, rig.second) if head.lsn()), None), 60)
-    spare = rig.second if serving is rig.first else rig.first
-    reader = session(serving)
-    ask(reader, "BEGIN; EXPLAIN TABLE bystander")  # Locks the view, but nothing on a copy.
-    rig.source.sql("ALTER TABLE bystander ADD note text")
-    assert eventually(freeze_in_the_change, 60), "the set-up has failed"
-    serving.signal(signal.SIGSTOP)
-    assert eventually(spare.lsn, 20), "the spare head has not taken over in 20 s"
 
 
 @expected_to_fail("ready-while-no-read-is-answered", fails_with=r"/readyz says \(200")

@@ -1,14 +1,15 @@
-# A spare copy that freezes during its rebuild stops the site
+# A spare copy that froze during its rebuild stopped the site
 
-Open. Stop.
+Fixed. Stop.
 
 **How it showed.** The healthy copy stops at the queues' cap for as long as the freeze lasts.
 
 **Cause.** The rebuild's sessions have no timeout, the frozen machine's kernel answers keepalives, and a copy that is being built is never
 given up.
 
-**What was tried.** Nothing yet. The plan: ping the target and its peer from a second session, with `apply.give-up` as the limit.
+**Fix.** `ServerWatch` pings every server of a rebuild, target and peer, on a connection of its own. One that is silent for `apply.give-up`, and at least
+10 s, fails the rebuild. The copy is then away, and is given up like any other. The rebuild's statements still have no timeout.
 
-**How to avoid it.** Stop the frozen machine.
+**Cost.** One more connection to each of those servers.
 
-**Test.** `copy_that_freezes_during_its_rebuild_stops_the_site` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `OneMachineTest.aCopyThatFreezesInItsRebuildIsGivenUp`

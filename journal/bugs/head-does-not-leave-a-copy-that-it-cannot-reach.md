@@ -1,14 +1,14 @@
-# A head that is cut off from its copy does not move to a peer that is a little behind
+# A head that was cut off from its copy did not move to a peer that was a little behind
 
-Open. Stall.
+Fixed. Stall.
 
-**How it showed.** No read was answered for 30 s, while the status reported health. The case shows the status; the timetable `head-cut` of
-the promise check shows the rest.
+**How it showed.** In the timetable `head-cut` of the promise check, no read was answered for 30 s.
 
 **Cause.** The site goes on publishing through the copy that the head cannot reach, so the peer never has what is published.
 
-**What was tried.** Nothing yet. The plan: let the consistent LSN wait while the head's probe of that copy is silent.
+**Fix.** While the head gets no answer from its copy and does from another, nothing more is published through the first (`CopyChooser`). The other catches
+up, and the head moves. What the status says while the head reaches no copy at all is [another bug](ready-while-no-read-is-answered.md).
 
-**How to avoid it.** Stop the copy that the head cannot reach.
+**Cost.** Meanwhile the other shards' tables stand still too.
 
-**Test.** `status_is_healthy_while_the_head_cannot_reach_a_shard` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `CopyChooserTest.theHeadLeavesACopyThatItCannotReachForOneThatIsAlwaysALittleBehind`

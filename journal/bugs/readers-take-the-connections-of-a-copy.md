@@ -1,14 +1,15 @@
-# Readers of a head can take all connections of a copy
+# Readers of a head could take all connections of a copy
 
-Open. Stop.
+Fixed. Stop.
 
 **How it showed.** A pool that gets there while Tidemark restarts leaves the workers without theirs. The site stands still, and the status
 blames a large transaction.
 
 **Cause.** Each session on a head keeps one to the copy, as Tidemark's own role.
 
-**What was tried.** Nothing yet. The plan: limit the head's connections to what the smallest copy can spare.
+**Fix.** The gate sets the head database's `CONNECTION LIMIT` to what the smallest copy can spare beside `apply.connections` and 20 more (`ReaderLimit`).
+An operator's lower limit stays. It holds while Tidemark is down.
 
-**How to avoid it.** Give the copies more `max_connections` than the head, by at least `apply.connections` and 20.
+**Cost.** A head refuses further readers with 53300. PostgreSQL exempts superusers, so a pool of those can still fill a copy. The head's layout has a new column.
 
-**Test.** `readers_take_the_connections_of_a_copy` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `OneMachineTest.theHeadsReadersLeaveTheWorkersTheirConnections`

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.quarantine.QuarantinedRelation;
 
 /**
  * Chooses which copy of one shard the active head reads. Any copy is safe, since one that is behind
@@ -58,6 +59,12 @@ final class CopyChooser {
    */
   private Seen goal;
 
+  /**
+   * The chosen copy, while it is silent and another answers the head. Nothing more is published
+   * through it, or the other might never have all that is published.
+   */
+  private Optional<CopyState> toLeave = Optional.empty();
+
   private Seen lastAdvance;
   private boolean cutOff;
   private long sweptNanos;
@@ -96,7 +103,9 @@ final class CopyChooser {
   /** How far the chosen copy can answer the head. */
   TimedLsn applied() {
     CopyState copy = site.read(shard);
-    return isReady(copy) && copy.views().isPresent() ? copy.consistent() : TimedLsn.ZERO;
+    return isReady(copy) && copy.views().isPresent() && !copy.equals(toLeave.orElse(null))
+        ? copy.consistent()
+        : TimedLsn.ZERO;
   }
 
   /**
@@ -106,15 +115,17 @@ final class CopyChooser {
   void choose(Step step) {
     Optional<CopyState> best = Optional.empty();
     for (CopyState copy : site.copiesOf(shard)) {
-      if (isReady(copy)
-          && !probe(copy).isSilent(step.now())
+      if (answers(copy, step)
           && (best.isEmpty() || !best.get().consistent().covers(copy.consistent()))) {
         best = Optional.of(copy);
       }
     }
     if (best.isPresent() && best.get().consistent().covers(site.consistent())) {
       compareWith(best.get(), step);
+      preferWholeCopy(step);
     }
+    CopyState chosen = site.read(shard);
+    toLeave = best.map(unused -> chosen).filter(unused -> probe(chosen).isSilent(step.now()));
     cutOff = best.isEmpty() && site.spec().heads() > 1 && isCutOff(step.now());
     if (sweeps.isEmpty() && step.since(sweptNanos) > SWEEP_NANOS) {
       findHungReaders(step.now());
@@ -180,6 +191,25 @@ final class CopyChooser {
     }
   }
 
+  /**
+   * Moves to a copy that has closed fewer tables by itself. That must have met the {@link #goal},
+   * so one that was left for standing still is not taken again until it has moved.
+   */
+  private void preferWholeCopy(Step step) {
+    for (CopyState copy : site.copiesOf(shard)) {
+      if (quarantined(copy) < quarantined(site.read(shard))
+          && answers(copy, step)
+          && copy.consistent().covers(site.consistent().max(goal.lsn()))) {
+        site.readFrom(copy);
+      }
+    }
+  }
+
+  private static long quarantined(CopyState copy) {
+    List<QuarantinedRelation> all = copy.quarantined();
+    return all.isEmpty() ? 0 : all.stream().filter(QuarantinedRelation::isInForce).count();
+  }
+
   private long allowedDelay(long nowNanos) {
     long standstill = timeout.nanos(goal.nanos());
     return standstill + (nowNanos - lastAdvance.nanos() > standstill ? 0 : TRAILING_NANOS);
@@ -218,6 +248,10 @@ final class CopyChooser {
             sweeps.add(new HeadAction.EndHungReaders(site.name(), shard, from, left));
           }
         });
+  }
+
+  private boolean answers(CopyState copy, Step step) {
+    return isReady(copy) && !probe(copy).isSilent(step.now());
   }
 
   private boolean isReady(CopyState copy) {

@@ -37,6 +37,7 @@ import tidemark.node.role.gate.diagnosis.UpstreamPoller;
 import tidemark.node.role.gate.publish.CopyConnection;
 import tidemark.node.role.gate.publish.HeadConnection;
 import tidemark.node.role.gate.publish.PublishSession;
+import tidemark.node.role.gate.publish.ReaderLimit;
 import tidemark.node.role.gate.rebuild.QuarantineRecovery;
 import tidemark.node.role.gate.rebuild.RebuildProgress;
 import tidemark.node.role.gate.rebuild.RebuildRunner;
@@ -146,11 +147,13 @@ public final class GateRole {
     new LeadershipRequests(term).start(scope);
     CountDownLatch together = new CountDownLatch(1);
     for (Site site : config.sites()) {
+      ReaderLimit readers = new ReaderLimit(config, site);
       if (!site.heads().isEmpty()) {
-        new HeadConnection(term, site)
+        new HeadConnection(term, site, readers)
             .start(scope); // At once, since it has the most steps to take.
       }
-      site.copies().forEach(copy -> new CopyConnection(term, site, copy).start(scope, together));
+      site.copies()
+          .forEach(copy -> new CopyConnection(term, site, copy, readers).start(scope, together));
       site.copies().forEach(copy -> new RebuildRunner(term, copy, rebuilds).start(scope));
     }
     together.countDown();

@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
 import tidemark.core.ProblemException;
@@ -19,6 +20,7 @@ import tidemark.node.Json;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.ServerWatch;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
@@ -61,6 +63,8 @@ public final class HeadSession {
   /** A head holds no rows, so it opens a quarantined table as soon as it can create it. */
   private ExponentialBackoff retries = newRetries();
 
+  private OptionalInt readerLimit = OptionalInt.empty();
+
   /** The fencing token by which the head knows this gate, once it has begun or resumed a lease. */
   private long gateToken;
 
@@ -76,6 +80,10 @@ public final class HeadSession {
             "loginTimeout", Double.toString(networkTimeout.toMillis() / 1e3));
     session =
         new Database("head", uri).open(scope, "head", timeouts).withNetworkTimeout(Duration.ZERO);
+    if (layout.site().heads().size() > 1) {
+      // Installing and schema changes may take long, but a spare need not wait for a lost head.
+      ServerWatch.guard(scope, session, new Database("head", uri), networkTimeout.multipliedBy(2));
+    }
     beginByInstalling(session, uri, layout);
     session.withNetworkTimeout(networkTimeout).execute("COMMIT");
     PromotedCheck.refuse(session, uri, false);
@@ -364,6 +372,14 @@ public final class HeadSession {
         next.lsn().bits(),
         mismatched.stream().mapToInt(Integer::intValue).toArray(),
         gateToken);
+  }
+
+  /** Sets the database's connection limit, unless an operator has set a lower one. */
+  public void limitReaders(OptionalInt sessions) throws SQLException {
+    if (sessions.isPresent() && !sessions.equals(readerLimit)) {
+      session.call("SELECT tidemark_data.limit_readers(?)", sessions.getAsInt());
+      readerLimit = sessions;
+    }
   }
 
   /** Lets readers in, until the server next starts. */

@@ -40,6 +40,7 @@ public final class CopyConnection {
   private final Copy copy;
   private final String name;
   private final Replica replica;
+  private final ReaderLimit readers;
 
   /** Whether the session that has just failed found no replica in the database. */
   private volatile boolean foundEmpty;
@@ -47,7 +48,8 @@ public final class CopyConnection {
   /** The highest LSN that the copy has had in any of this gate's sessions. */
   private Lsn highest = Lsn.ZERO;
 
-  public CopyConnection(LeaderTerm term, Site site, Copy copy) {
+  public CopyConnection(LeaderTerm term, Site site, Copy copy, ReaderLimit readers) {
+    this.readers = readers;
     this.term = term;
     this.site = site;
     this.copy = copy;
@@ -121,6 +123,7 @@ public final class CopyConnection {
     session.watchQuarantine(
         relations -> controller.post(new CopyEvent.QuarantineRead(name, relations)));
     if (copy.behindHead()) {
+      readers.found(copy, session.unreservedConnections());
       session.keepSchemaMarker(
           marker ->
               controller.post(

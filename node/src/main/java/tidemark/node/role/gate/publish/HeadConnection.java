@@ -45,11 +45,13 @@ public final class HeadConnection {
   private final String name;
   private final HeadLayout layout;
   private final String recordPath;
+  private final ReaderLimit readers;
 
   /** As the present session has last read or written it. */
   private ZooKeeperSession.Versioned<ActiveHeadRecord> recorded;
 
-  public HeadConnection(LeaderTerm term, Site site) {
+  public HeadConnection(LeaderTerm term, Site site, ReaderLimit readers) {
+    this.readers = readers;
     this.term = term;
     this.site = site;
     name = site.name();
@@ -101,6 +103,7 @@ public final class HeadConnection {
                 session.activate(activate.epoch()),
                 !holder.isEmpty() && !holder.equals(database)));
       } else if (action instanceof HeadAction.Serve serve) {
+        session.limitReaders(readers.sessions());
         serve(serve, session, database);
         controller.post(new HeadEvent.Done(name));
       } else if (action instanceof HeadAction.StartProbes) {

@@ -225,6 +225,13 @@ public final class PublishSession {
         .orElseThrow();
   }
 
+  int unreservedConnections() throws SQLException {
+    return (int)
+        session.number(
+            "SELECT current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int"
+                + " - coalesce(current_setting('reserved_connections', true)::int, 0)");
+  }
+
   public void ping() throws SQLException {
     session.ping();
   }

@@ -1,11 +1,15 @@
 package tidemark.node.role.gate.rebuild;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import tidemark.core.controller.RebuildAction;
 import tidemark.core.controller.RebuildEvent;
 import tidemark.node.base.config.Copy;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.ServerWatch;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.SchemaHistory;
@@ -15,6 +19,9 @@ import tidemark.node.role.gate.term.LeaderTerm;
 
 /** Carries out the controller's {@link RebuildAction}s for one copy. */
 public final class RebuildRunner {
+  /** A server that is being loaded can be slow to take a connection. */
+  private static final Duration SHORTEST_SILENCE = Duration.ofSeconds(10);
+
   private final LeaderTerm term;
   private final ControllerDriver controller;
   private final Copy copy;
@@ -60,10 +67,12 @@ public final class RebuildRunner {
       term.leadership().confirm();
       return new RebuildEvent.FirstFramesRead(copy.name(), first);
     } else if (action instanceof RebuildAction.CreatePlaceholders) {
+      watch(scope, List.of(copy));
       rebuild.createPlaceholders(scope, copy);
       return new RebuildEvent.PlaceholdersCreated(copy.name());
     } else if (action instanceof RebuildAction.FromPeer fromPeer) {
       Copy peer = term.config().copy(fromPeer.peer());
+      watch(scope, List.of(copy, peer));
       if (!rebuild.fromPeer(
           scope, copy, peer, progress.track(scope, List.of(copy.name()), "a peer"))) {
         return new RebuildEvent.GaveWay(copy.name());
@@ -71,6 +80,7 @@ public final class RebuildRunner {
     } else {
       List<String> names = ((RebuildAction.FromSource) action).copies();
       List<Copy> copies = names.stream().map(term.config()::copy).toList();
+      watch(scope, copies);
       rebuild.fromSource(
           scope,
           copies,
@@ -78,5 +88,11 @@ public final class RebuildRunner {
           progress.track(scope, names, "the source"));
     }
     return new RebuildEvent.Finished(copy.name());
+  }
+
+  /** The queues are kept for a rebuild, so one that hangs would stop every copy at their cap. */
+  private void watch(Scope scope, List<Copy> copies) {
+    Duration limit = Collections.max(List.of(term.config().apply().giveUp(), SHORTEST_SILENCE));
+    copies.forEach(each -> ServerWatch.start(scope, Database.replica(each.uri()), limit));
   }
 }

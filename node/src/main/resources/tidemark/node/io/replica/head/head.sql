@@ -10,8 +10,9 @@ CREATE EXTENSION IF NOT EXISTS postgres_fdw SCHEMA pg_catalog;
 CREATE SCHEMA tidemark;
 CREATE SCHEMA tidemark_data;
 -- One row. "source" is the source's catalog, and "catalog" is as much of it as this head could create.
+-- "reader_limit" is the connection limit that Tidemark has set.
 CREATE TABLE tidemark_data.head AS SELECT {replicator}::text AS replicator, {queues}::int8 AS queues,
-  {format} AS format, 0::int8 AS since, {catalog}::text AS catalog, {catalog}::text AS source;
+  {format} AS format, 0::int8 AS since, {catalog}::text AS catalog, {catalog}::text AS source, -1 AS reader_limit;
 
 -- Planning asks the shards for estimates, which fixes their snapshots. Under READ COMMITTED the head
 -- would then take a newer one to run the statement, with an LSN that the shards' do not reach.
@@ -156,6 +157,16 @@ BEGIN
   INSERT INTO tidemark.serving VALUES (pg_postmaster_start_time(), until, coalesce(running, nextval('tidemark.lease')));
   IF until > 1 THEN
     PERFORM setval('tidemark.lease_end', least(floor(until * 1000), 9e18)::int8);
+  END IF;
+END $$;
+
+CREATE FUNCTION tidemark_data.limit_readers(sessions int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE tidemark_data.head SET reader_limit = sessions FROM pg_database
+  WHERE datname = current_database() AND datconnlimit <> sessions
+    AND (datconnlimit IN (-1, reader_limit) OR datconnlimit > sessions);
+  IF FOUND THEN
+    EXECUTE format('ALTER DATABASE %I CONNECTION LIMIT %s', current_database(), sessions);
   END IF;
 END $$;
 

@@ -1,0 +1,122 @@
+package tidemark.it.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Copies.awaitFollowing;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Copies;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+
+/** One server that freezes, or is full, at the worst moment does not stop its site. */
+class OneMachineTest {
+  /** Holds the database's next DDL, and leaves it looking empty. */
+  private static final String HOLD_DDL =
+      """
+      CREATE FUNCTION pg_catalog.hold() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(3600); END';
+      CREATE EVENT TRIGGER hold ON ddl_command_start WHEN TAG IN ('CREATE SCHEMA', 'CREATE FOREIGN TABLE')
+        EXECUTE FUNCTION pg_catalog.hold()
+      """;
+
+  @SideBySide
+  @Test
+  void aCopyThatFreezesInItsRebuildIsGivenUp() {
+    try (Site site = Site.start(new Site.Layout(1, 2, 1, false), Site::smallServer)) {
+      Site.Server frozen = site.copies().get(1);
+      frozen.database().execute(HOLD_DDL);
+      try (Replication replication = replicate(site, each -> each.set("apply.give-up", "2s"))) {
+        replication.assertSame();
+        eventually(() -> assertThat(Copies.states(replication.cluster())).contains("building"));
+        awaitHeld(frozen);
+
+        frozen.postgres().pause();
+        try {
+          replication.assertSameAfter("UPDATE items SET v = 1");
+          eventually(() -> assertThat(Copies.states(replication.cluster())).contains("given up"));
+        } finally {
+          frozen.postgres().resume();
+        }
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aHeadThatFreezesInASchemaChangeIsNoticedByItsSilence() {
+    try (Site site = Site.start(new Site.Layout(1, 1, 2, false), Site::smallServer);
+        Replication replication = replicate(site, each -> each)) {
+      replication.catchUp();
+      int active = refusal(replication.replica(), "TABLE items").isEmpty() ? 0 : 1;
+      Site.Server frozen = site.heads().get(active);
+      Database spare = site.heads().get(1 - active).database();
+      frozen.database().execute("SET default_transaction_read_only = off", HOLD_DDL);
+      replication.source().execute("ALTER TABLE items ADD later int");
+      awaitHeld(frozen);
+
+      frozen.postgres().pause();
+      try {
+        eventually(() -> assertThat(refusal(spare, "SELECT later FROM items")).isEmpty());
+        assertThat(replication.run().log()).contains("has not answered for 3 s");
+      } finally {
+        frozen.postgres().resume();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theHeadsReadersLeaveTheWorkersTheirConnections() throws SQLException {
+    Map<String, String> settings = Map.of("shared_buffers", "32MB", "max_connections", "50");
+    try (Site site = Site.start(new Site.Layout(1, 1, 1, false), () -> Postgres.start(settings));
+        Replication replication = replicate(site, each -> each);
+        Scope pool = new Scope()) {
+      replication.assertSame();
+      replication.replica().execute("CREATE ROLE reader LOGIN IN ROLE pg_read_all_data");
+      replication.run().kill();
+      String url =
+          "jdbc:postgresql://127.0.0.1:%d/bank?user=reader"
+              .formatted(site.heads().get(0).postgres().port());
+      int readers = 0;
+      try {
+        for (; ; readers++) {
+          Connection reader = pool.own(DriverManager.getConnection(url));
+          new Session(reader).execute("TABLE items");
+        }
+      } catch (SQLException full) {
+        assertThat(full.getSQLState()).isEqualTo("53300");
+      }
+      assertThat(readers).isBetween(10, 23);
+
+      replication.run().restart();
+
+      replication.assertSameAfter("UPDATE items SET v = 1");
+      awaitFollowing(replication.cluster());
+    }
+  }
+
+  private static void awaitHeld(Site.Server server) {
+    String held = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    eventually(() -> assertThat(server.database().rows(held)).isNotEmpty());
+  }
+
+  private static Replication replicate(Site site, UnaryOperator<LocalCluster.Builder> choices) {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE items (k int PRIMARY KEY, v int); INSERT INTO items VALUES (1, 0)");
+    return Replication.between(source, site, choices);
+  }
+}
