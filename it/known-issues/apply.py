@@ -48,46 +48,6 @@ def backlog_of_bulk_loads(rig):
     rig.same("SELECT count(*) FROM t39")
 
 
-@expected_to_fail("slow-batch-is-tried-again-for-ever", fails_with="no update is applied")
-@case(config='channels = 4\nplan."public.docs" = 0\nplan."public.visits" = 0')
-def batch_that_takes_over_two_minutes(rig):
-    """500 updates of a counter take the source no time, but each old version gets index entries in undo. The batch
-    outlasts the connection's timeout, is rolled back, and is tried again in full for ever."""
-    for server in (rig.source, rig.replica):  # It stands for to_tsvector() of a long text, and is as slow on any machine.
-        server.sql("""CREATE FUNCTION words(body text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS
-                      $$ BEGIN PERFORM pg_sleep(0.26); RETURN body; END $$""")
-    rig.follow("""CREATE TABLE docs (id int PRIMARY KEY, views int, body text); CREATE INDEX ON docs (words(body));
-                  CREATE TABLE visits (id serial PRIMARY KEY); INSERT INTO docs VALUES (1, 0, 'terms')""")
-    assert rig.command("pause")[0] == 0
-    rig.source.sql("""DO $$ BEGIN FOR i IN 1..500 LOOP
-                        UPDATE docs SET views = views + 1; INSERT INTO visits DEFAULT VALUES; COMMIT; END LOOP; END $$""")
-    await_queued(rig)
-    rig.command("resume")
-    # The work takes 131 s. A fix may lose a first try to the timeout, and then take smaller batches.
-    assert rig.caught_up(260) or rig.replica.sql("SELECT views FROM docs") != [(0,)], "no update is applied in two tries"
-    catches_up(rig, 600)
-    rig.same("SELECT views FROM docs")
-
-
-@expected_to_fail("update-of-many-partitions-overflows-the-lock-table", fails_with="stands still")
-@case(source={"extra": "max_locks_per_transaction = 256"}, replica={"extra": "max_connections = 100"})
-def update_of_many_partitions(rig):
-    """One UPDATE touches 2,200 partitions with five indexes each. A channel's batch needs twice the source's locks, gets
-    "out of shared memory" on a replica with the default settings, and is never split."""
-    admin = session(rig.source)
-    ask(admin, """CREATE TABLE bystander (id serial PRIMARY KEY);
-                  CREATE TABLE p (branch int, id int, a int, b int, c int, d int, e int, PRIMARY KEY (branch, id))
-                  PARTITION BY LIST (branch);""" + "".join(f"CREATE INDEX ON p ({column});" for column in "abcde"))
-    for i in range(2200):
-        ask(admin, f"""CREATE TABLE p{i} PARTITION OF p FOR VALUES IN ({i});
-                       INSERT INTO p{i} SELECT {i}, id, 0 FROM generate_series(1, 16) id""")
-    rig.start()
-    assert rig.caught_up(300), rig.log()
-    ask(admin, "UPDATE p SET a = a + 1")
-    catches_up(rig, 240)  # In smaller batches it takes about 90 s.
-    rig.same("SELECT sum(a) FROM p1")
-
-
 @expected_to_fail("schema-change-waits-for-a-wraparound-vacuum", fails_with="stands still")
 @case(replica={"extra": "autovacuum_naptime = 1"})
 def schema_change_behind_a_wraparound_vacuum(rig):

@@ -1,13 +1,14 @@
-# A batch that takes over two minutes is tried again for ever
+# A batch that took over two minutes was tried again for ever
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** 500 updates of one row do it if the table has a costly index.
+**How it showed.** 500 updates of one row did it if the table had a costly index.
 
-**Cause.** A timeout takes the busy replica for a lost one.
+**Cause.** A read timeout took the busy replica for a lost one.
 
-**What was tried.** Nothing yet. The plan: no read timeout for a batch, and a second session that watches its backend.
+**Fix.** An apply connection has no timeout. The session that watches the server notices when that is lost. It also ends the assignment
+if a batch has been waiting for two minutes while its server process is gone, or waits for its client.
 
-**How to avoid it.** Drop the costly index on the source.
+**Cost.** None.
 
-**Test.** `batch_that_takes_over_two_minutes` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `SlowBatchTest.aBatchMayTakeLongerThanAConnectionMayBeSilent`, `aConnectionOnWhichNothingArrivesIsReplaced`.

@@ -2,9 +2,11 @@ package tidemark.core.apply;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import tidemark.core.ProblemException;
 import tidemark.core.log.ByteWriter;
@@ -50,17 +52,45 @@ public final class Batch {
   private final List<LargeValue> consumed = new ArrayList<>();
   private Lsn newestCommit = Lsn.ZERO;
   private long effort;
+  private final BatchLimit limit;
+  private final Set<Integer> locked = new HashSet<>();
+  private long locks;
+  private boolean full;
 
   /** {@code byId} has the catalog's tables. */
   public Batch(Catalog catalog, Map<Integer, Table> byId) {
-    this(catalog, byId, Map.of());
+    this(catalog, byId, Map.of(), BatchLimit.NONE);
   }
 
   /** {@code quarantined} has, for some tables, the commit from which their changes are skipped. */
-  public Batch(Catalog catalog, Map<Integer, Table> byId, Map<Integer, Lsn> quarantined) {
+  public Batch(
+      Catalog catalog, Map<Integer, Table> byId, Map<Integer, Lsn> quarantined, BatchLimit limit) {
     this.catalog = catalog;
     this.byId = byId;
     this.quarantined = quarantined;
+    this.limit = limit;
+  }
+
+  /** Whether a change to this table is within the limit. */
+  boolean admits(int table) {
+    boolean admits =
+        effort == 0
+            || (effort < limit.effort()
+                && (locked.contains(table)
+                    || !byId.containsKey(table)
+                    || locks + locksOf(byId.get(table)) <= limit.locks()));
+    full |= !admits;
+    return admits;
+  }
+
+  /** Whether it has left a change for the next batch because of its limit. */
+  public boolean isFull() {
+    return full;
+  }
+
+  /** Current rows and undo each have a heap, TOAST, a key and the other indexes. */
+  private static int locksOf(Table table) {
+    return 2 * (3 + table.indexes().size());
   }
 
   /**
@@ -117,6 +147,9 @@ public final class Batch {
           "The change does not fit the columns of any table with OID " + change.table() + ".");
     }
     newestCommit = newestCommit.max(commit);
+    if (locked.add(table.id())) {
+      locks += locksOf(table);
+    }
     effort += change.kind() == Change.Kind.INSERT ? 1 : REPLACE_EFFORT;
     if (change.kind() == Change.Kind.HAND_OVER) {
       add(new StagedChanges.HandOver(table, change.row(), change.handover(), commit));

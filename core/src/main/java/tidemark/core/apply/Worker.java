@@ -337,6 +337,8 @@ public final class Worker {
         return false;
       } else if (change.kind() == Change.Kind.REPLAY) {
         ordinal++;
+      } else if (!batch.admits(change.table())) {
+        return false;
       } else if (origin != Origin.DEFERRED_CHUNK
           && !closed.isEmpty()
           && closed.containsKey(change.table())) {

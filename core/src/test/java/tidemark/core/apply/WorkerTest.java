@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
 import tidemark.core.ProblemException;
@@ -54,6 +55,7 @@ class WorkerTest {
       new Worker(0, ChannelProgress.start(at(0), QueueOffset.start(at(0))));
   private final Batch batch =
       new Batch(Catalog.of(List.of(Fixtures.table(TABLE))), Map.of(TABLE, Fixtures.table(TABLE)));
+  private int keys;
 
   @Test
   void aPartAboveTheGateWaitsWhileTheResolvedLsnMovesUpToTheGate() {
@@ -198,6 +200,43 @@ class WorkerTest {
             new StagedChanges.Clear(0),
             new StagedChanges.RollBack(0, 1, 2),
             new StagedChanges.RollBack(0, 2, 8));
+  }
+
+  @Test
+  void aPartOfManyTablesIsSplitByTheLocksThatItNeeds() {
+    receive(10, insertInto(1), insertInto(2), insertInto(1), insertInto(3), insertInto(4));
+
+    assertThat(tablesOfEachBatch(BatchLimit.ofLocks(12)))
+        .containsExactly(List.of(1, 2), List.of(3, 4));
+  }
+
+  @Test
+  void aBatchThatIsHalvedOftenEnoughHasOneChange() {
+    receive(10, insertInto(1), insertInto(1), insertInto(2));
+
+    assertThat(tablesOfEachBatch(BatchLimit.NONE.halved(BatchLimit.MAX_HALVINGS)))
+        .containsExactly(List.of(1), List.of(1), List.of(2));
+  }
+
+  private Change insertInto(int table) {
+    return new Change(INSERT, table, 0, 0, row(String.valueOf(++keys), "a", "x"));
+  }
+
+  /** Also checks that the commit at 10 is resolved by the last batch alone. */
+  private List<List<Integer>> tablesOfEachBatch(BatchLimit limit) {
+    Catalog catalog = Catalog.of(Stream.of(1, 2, 3, 4).map(Fixtures::table).toList());
+    QueueOffset end = worker.received();
+    ApplyLimit all =
+        new ApplyLimit(
+            at(10), TimedLsn.MAX, new DurableWatermark(end.frames(), end.bytes(), end.watermark()));
+    List<List<Integer>> tables = new ArrayList<>();
+    while (worker.hasWork(all)) {
+      Batch next = new Batch(catalog, catalog.tablesById(), Map.of(), limit);
+      ChannelProgress progress = worker.fill(next, all, NOTHING_STAGED, BATCH_BYTES);
+      assertThat(progress.resolved().covers(at(10))).isEqualTo(!next.isFull());
+      tables.add(next.writes().stream().map(writes -> writes.table().id()).toList());
+    }
+    return tables;
   }
 
   private static Change barrier(long name) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.Batch;
+import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.Worker;
@@ -282,6 +283,7 @@ final class ApplyAssignment extends Node {
       boolean same = next.ordinal() == stored.ordinal() && next.cursor().equals(stored.cursor());
       boolean awaitsRow =
           same
+              && !first.batch().isFull()
               && !own.worker.isAtBarrier()
               && !own.worker.needsFrames()
               && own.worker.hasWork(limitOf(own));
@@ -297,7 +299,7 @@ final class ApplyAssignment extends Node {
 
   private InFlightBatch fill(List<Channel> sharing, List<InFlightBatch> uncommitted) {
     Catalog catalog = copy.stage().catalogAt(Lsn.MAX).catalog();
-    Batch batch = new Batch(catalog, catalog.tablesById());
+    Batch batch = new Batch(catalog, catalog.tablesById(), Map.of(), batchLimit());
     List<ChannelProgress> next = new ArrayList<>();
     for (Channel own : sharing) {
       read(own);
@@ -312,6 +314,11 @@ final class ApplyAssignment extends Node {
     boolean ahead = !waits && !uncommitted.isEmpty();
     return new InFlightBatch(
         batch, next, ahead ? Optional.of(copy.rows().foundBy(batch.writes())) : Optional.empty());
+  }
+
+  /** In some scenarios a batch has one table and a few changes, so that it ends within parts. */
+  private BatchLimit batchLimit() {
+    return cluster.scenario().batchBytes() < 100 ? new BatchLimit(0, 12) : BatchLimit.NONE;
   }
 
   /** Commits the first batch, and each of the others once the one before has been answered. */

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Replication;
@@ -75,6 +76,36 @@ class LargeSchemaChangeTest {
               assertThat(copy.rows("SELECT FROM pg_class WHERE relname ~ '^versions_day'"))
                   .isEmpty());
       assertThat(List.of(first.isValid(0), second.isValid(0))).containsOnly(true);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void rowsOfManyTablesAreWrittenInSeveralBatches() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA, "ALTER TABLE postings ADD note text");
+    for (int i = 0; i < 6; i++) {
+      source.execute("CREATE INDEX ON postings ((note || '%d'))".formatted(i));
+    }
+    try (Postgres server = Postgres.start(SMALL_LOCK_TABLE);
+        Replication replication =
+            Replication.between(
+                source, server.createDatabase("replica"), cluster -> cluster.channels(1))) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      eventually(
+          () ->
+              assertThat(replica.rows("SELECT FROM pg_indexes WHERE indexdef ~ 'note'"))
+                  .hasSize(40 * 6 * 2));
+      try (Connection spare = takeSpareLocks(replica)) {
+        source.execute("UPDATE postings SET note = 'all'");
+        replication.catchUp();
+
+        assertThat(replica.rows(SOME_DAYS))
+            .containsExactlyInAnyOrder("1all", "2all", "25all", "40all");
+        assertThat(replication.run().log()).doesNotContain("cannot go on");
+        assertThat(spare.isValid(0)).isTrue();
+      }
     }
   }
 

@@ -12,7 +12,9 @@ import tidemark.node.base.task.Scope;
 
 /** One copy's database, as it belongs to one set of queues. */
 public final class Replica {
-  private static final Duration NETWORK_TIMEOUT = Duration.ofMinutes(2);
+  /** After this long a silence, a connection counts as lost. Tests shorten it. */
+  public static final Duration NETWORK_TIMEOUT =
+      Duration.ofSeconds(Long.getLong("tidemark.replicaTimeoutSeconds", 120));
 
   /** Our statements find rows by key. Other plans only look good on tables that seem empty. */
   private static final String PLANS =

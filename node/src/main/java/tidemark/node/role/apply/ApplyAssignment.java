@@ -118,7 +118,13 @@ final class ApplyAssignment implements AutoCloseable {
           () -> {
             ApplyConnection applyConnection =
                 new ApplyConnection(
-                    new ApplySession(run, replica, barriers, movedRows, placement.epoch()),
+                    new ApplySession(
+                        run,
+                        replica,
+                        barriers,
+                        movedRows,
+                        placement.epoch(),
+                        placement.connections()),
                     problemLog);
             connections.add(applyConnection);
             applyConnection.run(fresh);
@@ -133,7 +139,7 @@ final class ApplyAssignment implements AutoCloseable {
   }
 
   /**
-   * Notices a restart of the server even while no connection has work, and explains slow batches.
+   * Notices a restart of the server even while no connection has work, and watches slow batches.
    */
   private void keepWatching(
       ReplicaBackends backends, List<ApplyConnection> connections, TimedLsn found)
@@ -148,7 +154,7 @@ final class ApplyAssignment implements AutoCloseable {
         setCeiling(next);
       }
       for (ApplyConnection applyConnection : connections) {
-        applyConnection.explainDelay(backends);
+        applyConnection.watch(backends);
       }
     }
   }

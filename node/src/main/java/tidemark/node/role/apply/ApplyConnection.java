@@ -20,6 +20,7 @@ import tidemark.node.RateLimitedLog;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Retry;
 import tidemark.node.io.replica.ChannelPosition;
+import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.SchemaChangeException;
 import tidemark.node.role.apply.write.ApplySession;
 import tidemark.node.role.apply.write.ReplicaBackends;
@@ -90,7 +91,8 @@ final class ApplyConnection {
     boolean hasRead = read(work, grants);
     activity = Optional.of(new Activity(channels, System.nanoTime(), false));
 
-    Batch batch = session.newBatch();
+    Batch batch =
+        session.newBatch(channels.stream().mapToInt(AssignedChannel::halvings).max().orElse(0));
     Map<AssignedChannel, ChannelPosition> moved = new LinkedHashMap<>();
     for (int i = 0; i < channels.size(); i++) {
       AssignedChannel channel = channels.get(i);
@@ -99,10 +101,11 @@ final class ApplyConnection {
       ChannelProgress progress =
           channel.worker().fill(batch, grants.get(i).applyLimit(), session, work.batchBytes());
       channel.filled(progress, batch.effort() - effort);
+      channel.crowded = batch.isFull();
       // Removing chunks that were wholly rolled back is work that the progress does not show.
       if (!progress.equals(channel.position().progress()) || batch.stepCount() > steps) {
         moved.put(channel, channel.position().next(progress));
-      } else if (!hasRead) {
+      } else if (!hasRead && !batch.isFull()) {
         channel.awaitOthers();
       }
     }
@@ -221,7 +224,7 @@ final class ApplyConnection {
       throw sql;
     }
     work.channels().forEach(AssignedChannel::failed);
-    // With several channels, the one at fault is unknown. A lock wait is reported by explainDelay.
+    // With several channels, the one at fault is unknown. A lock wait is reported by watch.
     if (work.channels().size() == 1
         && !(cause instanceof SQLException sql && Database.isLockWait(sql))) {
       AssignedChannel channel = work.channels().get(0);
@@ -229,6 +232,9 @@ final class ApplyConnection {
           cause instanceof SchemaChangeException
               ? ChannelProblem.Kind.SCHEMA_CHANGE
               : ChannelProblem.Kind.OTHER;
+      if (cause instanceof SQLException && kind == ChannelProblem.Kind.OTHER) {
+        channel.halveBatches();
+      }
       channel.setProblem(kind, Retry.reason(cause));
       channel.backOffUntilNanos =
           System.nanoTime() + (channel.consecutiveFailures > 1 ? FAILURE_REST_NANOS : 0);
@@ -242,14 +248,20 @@ final class ApplyConnection {
     problemLog.warn(problem, own ? "channel " + channel.id + verb + problem : problem);
   }
 
-  /** Records on the channels of a slow batch what it is waiting for. Called from another thread. */
-  void explainDelay(ReplicaBackends backends) throws SQLException {
+  /**
+   * Records on the channels of a slow batch what it is waiting for, and fails if its connection is
+   * lost. Called from another thread.
+   */
+  void watch(ReplicaBackends backends) throws SQLException {
     Optional<Activity> slow =
         activity.filter(now -> System.nanoTime() - now.sinceNanos() > SLOW_NANOS);
     if (slow.isEmpty()) {
       return;
     }
     boolean reading = slow.get().reading();
+    if (!reading) {
+      requireServed(slow.get(), backends);
+    }
     String usual =
         reading
             ? "reading the channel's queue is slow"
@@ -267,6 +279,20 @@ final class ApplyConnection {
           channel.setProblem(delay.kind(), delay.reason());
         }
       }
+    }
+  }
+
+  /**
+   * A connection is lost if we wait for the server while that waits for us. It is judged by its
+   * channel, since it may also be waiting for that channel's batch on another connection.
+   */
+  private void requireServed(Activity slow, ReplicaBackends backends) throws SQLException {
+    long now = System.nanoTime();
+    long silentNanos = Math.min(now - slow.sinceNanos(), now - slow.channels().get(0).servedNanos);
+    if (backends.isWorking(session.backendPid())) {
+      slow.channels().forEach(channel -> channel.servedNanos = now);
+    } else if (silentNanos > Replica.NETWORK_TIMEOUT.toNanos()) {
+      throw new SQLException("the replica neither works on a batch nor answers it", "08006");
     }
   }
 }

@@ -2,6 +2,7 @@ package tidemark.node.role.apply;
 
 import java.time.Duration;
 import java.util.Optional;
+import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.Worker;
 import tidemark.core.controller.ChannelProblem;
@@ -38,6 +39,9 @@ final class AssignedChannel {
 
   private static final double MAX_EFFORT_PER_BYTE = 1.0 / 8;
 
+  /** After this many commits, a batch that was halved is doubled again. */
+  private static final int COMMITS_PER_DOUBLING = 8;
+
   /** An apply limit, and the queue's end that goes with it. */
   record LimitAndEnd(ApplyLimit applyLimit, QueueEnd end) {}
 
@@ -57,6 +61,13 @@ final class AssignedChannel {
   /** How many of its batches in a row have failed. */
   int consecutiveFailures;
 
+  /** Its last batch was full, so it shares the next with no other channel. */
+  boolean crowded;
+
+  /** When the server was last seen working for it. Only the watching thread uses this. */
+  long servedNanos = System.nanoTime();
+
+  private int commitsUntilFullSize;
   long backOffUntilNanos = System.nanoTime();
   private int backoffs;
   private Optional<Claim> claim = Optional.empty();
@@ -87,6 +98,7 @@ final class AssignedChannel {
     claim = Optional.of(new Claim(worker(), stored, pipeline()));
     note(stored.progress());
     consecutiveFailures = 0;
+    commitsUntilFullSize = Math.max(0, commitsUntilFullSize - 1);
     backoffs = 0;
     problem = onlyArrived ? problem : Optional.empty();
   }
@@ -148,6 +160,16 @@ final class AssignedChannel {
     consecutiveFailures++;
   }
 
+  /** A batch that has failed for no known cause is not tried again at the same size. */
+  void halveBatches() {
+    commitsUntilFullSize = Math.min(BatchLimit.MAX_HALVINGS, halvings() + 1) * COMMITS_PER_DOUBLING;
+  }
+
+  /** See {@link BatchLimit#halved}. */
+  int halvings() {
+    return (commitsUntilFullSize + COMMITS_PER_DOUBLING - 1) / COMMITS_PER_DOUBLING;
+  }
+
   /** Like {@link #failed}, but the cause has been removed, so the failure is not counted. */
   void restart() {
     claim = Optional.empty();
@@ -188,7 +210,7 @@ final class AssignedChannel {
     if (claim.isEmpty() || worker().isAtBarrier()) {
       return 0;
     }
-    return isAmidPart() ? Integer.MAX_VALUE : waitingEffort();
+    return crowded || isAmidPart() ? Integer.MAX_VALUE : waitingEffort();
   }
 
   /**

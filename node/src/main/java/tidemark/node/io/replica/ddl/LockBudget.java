@@ -21,6 +21,11 @@ public final class LockBudget {
 
   private LockBudget() {}
 
+  /** The locks that each of these connections may hold for a batch: half of all, together. */
+  public static long locksOfBatch(Session session, int connections) throws SQLException {
+    return lockTable(session) / 2 / connections;
+  }
+
   static int tablesOnCopy(Session session) throws SQLException {
     return tables(session, PER_TABLE_ON_A_COPY);
   }
@@ -34,9 +39,11 @@ public final class LockBudget {
   }
 
   private static int tables(Session session, int locksPerTable) throws SQLException {
-    long locks =
-        session.number(
-            "SELECT current_setting('max_locks_per_transaction')::int8 * current_setting('max_connections')::int8");
-    return (int) Math.max(1, locks / SHARE_OF_LOCK_TABLE / locksPerTable);
+    return (int) Math.max(1, lockTable(session) / SHARE_OF_LOCK_TABLE / locksPerTable);
+  }
+
+  private static long lockTable(Session session) throws SQLException {
+    return session.number(
+        "SELECT current_setting('max_locks_per_transaction')::int8 * current_setting('max_connections')::int8");
   }
 }

@@ -2,7 +2,6 @@ package tidemark.node.io.replica.ddl;
 
 import java.sql.Array;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -209,8 +208,6 @@ public final class SchemaChangeBarriers {
         step.run().stream().limit(Math.min(arrivals.commonRunLength(), groupLimit.get())).toList();
     rememberName(read(first));
     currentChange = Optional.of(displayName);
-    int silence = session.connection().getNetworkTimeout();
-    session.withNetworkTimeout(Duration.ZERO); // Rewriting a table takes as long as it takes.
     Scope evicting = eviction.clearWayFor(session);
     inProgress = first.name();
     int made;
@@ -218,9 +215,6 @@ public final class SchemaChangeBarriers {
       made = migrate(session, run);
     } finally {
       inProgress = 0;
-      if (!session.connection().isClosed()) {
-        session.withNetworkTimeout(Duration.ofMillis(silence));
-      }
     }
     // If none is finished, the channels stay at the barrier, and the worker asks for the schema
     // change again.

@@ -1,6 +1,7 @@
 package tidemark.node.role.apply.write;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import tidemark.core.Problem;
 import tidemark.core.apply.Batch;
+import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.log.Tuple;
 import tidemark.core.quarantine.TableFailureException;
@@ -20,6 +22,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Replica;
+import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 
 /**
@@ -37,20 +40,24 @@ public final class ApplySession implements StagedChanges {
   private final MovedRowFetcher movedRows;
   private final long epoch;
   private final SchemaChangeBarriers barriers;
+  private final BatchLimit limit;
   private long plannedFor;
 
   /** Caches the state of barriers, so that all channels of a batch see the same. */
   private final Map<Long, BarrierState> barrierStates = new HashMap<>();
 
   /**
-   * {@code epoch} is the fencing token of the assignment under which this node has its channels.
+   * {@code epoch} is the fencing token of the assignment under which this node has its channels,
+   * and {@code connections} how many sessions that has. A batch takes as long as it takes, so the
+   * caller must watch for a lost connection.
    */
   public ApplySession(
       Scope scope,
       Replica replica,
       SchemaChangeBarriers barriers,
       MovedRowFetcher movedRows,
-      long epoch)
+      long epoch,
+      int connections)
       throws SQLException, CopyNotBuiltException {
     this.barriers = barriers;
     this.movedRows = movedRows;
@@ -58,6 +65,8 @@ public final class ApplySession implements StagedChanges {
     this.epoch = epoch;
     session = replica.openForKeys(scope, "apply " + epoch);
     session.execute("SET synchronous_commit = off; SET lock_timeout = '" + SHORT_WAIT + "'");
+    limit = BatchLimit.ofLocks(LockBudget.locksOfBatch(session, connections));
+    session.withNetworkTimeout(Duration.ZERO);
   }
 
   /**
@@ -86,10 +95,11 @@ public final class ApplySession implements StagedChanges {
   }
 
   /** For channels that have been claimed by now. */
-  public Batch newBatch() {
+  public Batch newBatch(int halvings) {
     barrierStates.clear();
     SchemaChangeBarriers.Current current = barriers.current();
-    return new Batch(current.catalog(), current.tables(), current.quarantined());
+    return new Batch(
+        current.catalog(), current.tables(), current.quarantined(), limit.halved(halvings));
   }
 
   @Override

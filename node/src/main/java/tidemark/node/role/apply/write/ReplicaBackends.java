@@ -40,6 +40,12 @@ public final class ReplicaBackends {
         epoch);
   }
 
+  /** False if this server process of ours is gone, or waits for its client. */
+  public boolean isWorking(int pid) throws SQLException {
+    return session.queryBoolean(
+        "SELECT wait_event_type IS DISTINCT FROM 'Client' FROM pg_stat_get_activity(?)", pid);
+  }
+
   /** Why one of our server processes is slow, if a lock or a schema change is the cause. */
   public Optional<Delay> explain(int pid) throws SQLException {
     List<String> holders = session.texts(BLOCKERS, pid, pid);
