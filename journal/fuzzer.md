@@ -101,7 +101,7 @@ fix is that a transaction which alters or drops a view, sequence, index or funct
 
 | Seed | Finding | Cause | Fix |
 |---|---|---|---|
-| 1400022 | A table stayed closed | Its key was of a composite type. `ALTER TYPE` drops and adds attributes without rebuilding the source's index, so the rows had become equal and could not be compared. The replica could not build its own index | Such a key counts as none (`is-on-composite.sql`) |
+| 1400022 | A table stayed closed | Its key was of a composite type. `ALTER TYPE` drops and adds attributes without rebuilding the source's index, so the rows had become equal and could not be compared. The replica could not build its own index | Such a key counts as none (`is-unreliable-key.sql`) |
 | 2310004, 2330018 | `SET UNLOGGED` waited for another table, and deadlocked | In an old snapshot the trigger took the table that once had the name. By hand, the same class then gave four more: a table that had become logged, and for `SET EXPRESSION` a newer table, virtual column or child | `before-ddl.sql` goes by the latest names, and finds children by the locks that it has taken |
 | 2400058 | `SET UNLOGGED` failed over a publication | The name was a partitioned table's when the trigger looked, and passed to a published one while the command waited | The trigger locks first and decides afterwards |
 | 2430005 | `DROP CONSTRAINT` waited without limit | Before 18 an open `GRANT` holds the table's row in `pg_class` without any lock, and Tidemark set a replica identity there. Its own connection would have waited too, with the table locked | A timeout of 5 ms, after which the table is unpublished and closed. The handler for error class 55 had also taken lock timeouts to the last resort |

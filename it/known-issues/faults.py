@@ -50,18 +50,6 @@ def index_is_built_soon(rig, session_exists):
     assert not failure, f"CREATE INDEX CONCURRENTLY has waited 15 s for {holders}"
 
 
-@expected_to_fail("index-build-waits-for-a-stalled-verify", fails_with="has waited 15 s")
-@case()
-def index_build_waits_for_a_stalled_verify(rig):
-    """Tidemark is down, so `verify` waits for the replica. It keeps its unused snapshot on the source all that time."""
-    rig.follow()
-    rig.kill()
-    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
-    verify = subprocess.Popen(["./tidemark", "verify", "--config", rig.config], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    rig.callback(lambda: (verify.kill(), verify.wait()))
-    index_is_built_soon(rig, "query ~ 'exported snapshot' AND application_name ~ '^tidemark'")
-
-
 @expected_to_fail("index-build-waits-for-a-throttled-decoder", fails_with="has waited 15 s", race=True)
 @case(config='channels = 4\nqueue.cap = "4MB"')
 def index_build_waits_for_a_throttled_decoder(rig):

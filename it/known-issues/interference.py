@@ -149,16 +149,6 @@ def lock_table_overflows_on_the_replica(rig):
     assert rig.caught_up(90) or failure not in rig.log(), "out of shared memory; " + why(rig)
 
 
-@expected_to_fail("index-build-waits-for-a-hung-sync", fails_with="57014")
-@case()
-def index_build_waits_for_a_hung_initial_sync(rig):
-    """The replica hangs in the initial sync, which keeps its snapshot: CREATE INDEX CONCURRENTLY on the source never ends."""
-    start_and_await_rows(rig)
-    freeze(rig, rig.replica)
-    error = attempt(connect(rig.source.uri, "SET statement_timeout = '75s'"), "CREATE INDEX CONCURRENTLY ON public.other (x)")
-    assert not error, error
-
-
 @expected_to_fail("update-fails-while-an-identity-index-is-dropped", fails_with="55000")
 @case()
 def update_fails_while_tidemark_is_stopped(rig):

@@ -306,19 +306,6 @@ def update_from_a_replicated_table_fails_on_a_head(rig):
     assert answer is None, f"the UPDATE gives {answer}"
 
 
-@expected_to_fail("wait-for-a-moved-row-has-no-end", fails_with="all tables wait")
-@case(Cluster, **TWO_SHARDS, config='channels = 2\nplan."public.docs" = "0-1"')
-def wait_for_a_moved_row_has_no_end(rig):
-    """A shard is past a key update and no longer has the row that it saved for the other. The table should close."""
-    rig.follow("""CREATE TABLE docs (id int PRIMARY KEY, body text); ALTER TABLE docs ALTER body SET STORAGE EXTERNAL;
-                  INSERT INTO docs SELECT i, repeat('x', 2500) FROM generate_series(1, 20) i""")
-    rig.a.sql("""CREATE FUNCTION forget() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
-                 CREATE TRIGGER forget BEFORE INSERT ON tidemark_data.handover FOR EACH ROW EXECUTE FUNCTION forget();
-                 ALTER TABLE tidemark_data.handover ENABLE ALWAYS TRIGGER forget""")
-    rig.source.sql("UPDATE docs SET id = -id")
-    assert rig.reaches(rig.head, 30), "all tables wait for the row"
-
-
 @expected_to_fail("first-start-with-a-plain-role-refuses-a-newer-table", fails_with="may not read public.newer")
 @case()
 def first_start_with_a_plain_role_and_a_newer_table(rig):

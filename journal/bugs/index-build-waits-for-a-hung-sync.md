@@ -1,14 +1,14 @@
-# `CREATE INDEX CONCURRENTLY` on the source waits for a sync that hangs
+# `CREATE INDEX CONCURRENTLY` on the source waited for a sync that hung
 
-Open. Harm to the source.
+Fixed. Harm to the source.
 
-**How it showed.** It never ends while the replica hangs in an initial sync or a rebuild. It also waits for a sync that is moving, as for
-`pg_dump`.
+**How it showed.** It never ended while the replica hung in an initial sync or a rebuild.
 
-**Cause.** The snapshot's watchdog is fed whether or not rows move.
+**Cause.** The snapshot's watchdog was fed whether or not rows moved.
 
-**What was tried.** Nothing yet. The plan: feed it only while rows move.
+**Fix.** The snapshot is given up once a statement waits for it, and for ten seconds no row has come and no reader has been at work on the source.
+The sync then resumes with the pieces that it has finished. The statement [still waits](source-users-notice-the-sync-and-the-triggers.md) for a sync that is reading.
 
-**How to avoid it.** Stop Tidemark.
+**Cost.** Such a statement also restarts a sync that spends over ten seconds on the replica alone, as in creating thousands of tables.
 
-**Test.** `index_build_waits_for_a_hung_initial_sync` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `SyncInterferenceTest.aSyncThatTheReplicaHoldsUpGivesWayToAnIndexBuild`.

@@ -1,13 +1,14 @@
-# `CREATE INDEX CONCURRENTLY` on the source waits for a `verify` that only waits
+# `CREATE INDEX CONCURRENTLY` on the source waited for a `verify` that only waited
 
-Open. Harm to the source.
+Fixed. Harm to the source.
 
-**How it showed.** 28 s was seen. It also waits for a `verify` that is reading, as for `pg_dump`.
+**How it showed.** 28 s was seen.
 
-**Cause.** `verify` keeps its snapshot while it waits for the replica.
+**Cause.** `verify` kept its snapshot while it waited for the replica.
 
-**What was tried.** Nothing yet. The plan: feed the snapshot's watchdog only while rows are read.
+**Fix.** It gives way [as a sync does](index-build-waits-for-a-hung-sync.md), after ten seconds in which it has read nothing on the source.
+Its next pass takes a new snapshot, for the tables that are left. One that no pass has reached is reported as not compared.
 
-**How to avoid it.** End the `verify`.
+**Cost.** That uses up one of its four passes.
 
-**Test.** `index_build_waits_for_a_stalled_verify` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `SyncInterferenceTest.aVerifyThatWaitsForTheReplicaGivesWayToAnIndexBuildAndStartsAgain`.

@@ -1,13 +1,15 @@
-# A table whose key's index has another collation than its column stays closed
+# A table whose key's index had another collation than its column stayed closed
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** The source's key tells `a` from `A`, and the column does not. The table closes, and every resync fails.
+**How it showed.** The source's key told `a` from `A`, and the column did not. The table closed, and every resync failed. So did an index with
+`text_pattern_ops` on a `citext` column.
 
 **Cause.** The replica's unique index takes the column's collation and the default operator class.
 
-**What was tried.** Nothing yet. The plan: count such an index as no key.
+**Fix.** An index is no key if it overrides a nondeterministic collation, or if its operator class has another equality than the default one
+(`has-own-equality.sql`). An index that only sorts differently stays a key.
 
-**How to avoid it.** Give the table `REPLICA IDENTITY FULL`.
+**Cost.** Such a table is keyless, and gets `REPLICA IDENTITY FULL`. One with a virtual column cannot, and still closes when two such values meet.
 
-**Test.** `key_whose_index_has_another_collation` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `SchemaTrackingTest.aKeyThatTellsApartWhatItsColumnDoesNotIsNotReliedOn`.

@@ -1,13 +1,13 @@
-# With `track_counts = off`, old row versions are never removed
+# With `track_counts = off`, old row versions were never removed
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** The replica's disk fills, and `check` has no objection.
+**How it showed.** The replica's disk filled, and `check` had no objection.
 
-**Cause.** The collector skips a table whose count of inserts has not moved.
+**Cause.** The collector skipped a table whose count of inserts had not moved.
 
-**What was tried.** Nothing yet. The plan: refuse the setting, and look at every table now and then.
+**Fix.** While the server does not count, the collector looks into each table. `check` refuses the setting too, since autovacuum needs it.
 
-**How to avoid it.** Leave `track_counts` on.
+**Cost.** A replica with `track_counts = off` is refused.
 
-**Test.** `undo_is_never_removed_without_statistics` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `EndlessWaitsTest.oldVersionsAreRemovedThoughTheServerStopsCountingRows`.

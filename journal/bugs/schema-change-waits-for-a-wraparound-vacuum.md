@@ -1,13 +1,14 @@
-# A schema change, and every table, waits for a vacuum against wraparound
+# A schema change, and every table, waited for a vacuum against wraparound
 
-Open. Stall.
+Fixed. Stall.
 
 **How it showed.** On a large table that takes hours.
 
-**Cause.** Such a vacuum does not give way, and eviction skips a process that has no role.
+**Cause.** Such a vacuum does not give way, and eviction skipped a process that has no role.
 
-**What was tried.** Nothing yet. The plan: end it too. A plain role may do that only from PostgreSQL 18 on.
+**Fix.** It is ended like a reader, after `apply.evict-after`, and PostgreSQL starts it again. That takes a superuser, or from PostgreSQL 18 on a member of
+`pg_signal_autovacuum_worker`. For any other role it is [a session that Tidemark may not end](superusers-session-holds-up-a-schema-change.md).
 
-**How to avoid it.** Cancel that vacuum on the replica.
+**Cost.** The vacuum starts over.
 
-**Test.** `schema_change_behind_a_wraparound_vacuum` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `EndlessWaitsTest.aSchemaChangeEndsAVacuumThatPreventsWraparound`.

@@ -1,14 +1,16 @@
-# A channel's wait for a moved row has no end
+# A channel's wait for a moved row had no end
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** The case removes a saved row by hand. [Two ways to lose one](shard-waited-for-a-row-that-a-closed-table-had-dropped.md) are fixed. In the
-simulation, a shard and its head that both return with old disks on new queues also wait for a row that is gone, until `apply.give-up`.
+**How it showed.** With a saved row removed by hand, all tables waited for good. [Two ways to lose one](shard-waited-for-a-row-that-a-closed-table-had-dropped.md)
+had been fixed.
 
-**Cause.** A channel polls for the row even when its sender is past that commit.
+**Cause.** A channel polled for the row even when its sender was past that commit, or was itself waiting for this channel.
 
-**What was tried.** Nothing yet. The plan: close the table once the sender is past the commit.
+**Fix.** A handover's id names the channel that saves the row. After ten seconds, in which the gate may rebuild the copy, the waiting channel looks at
+that one on every copy that answers. It closes the table if the sender is past the commit, or waits in a circle that leads back to the row (`AwaitedRow`).
+A sender that is only slow, or does not answer, closes nothing.
 
-**How to avoid it.** `resync --all` recovers.
+**Cost.** The ids of handovers in frames have changed, and the replica has the new table `awaited_row`.
 
-**Test.** `wait_for_a_moved_row_has_no_end` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `EndlessWaitsTest.aMovedRowThatIsLostClosesItsTableUntilItIsResynced`, `AwaitedRowTest`. The simulation closes no table on a copy, and so does not have this.

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import tidemark.core.Invariant;
-import tidemark.core.Problem;
 import tidemark.core.gate.ApplyLimit;
 import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
@@ -19,7 +18,6 @@ import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.publish.ResolvedLsn;
-import tidemark.core.quarantine.TableFailureException;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 
@@ -75,6 +73,8 @@ public final class Worker {
    */
   private List<StagedChanges.Barrier> arrivedAt = List.of();
 
+  private Optional<AwaitedRow> awaited = Optional.empty();
+
   public Worker(int channel, ChannelProgress recovered) {
     this.channel = channel;
     pendingFrames = new PendingFrames(channel, recovered.cursor());
@@ -102,6 +102,11 @@ public final class Worker {
 
   public boolean isAtBarrier() {
     return !arrivedAt.isEmpty();
+  }
+
+  /** The moved row before which the last batch ended. */
+  public Optional<AwaitedRow> awaited() {
+    return awaited;
   }
 
   public void receive(Frame frame) {
@@ -135,6 +140,7 @@ public final class Worker {
     stageChanged = false;
     mayFillAhead = false;
     passedBarrier = false;
+    awaited = Optional.empty();
     room = maxBytes;
     currentLimit = applyLimit;
     while (!pendingFrames.isEmpty() && room > 0 && step(batch, staged)) {
@@ -365,13 +371,13 @@ public final class Worker {
     Change whole = change;
     if (change.kind() == Change.Kind.TAKE_OVER) {
       Optional<Tuple> old = room > 0 ? staged.handedOver(change.handover()) : Optional.empty();
+      AwaitedRow row = new AwaitedRow(change.table(), change.handover(), commit);
       if (old.isEmpty()) {
+        awaited = Optional.of(row);
         return false; // The old key's channel is under the same gate, so it will get there.
       }
       if (old.get().columns() == 0) {
-        String message = "A row whose key the source changed is missing from its former channel";
-        throw new TableFailureException(
-            change.table(), commit, List.of(new Problem(message, "", "")));
+        throw row.failure();
       }
       room -= old.get().sizeBytes();
       whole = change.takenOver(old.get());

@@ -164,7 +164,10 @@ final class ChangeSplitter {
       return;
     }
     Tuple oldKey = table.keyOf(before);
-    long handover = after.hasUnchangedToast() ? update.at().bits() : 0;
+    long handover =
+        after.hasUnchangedToast()
+            ? Change.handover(update.at(), route(update, into).channel(oldKey))
+            : 0;
     if (after.hasUnchangedToast()) {
       add(Change.Kind.HAND_OVER, update, handover, oldKey, into);
     }

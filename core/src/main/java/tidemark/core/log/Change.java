@@ -36,14 +36,26 @@ public record Change(Kind kind, int table, int savepoint, long operand, Tuple ro
     LOAD_FRAGMENT
   }
 
+  /** Enough for the most channels that a plan can have. */
+  private static final int CHANNEL_BITS = 10;
+
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   /**
-   * The id that pairs a {@code HAND_OVER} with its {@code TAKE_OVER}. It is the position of their
-   * update in the source's WAL, so it is the same whenever that WAL is read again.
+   * The id that pairs a {@code HAND_OVER} with its {@code TAKE_OVER}. It is made of their update's
+   * position in the source's WAL, so it is the same whenever that WAL is read again.
    */
   public long handover() {
     return operand;
+  }
+
+  /** {@code sender} is the channel of the old key. */
+  public static long handover(Lsn update, int sender) {
+    return update.bits() << CHANNEL_BITS | sender;
+  }
+
+  public static int senderOf(long handover) {
+    return (int) (handover & ((1 << CHANNEL_BITS) - 1));
   }
 
   /**

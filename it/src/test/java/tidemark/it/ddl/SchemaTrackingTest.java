@@ -389,6 +389,30 @@ class SchemaTrackingTest {
   }
 
   @Test
+  void aKeyThatTellsApartWhatItsColumnDoesNotIsNotReliedOn() {
+    source.execute(
+        "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)",
+        "CREATE EXTENSION IF NOT EXISTS citext",
+        "CREATE TABLE collated (name text COLLATE caseless NOT NULL, v int)",
+        "CREATE UNIQUE INDEX collated_key ON collated (name COLLATE \"C\")",
+        "CREATE TABLE classed (name citext NOT NULL, v int)",
+        "CREATE UNIQUE INDEX classed_key ON classed (name text_pattern_ops)",
+        "CREATE TABLE alike (name citext NOT NULL, code text NOT NULL)",
+        "CREATE UNIQUE INDEX alike_key ON alike (name citext_pattern_ops, code COLLATE \"C\" text_pattern_ops)",
+        "ALTER TABLE alike REPLICA IDENTITY USING INDEX alike_key");
+    for (String table : List.of("collated", "classed")) {
+      source.execute(
+          "ALTER TABLE %1$s REPLICA IDENTITY USING INDEX %1$s_key".formatted(table),
+          "INSERT INTO %s VALUES ('a', 1), ('A', 2), ('b', 3), ('B', 4)".formatted(table),
+          "UPDATE %s SET v = 5 WHERE v = 2".formatted(table),
+          "DELETE FROM %s WHERE v = 3".formatted(table));
+      assertNeverWrong("TABLE " + table + " ORDER BY v");
+    }
+    assertThat(source.value("SELECT relreplident FROM pg_class WHERE relname = 'alike'"))
+        .isEqualTo("i");
+  }
+
+  @Test
   void theComparisonFindsWhatNoTriggerReported() {
     String triggers =
         "DO $$ DECLARE t name; BEGIN FOR t IN SELECT evtname FROM pg_event_trigger LOOP EXECUTE format('ALTER EVENT TRIGGER %%I %s', t); END LOOP; END $$";

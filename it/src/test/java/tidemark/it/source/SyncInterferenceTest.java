@@ -2,6 +2,7 @@ package tidemark.it.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
@@ -9,6 +10,7 @@ import static tidemark.it.fixture.Replication.refusal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import tidemark.core.schema.Table;
 import tidemark.it.fixture.OpenTransaction;
@@ -27,6 +29,9 @@ import tidemark.node.io.source.Source;
 class SyncInterferenceTest {
   /** Far more than is needed, and less than any timeout that would end a silent session. */
   private static final String LIMITED = "SET statement_timeout = '20s'";
+
+  /** Only a test that is failing waits this long. */
+  private static final String PATIENT = "SET statement_timeout = " + Replication.TIMEOUT.toMillis();
 
   private static final String LOCK = LIMITED + "; BEGIN; LOCK t; COMMIT";
 
@@ -74,6 +79,75 @@ class SyncInterferenceTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aSyncThatTheReplicaHoldsUpGivesWayToAnIndexBuild() throws Exception {
+    try (Postgres server = Servers.small(Postgres.Version.NEWEST);
+        Scope scope = new Scope()) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TABLE t (k int, pad text); CREATE TABLE other (k int)",
+          "INSERT INTO t SELECT generate_series(1, 25000), repeat('x', 1000)");
+      Source.Snapshot snapshot = snapshot(scope, source);
+      Table table =
+          snapshot.catalog().tables().stream()
+              .filter(t -> t.name().equals("t"))
+              .findAny()
+              .orElseThrow();
+      CompletableFuture<Void> reading = new CompletableFuture<>();
+      CompletableFuture<Void> replica = new CompletableFuture<>();
+      scope.own(() -> replica.cancel(true));
+      scope.spawn(
+          "sync",
+          () ->
+              snapshot.read(
+                  table,
+                  0,
+                  Source.Snapshot.NO_HORIZON,
+                  (place, bytes, from, to) -> {
+                    reading.complete(null);
+                    replica.join();
+                  }));
+      reading.get();
+
+      source.execute(PATIENT, "CREATE INDEX CONCURRENTLY ON other (k)");
+
+      assertThatThrownBy(scope::join).hasMessageContaining("no rows were being read");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aVerifyThatWaitsForTheReplicaGivesWayToAnIndexBuildAndStartsAgain() {
+    try (Postgres server = Servers.small(Postgres.Version.NEWEST)) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TABLE t (k int PRIMARY KEY)");
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.catchUp();
+        finish(replication.cluster().command("pause"), 0);
+        source.execute("INSERT INTO t VALUES (1)");
+        ChildProcess verify = replication.cluster().command("verify", "--stall-timeout", "600");
+        eventually(
+            () ->
+                assertThat(
+                        source.rows(
+                            "SELECT FROM pg_stat_activity WHERE application_name = 'tidemark verify'"))
+                    .isNotEmpty());
+
+        source.execute(PATIENT, "CREATE INDEX CONCURRENTLY ON t (k)");
+
+        finish(replication.cluster().command("resume"), 0);
+        assertThat(finish(verify, 0)).contains("No difference");
+      }
+    }
+  }
+
+  private static Source.Snapshot snapshot(Scope scope, Database source) throws Exception {
+    DatabaseUri uri = DatabaseUri.parse(source.uri());
+    return Source.of(ConfigFile.defaults(uri, DatabaseUri.parse("postgresql://nowhere")))
+        .snapshot(scope, "0123456789ab", 1);
+  }
+
   private static void freezeAtTheGate(Database source, OpenTransaction gate, ChildProcess process)
       throws SQLException {
     awaitReaderAtTheGate(source);
@@ -101,10 +175,7 @@ class SyncInterferenceTest {
       source.execute(
           "CREATE TABLE t (k int, pad text)",
           "INSERT INTO t SELECT generate_series(1, %d), repeat('x', 1000)".formatted(rows));
-      DatabaseUri uri = DatabaseUri.parse(source.uri());
-      Source.Snapshot snapshot =
-          Source.of(ConfigFile.defaults(uri, DatabaseUri.parse("postgresql://nowhere")))
-              .snapshot(scope, "0123456789ab", 1);
+      Source.Snapshot snapshot = snapshot(scope, source);
       Table table = snapshot.catalog().tables().get(0);
       assertThat(snapshot.pieces(table)).isOne();
 

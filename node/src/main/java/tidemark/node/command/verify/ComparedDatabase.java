@@ -174,7 +174,9 @@ final class ComparedDatabase {
         }
       }
       try {
-        return query.run(session);
+        T result = query.run(session);
+        watchdog.ifPresent(SnapshotWatchdog::rowsMoved);
+        return result;
       } finally {
         if (!session.connection().isClosed()) {
           idle.add(session);

@@ -16,6 +16,7 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.terminal.ProgressBar;
+import tidemark.node.io.source.SnapshotWatchdog;
 
 /** Runs one pass over all tables, and a few more over those that were altered during a pass. */
 public final class Verification {
@@ -48,15 +49,16 @@ public final class Verification {
     for (int number = 0; number < PASSES && !pending.map(Set::isEmpty).orElse(false); number++) {
       Thread.sleep(number * PAUSE_MILLIS);
       progress.accept("taking a snapshot, which waits for the source's open transactions to end");
+      boolean last = number == PASSES - 1;
       try (Scope scope = new Scope()) {
-        AlignedSnapshots snapshots = new AlignedSnapshots(scope, config, source, request);
-        VerifyPass pass = new VerifyPass(snapshots, request.limit());
-        if (pass.hasAWholeSite()) {
-          compare(pass);
-        } else if (!snapshots.isWorthRetrying() || number == PASSES - 1) {
-          throw snapshots.noCopy();
-        }
+        scope.runInterruptibly("pass", () -> pass(scope, source, last));
       } catch (SQLException | ProblemException e) {
+        if (!last
+            && e instanceof SQLException sql
+            && SnapshotWatchdog.GAVE_WAY.equals(sql.getSQLState())) {
+          progress.accept(e.getMessage());
+          continue;
+        }
         if (outcomes.isEmpty()) {
           throw e instanceof SQLException ? new ProblemException(e.getMessage(), "", "") : e;
         }
@@ -72,6 +74,16 @@ public final class Verification {
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started));
   }
 
+  private void pass(Scope scope, DatabaseUri source, boolean last) throws Exception {
+    AlignedSnapshots snapshots = new AlignedSnapshots(scope, config, source, request);
+    VerifyPass pass = new VerifyPass(snapshots, request.limit());
+    if (pass.hasAWholeSite()) {
+      compare(pass);
+    } else if (!snapshots.isWorthRetrying() || last) {
+      throw snapshots.noCopy();
+    }
+  }
+
   private void compare(VerifyPass pass) throws Exception {
     Set<Integer> ids = pending.orElseGet(() -> request.relationsIn(pass));
     pending = Optional.of(ids);
@@ -80,6 +92,12 @@ public final class Verification {
     ids.forEach(outcomes::remove);
     ids.retainAll(names.keySet());
     List<Integer> relations = ids.stream().sorted(Comparator.comparing(names::get)).toList();
+    for (int id : relations) {
+      outcomes.put(
+          id,
+          VerifyReport.Outcome.notCompared(
+              names.get(id), VerifyReport.Verdict.INCOMPLETE, "the source ended the snapshot"));
+    }
     try (ProgressBar bar = new ProgressBar(progress)) {
       for (int done = 0; done < relations.size(); done++) {
         int id = relations.get(done);

@@ -152,7 +152,7 @@ public final class Installation {
         DELETE FROM tidemark_data.stage; DELETE FROM tidemark_data.handover; DELETE FROM tidemark_data.inserted;
         DELETE FROM tidemark_data.fragment; DELETE FROM tidemark_data.arrival; DELETE FROM tidemark_data.quarantine;
         DELETE FROM tidemark_data.view_deferral; DELETE FROM tidemark_data.shard_is_current; DELETE FROM tidemark.definitions;
-        UPDATE tidemark_data.shard SET fence = 0; COMMIT
+        DELETE FROM tidemark_data.awaited_row; UPDATE tidemark_data.shard SET fence = 0; COMMIT
         """);
     if (found.isPresent()) {
       // A deposed gate's rebuild may come this far. The leader's session would notice nothing.

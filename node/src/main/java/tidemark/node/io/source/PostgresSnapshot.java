@@ -10,10 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
 import org.postgresql.util.PSQLException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -38,8 +35,6 @@ final class PostgresSnapshot implements Source.Snapshot {
   /** Rows carry 32 bits of their transaction's id, which orders those less than 2^31 apart. */
   private static final long COMPARABLE_TRANSACTIONS = 1L << 30;
 
-  private static final String WAITERS = Sql.load(PostgresSnapshot.class, "snapshot-waiters.sql");
-
   private static final String UNREADABLE =
       "SELECT oid FROM pg_class WHERE oid = ANY (?::int4[]::oid[])"
           + " AND NOT (has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))";
@@ -59,7 +54,6 @@ final class PostgresSnapshot implements Source.Snapshot {
   private final Session present;
   private final SnapshotWatchdog watchdog;
   private final Duration lockTimeout;
-  private final Set<Integer> readers = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Storage> storage = new HashMap<>();
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
@@ -143,11 +137,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   }
 
   boolean isWaitedFor() throws SQLException {
-    IntStream holder = IntStream.of(export.holder().backendPid());
-    int[] pids = IntStream.concat(holder, readers.stream().mapToInt(Integer::intValue)).toArray();
-    synchronized (present) {
-      return present.queryBoolean(WAITERS, (Object) pids);
-    }
+    return watchdog.isWaitedFor();
   }
 
   @Override
@@ -245,6 +235,7 @@ final class PostgresSnapshot implements Source.Snapshot {
     BitSet passedOn = new BitSet();
     Source.Rows once =
         (place, bytes, from, to) -> {
+          watchdog.rowsMoved();
           if (!passedOn.get(place)) {
             passedOn.set(place);
             rows.take(place, bytes, from, to);
@@ -325,6 +316,7 @@ final class PostgresSnapshot implements Source.Snapshot {
       }
       checkUnaltered(table);
       tableReader.endTransaction();
+      watchdog.rowsMoved();
       idle.add(session);
     } catch (IOException | SQLException e) {
       session.connection().abort(Runnable::run);
@@ -369,7 +361,6 @@ final class PostgresSnapshot implements Source.Snapshot {
       session = database.open(sessions, "copy");
       session.execute("SET lock_timeout = " + lockTimeout.toMillis());
       watchdog.watch(session);
-      readers.add(session.backendPid());
     }
     return session;
   }

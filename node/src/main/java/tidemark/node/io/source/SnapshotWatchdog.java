@@ -1,7 +1,11 @@
 package tidemark.node.io.source;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
@@ -15,6 +19,7 @@ import tidemark.node.base.task.Scope;
  *       caller should read the piece again.
  *   <li>The snapshot is ended if a statement such as {@code CREATE INDEX CONCURRENTLY} waits for it
  *       while this process has been silent for a second; and after a minute of silence in any case.
+ *   <li>It is also ended if such a statement waits while nothing has been read for ten seconds.
  * </ul>
  */
 public final class SnapshotWatchdog {
@@ -23,10 +28,24 @@ public final class SnapshotWatchdog {
 
   private static final long HEARTBEAT_MILLIS = 250;
 
+  private static final Duration IDLE_LIMIT = Duration.ofSeconds(10);
+
+  /** The SQLSTATE with which the scope fails if the snapshot has been ended. */
+  public static final String GAVE_WAY = "57P05";
+
+  private static final String WAITERS = Sql.load(SnapshotWatchdog.class, "snapshot-waiters.sql");
+
+  private static final String ANY_AT_WORK =
+      "SELECT bool_or(coalesce(wait_event_type, '') NOT IN ('Client', 'Lock'))"
+          + " FROM pg_stat_get_activity(NULL) WHERE pid = ANY (?)";
+
   private final Session holder;
   private final int holderPid;
   private final Session heartbeat;
+  private final Set<Integer> readers = ConcurrentHashMap.newKeySet();
   private volatile boolean stopped;
+  private volatile boolean hasRead;
+  private volatile String cause = "this process had stopped responding";
 
   /**
    * Takes over the export's holder. The scope fails if the snapshot is ended.
@@ -53,6 +72,26 @@ public final class SnapshotWatchdog {
   /** Puts a session that will read in the snapshot under the watchdog. */
   public void watch(Session reader) throws SQLException {
     reader.call("SELECT pg_advisory_lock_shared(?, ?)", READER_LOCK, holderPid);
+    readers.add(reader.backendPid());
+  }
+
+  /** Call whenever a reader has got rows. */
+  public void rowsMoved() {
+    if (!hasRead) {
+      hasRead = true;
+    }
+  }
+
+  /** Whether a statement on the source is waiting for the snapshot to end. */
+  boolean isWaitedFor() throws SQLException {
+    int[] pids = IntStream.concat(IntStream.of(holderPid), readerPids()).toArray();
+    synchronized (heartbeat) {
+      return heartbeat.queryBoolean(WAITERS, (Object) pids);
+    }
+  }
+
+  private IntStream readerPids() {
+    return readers.stream().mapToInt(Integer::intValue);
   }
 
   /** Ends the snapshot without failing the scope. The caller then closes the heartbeat session. */
@@ -66,9 +105,7 @@ public final class SnapshotWatchdog {
   private void runOnServer(String loop) throws SQLException {
     try {
       holder.execute(loop);
-      throw new SQLException(
-          "the source ended Tidemark's snapshot, because this process had stopped responding",
-          "57P05");
+      throw new SQLException("the source ended Tidemark's snapshot, because " + cause, GAVE_WAY);
     } catch (SQLException e) {
       if (!stopped) {
         throw e;
@@ -77,13 +114,20 @@ public final class SnapshotWatchdog {
   }
 
   private void keepBeating() throws SQLException, InterruptedException {
-    while (true) {
+    for (long movedNanos = System.nanoTime(); ; ) {
       Thread.sleep(HEARTBEAT_MILLIS);
       synchronized (heartbeat) {
         if (stopped) {
           return;
         }
-        heartbeat.ping();
+        if (heartbeat.queryBoolean(ANY_AT_WORK, (Object) readerPids().toArray()) || hasRead) {
+          hasRead = false;
+          movedNanos = System.nanoTime();
+        } else if (System.nanoTime() - movedNanos > IDLE_LIMIT.toNanos() && isWaitedFor()) {
+          cause = "no rows were being read in it, and a statement was waiting for it";
+          heartbeat.connection().abort(Runnable::run); // This ends the loop on the server.
+          return;
+        }
       }
     }
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.controller.ChannelProblem;
@@ -107,6 +108,10 @@ final class ApplyConnection {
         moved.put(channel, channel.position().next(progress));
       } else if (!hasRead && !batch.isFull()) {
         channel.awaitOthers();
+        Optional<AwaitedRow> overdue = channel.overdueRow();
+        if (overdue.isPresent() && session.isLost(overdue.get(), channel.position())) {
+          throw overdue.get().failure();
+        }
       }
     }
     return commit(work, batch, moved);

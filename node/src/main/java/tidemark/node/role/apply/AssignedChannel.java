@@ -2,6 +2,7 @@ package tidemark.node.role.apply;
 
 import java.time.Duration;
 import java.util.Optional;
+import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.Worker;
@@ -19,11 +20,13 @@ import tidemark.node.io.replica.ChannelPosition;
 final class AssignedChannel {
   private static final long HANDOVER_BACKOFF_NANOS = Duration.ofMillis(1).toNanos();
 
-  /**
-   * After this many consecutive waits for a moved row (some seconds), the gate is told, since the
-   * row may never come.
-   */
-  private static final int LONG_WAIT_BACKOFFS = 2000;
+  /** After this long a wait for a moved row, the gate is told, since the row may never come. */
+  private static final long LONG_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** After this long, the gate has had its chance to rebuild the copy, and the sender is asked. */
+  private static final long OVERDUE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final long INQUIRY_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
    * The longest wait at a barrier, in multiples of {@link #HANDOVER_BACKOFF_NANOS}. A schema change
@@ -70,6 +73,8 @@ final class AssignedChannel {
   private int commitsUntilFullSize;
   long backOffUntilNanos = System.nanoTime();
   private int backoffs;
+  private long waitsSinceNanos;
+  private long inquiryDueNanos;
   private Optional<Claim> claim = Optional.empty();
 
   AssignedChannel(int id, QueueReader queue, FrameCache frameCache) {
@@ -127,7 +132,10 @@ final class AssignedChannel {
    * barrier.
    */
   void awaitOthers() {
-    backoffs++;
+    if (backoffs++ == 0) {
+      waitsSinceNanos = System.nanoTime();
+      inquiryDueNanos = waitsSinceNanos + OVERDUE_NANOS;
+    }
     if (worker().isAtBarrier()) {
       backOffUntilNanos =
           System.nanoTime()
@@ -135,11 +143,20 @@ final class AssignedChannel {
       return;
     }
     backOffUntilNanos = System.nanoTime() + HANDOVER_BACKOFF_NANOS;
-    if (backoffs >= LONG_WAIT_BACKOFFS) {
+    if (System.nanoTime() - waitsSinceNanos >= LONG_WAIT_NANOS) {
       setProblem(
           ChannelProblem.Kind.AWAITS_HANDOVER,
           "the channel is waiting for a row that moves from another channel");
     }
+  }
+
+  /** Follows {@link #awaitOthers}: now and then, the moved row that it has long waited for. */
+  Optional<AwaitedRow> overdueRow() {
+    if (System.nanoTime() - inquiryDueNanos < 0) {
+      return Optional.empty();
+    }
+    inquiryDueNanos = System.nanoTime() + INQUIRY_INTERVAL_NANOS;
+    return worker().awaited();
   }
 
   /** Whether its last turn ended in {@link #awaitOthers}. */

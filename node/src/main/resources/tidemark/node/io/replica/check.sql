@@ -15,6 +15,9 @@ FROM (
       (EXISTS (SELECT FROM pg_namespace WHERE nspname = 'public' AND NOT has_schema_privilege(oid, 'CREATE')),
        format('user %I may not create views in the replica''s schema public', current_user), '',
        format('Run: GRANT CREATE ON SCHEMA public TO %I;', current_user)),
+      (NOT current_setting('track_counts')::bool, 'the replica has track_counts turned off',
+       'Autovacuum needs it, and without that the tables grow until the disk is full.',
+       'Run: ALTER SYSTEM RESET track_counts; SELECT pg_reload_conf();'),
       (free < needed, 'the replica has too few free connections',
        format('The server has %s free, and Tidemark needs %s.', free, needed),
        'Raise max_connections, or lower "connections" under [apply].')) checks(failed, message, detail, hint)

@@ -69,6 +69,11 @@ public final class OldVersionCollector {
   private final Map<String, String> firstLive = new HashMap<>();
   private Map<String, TableStatistics> statistics = Map.of();
 
+  /** Whether {@code track_counts} is on, and was at the last pass. It can change at any time. */
+  private boolean countsInserts;
+
+  private boolean wasTracking;
+
   public OldVersionCollector(Scope scope, Replica replica, Duration compactWithin)
       throws SQLException, CopyNotBuiltException {
     session = replica.open(scope, "collect");
@@ -121,6 +126,9 @@ public final class OldVersionCollector {
   private void readStatistics() throws SQLException {
     Map<String, TableStatistics> earlier = statistics;
     statistics = TableStatistics.byName(session);
+    boolean tracking = session.queryBoolean("SELECT current_setting('track_counts')::bool");
+    countsInserts = tracking && wasTracking;
+    wasTracking = tracking;
     earlier.forEach(
         (name, then) -> {
           if (!statistics.containsKey(name) || statistics.get(name).oid() != then.oid()) {
@@ -191,10 +199,11 @@ public final class OldVersionCollector {
     TableStatistics now = statistics.get(name);
     long known = emptyAt.getOrDefault(name, Long.MAX_VALUE);
     boolean vacuumIsDue = !snapshotWatch.isUnchanged() && unvacuumed.remove(name);
-    if ((known == now.inserts() || known < 0) && !vacuumIsDue) {
+    String table = "tidemark_data." + name;
+    boolean stillEmpty = known == now.inserts() && (countsInserts || firstRow(table).isEmpty());
+    if ((stillEmpty || known < 0) && !vacuumIsDue) {
       return;
     }
-    String table = "tidemark_data." + name;
     // While nothing can be removed the table grows at its end, and the rest need not be read again.
     String from = snapshotWatch.isUnchanged() ? firstLive.getOrDefault(name, FIRST_ROW) : FIRST_ROW;
     String rest =

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import tidemark.core.Problem;
+import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.StagedChanges;
@@ -34,6 +35,12 @@ public final class ApplySession implements StagedChanges {
   private static final String SHORT_WAIT = "250ms";
 
   private static final String LONG_WAIT = "5s";
+
+  private static final String AWAIT =
+      "INSERT INTO tidemark_data.awaited_row"
+          + " SELECT channel, commits, ? FROM tidemark_data.channel WHERE channel = ? AND commits = ?"
+          + " ON CONFLICT (channel) DO UPDATE SET commits = excluded.commits, handover = excluded.handover"
+          + " RETURNING true";
 
   private final Replica replica;
   private final Session session;
@@ -187,6 +194,23 @@ public final class ApplySession implements StagedChanges {
   public Optional<Tuple> handedOver(long handover) {
     return unchecked(() -> MovedRowFetcher.read(session, handover))
         .or(() -> movedRows.fetch(handover, session));
+  }
+
+  /**
+   * Tells the other channels that this one waits for the row, and returns whether it waits in vain.
+   * To a worker that has been replaced any row may seem lost, so that is ruled out last.
+   */
+  public boolean isLost(AwaitedRow row, ChannelPosition position) throws SQLException {
+    boolean lost =
+        row.isLost(
+            handover ->
+                unchecked(() -> MovedRowFetcher.sender(session, handover))
+                    .map(List::of)
+                    .orElseGet(() -> movedRows.senders(handover)));
+    if (!session.queryBoolean(AWAIT, row.handover(), position.channel(), position.commits())) {
+      throw new SQLException("another worker has taken over the channel", "TM001");
+    }
+    return lost;
   }
 
   public int backendPid() throws SQLException {

@@ -2,12 +2,17 @@ package tidemark.node.role.apply.write;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import tidemark.core.apply.AwaitedRow;
+import tidemark.core.log.Change;
 import tidemark.core.log.LargeValue;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
@@ -26,6 +31,11 @@ public final class MovedRowFetcher implements AutoCloseable {
   private static final Map<String, String> SHORT_TIMEOUTS =
       Map.of("socketTimeout", "5", "loginTimeout", "2");
   private static final long AVOID_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final String SENDER =
+      "SELECT EXISTS (SELECT FROM tidemark_data.handover WHERE handover = ?), applied_lsn, a.handover"
+          + " FROM tidemark_data.channel LEFT JOIN tidemark_data.awaited_row a USING (channel, commits)"
+          + " WHERE channel = ?";
 
   private final List<Copy> others;
   private final Scope scope = new Scope();
@@ -79,10 +89,7 @@ public final class MovedRowFetcher implements AutoCloseable {
 
   private Optional<Tuple> fetch(Copy copy, long handover, Session own) {
     try {
-      if (!sessions.containsKey(copy)) {
-        sessions.put(copy, Database.replica(copy.uri()).open(scope, "handover", SHORT_TIMEOUTS));
-      }
-      Optional<Tuple> row = read(sessions.get(copy), handover);
+      Optional<Tuple> row = read(sessionTo(copy), handover);
       for (int column = 0; column < row.map(Tuple::columns).orElse(0); column++) {
         if (row.get().isLarge(column)) {
           FragmentTable.copy(row.get().large(column), sessions.get(copy), own);
@@ -90,12 +97,51 @@ public final class MovedRowFetcher implements AutoCloseable {
       }
       return row;
     } catch (SQLException e) {
-      if (Database.isUnavailable(e)) {
-        sessions.remove(copy);
-      }
-      failedNanos.put(copy, System.nanoTime());
+      failed(copy, e);
       return Optional.empty();
     }
+  }
+
+  /** Empty unless this copy has the channel that saves the row. */
+  static Optional<AwaitedRow.Sender> sender(Session session, long handover) throws SQLException {
+    return session.first(
+        SENDER,
+        row ->
+            new AwaitedRow.Sender(
+                row.getBoolean(1),
+                new Lsn(row.getLong(2)),
+                row.getObject(3) == null ? OptionalLong.empty() : OptionalLong.of(row.getLong(3))),
+        handover,
+        Change.senderOf(handover));
+  }
+
+  /** That channel on the other shards' copies, as far as they answer. */
+  synchronized List<AwaitedRow.Sender> senders(long handover) {
+    List<AwaitedRow.Sender> senders = new ArrayList<>();
+    for (Copy copy : others) {
+      try {
+        if (copy.shard().holds(Change.senderOf(handover))) {
+          sender(sessionTo(copy), handover).ifPresent(senders::add);
+        }
+      } catch (SQLException e) {
+        failed(copy, e);
+      }
+    }
+    return senders;
+  }
+
+  private Session sessionTo(Copy copy) throws SQLException {
+    if (!sessions.containsKey(copy)) {
+      sessions.put(copy, Database.replica(copy.uri()).open(scope, "handover", SHORT_TIMEOUTS));
+    }
+    return sessions.get(copy);
+  }
+
+  private void failed(Copy copy, SQLException failure) {
+    if (Database.isUnavailable(failure)) {
+      sessions.remove(copy);
+    }
+    failedNanos.put(copy, System.nanoTime());
   }
 
   @Override

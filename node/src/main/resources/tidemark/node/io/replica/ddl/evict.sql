@@ -1,12 +1,13 @@
 -- Terminates the sessions that block the given pids, where we have the right to. A session of our own role that holds
--- only a row lock is left alone.
+-- only a row lock is left alone. An autovacuum has no role; one that prevents wraparound never gives way by itself.
 SELECT pid::text FROM (
   SELECT DISTINCT blocker.pid
   FROM ({waiters}) given(pid), pg_stat_get_activity(given.pid) waiter,
     unnest(pg_blocking_pids(waiter.pid)) blocking(pid)
-  JOIN pg_stat_activity blocker USING (pid) JOIN pg_roles r ON r.oid = blocker.usesysid
+  JOIN pg_stat_activity blocker USING (pid) LEFT JOIN pg_roles r ON r.oid = blocker.usesysid
   WHERE waiter.wait_event_type = 'Lock' AND (waiter.wait_event IN ('relation', 'object') OR r.rolname <> current_user)
     AND (current_setting('is_superuser')::bool
-         OR NOT r.rolsuper AND (pg_has_role(r.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE')))
+         OR NOT r.rolsuper AND (pg_has_role(r.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
+         OR blocker.usesysid IS NULL AND pg_has_role(to_regrole('pg_signal_autovacuum_worker'), 'USAGE'))
   OFFSET 0) blockers
 WHERE pg_terminate_backend(pid)

@@ -151,7 +151,7 @@ LEFT JOIN LATERAL (
     FROM (
       SELECT indexrelid, indkey, indclass, indnkeyatts,
         indimmediate AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
-          AND NOT ({thorough} AND {is_on_composite}) AS is_key
+          AND NOT ({thorough} AND {is_unreliable_key}) AS is_key
       FROM pg_index
       WHERE indrelid = id AND indisvalid AND indislive AND c.kind = 'TABLE'
         AND indexrelid::regclass::text <> indexrelid::text

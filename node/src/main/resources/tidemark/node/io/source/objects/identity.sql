@@ -9,7 +9,7 @@ SELECT has_primary_key,
 FROM (
     SELECT coalesce(bool_or(indisprimary), false), coalesce(bool_or(indisreplident), false) FROM pg_index k
     WHERE indrelid = c.oid AND (indisprimary OR indisreplident) AND indimmediate AND indisvalid AND indislive
-      AND NOT {is_on_composite}
+      AND NOT {is_unreliable_key}
       AND NOT EXISTS (
         SELECT FROM pg_attribute
         WHERE attrelid = c.oid AND attnum = ANY (indkey[:indnkeyatts - 1])
