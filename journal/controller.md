@@ -87,7 +87,7 @@ one (three runs). It fails if the bound is the gate, if it is zero, if unmarked 
   or together with one of its apply nodes. Nothing that is left can tell this from a restored site.
 - When the gate and a single server have both restarted, the server must apply what was queued by then.
 
-The apply nodes must agree on which of them name the site. While one is being added, a node with the old cluster file does not know to wait for its word.
+The server itself keeps the list of those nodes, since [their files may differ](bugs/nodes-act-on-files-that-disagree.md).
 `ServerReopener` is SQL and a loop in `node`, and the simulation does not run it.
 
 ## Two earlier observations

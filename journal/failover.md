@@ -28,7 +28,7 @@ expired. Now it keeps running, and would renew that head's lease for ever. So a 
 to be the leader: its last heartbeat in ZooKeeper, or the last direct heartbeat that every other candidate has acknowledged. Its successor has seen either,
 and works out from that time when the old lease expires. This also fixes an older defect, in which a replaced gate wakes up and renews the lease once.
 There are two costs. With two heads, reads stop 3 s after the gate has lost contact with both ZooKeeper and a spare. And a node with the gate role
-must have that role in every node's cluster file.
+takes over only from a leader [whose file has it](bugs/nodes-act-on-files-that-disagree.md).
 
 ## A leader that does not know that it was replaced
 A black-box fault test cut the leading gate off from all nodes for 7 s. It went on answering `/status` as the leader, and 44 answers had a lower LSN than

@@ -33,8 +33,8 @@ When a head is given a new lease, the fencing token on the copies is raised. If 
 from a clock reading that the head has already reported, because a renewal can sit in a paused head's socket and be executed when the head wakes.
 
 The lease first used the wall clock, and we dismissed "cut off with its copies *and* its clock set back" as too unlikely. A test on
-separate machines did just that, and got 799 reads whose LSN went backward. The lease now uses `/proc/uptime`; only a head that is not on Linux
-still trusts its wall clock. The cost of the lease is that, with two heads, reads stop 3 s after the gate does. [Failover](failover.md) says how a
+separate machines did just that, and got 799 reads whose LSN went backward. The lease now uses `/proc/uptime`; a head that is not on Linux
+takes no such lease. The cost of the lease is that, with two heads, reads stop 3 s after the gate does. [Failover](failover.md) says how a
 gate that has been replaced is kept from renewing it.
 
 ## Giving up

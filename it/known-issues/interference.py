@@ -101,28 +101,6 @@ def start_and_await_rows(rig):
     assert until(lambda: rig.replica.sql("SELECT 1 FROM pg_stat_progress_copy WHERE tuples_processed > 0"), 90), "no sync was seen"
 
 
-@expected_to_fail("read-on-a-frozen-copy-stops-the-site", fails_with="behind")
-@case(rig=TwoCopies)
-def frozen_copy_and_one_reader_stop_the_site(rig):
-    """A read on a frozen copy hangs on the head and keeps its locks. The next DDL on that table stops the whole site,
-    although the other copy is healthy. On a head of 15 or 16 that lasts as long as the freeze."""
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY, v int); INSERT INTO a VALUES (1, 1)")
-
-    def copies():
-        return json.loads(rig.command("status", "--json")[1])["copies"]
-
-    assert until(lambda: all(copy["state"] == "following" for copy in copies()), 60)
-    read = rig.pair[[copy["read"] for copy in copies()].index(True)]
-    reader = connect(rig.replica.uri, "SET statement_timeout = '2s'")
-    ask(reader, "BEGIN; TABLE a")
-    freeze(rig, read)
-    in_background(reader, "TABLE a")
-    time.sleep(3)
-    rig.goes_on()
-    rig.source.sql("ALTER TABLE a RENAME v TO w")
-    assert rig.caught_up(75), why(rig)
-
-
 @expected_to_fail("lost-site-keeps-a-table-closed-on-the-others", fails_with="replica 40001")
 @case(rig=TwoSites, config='channels = 4\napply.give-up = "10s"')
 def lost_second_site_keeps_a_table_closed_on_the_first(rig):

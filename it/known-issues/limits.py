@@ -89,24 +89,6 @@ def restore_with_a_commit_at_the_same_lsn_goes_unnoticed(rig):
     assert answer != [("a",), ("c",)], f"the source with b and c is followed, and the replica has {answer}"
 
 
-@expected_to_fail("nodes-act-on-files-that-disagree", fails_with="leads with a file that has no other gate")
-@case(Cluster, **TWO_HEADS, nodes=TWO_GATES)
-def nodes_act_on_files_that_disagree(rig):
-    """A gate renews a head's lease without ZooKeeper once all other gates of its own file agree. Here its file lacks the other."""
-    rig.follow()
-    rig.kill("g1", "g2")
-    rig.start("g2")
-    assert eventually(lambda: rig.status("g2")["state"] == "following", 90), "the second gate did not start"
-    rig.config = rig.folder / "lacking.toml"
-    rig.config.write_text((rig.folder / "tidemark.toml").read_text().partition("[nodes.g2]")[0])
-    rig.start("g1")
-    rig.kill("g2")
-    rig.source.sql("UPDATE accounts SET balance = 7")
-    end = rig.end()
-    assert not eventually(lambda: max(rig.first.lsn() or 0, rig.second.lsn() or 0) >= end, 60), \
-        "g1 leads with a file that has no other gate, while the other nodes' files have two"
-
-
 @expected_to_fail("users-object-answers-for-a-new-table", fails_with=r"the replica has \[\(2,\)\]")
 @case()
 def users_object_answers_for_a_new_table(rig):

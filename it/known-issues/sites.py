@@ -21,22 +21,6 @@ def refuse(machine, rule):
                                f"add rule ip cut in {rule}")
 
 
-@expected_to_fail("head-from-an-earlier-epoch-stays-closed", fails_with="40001")
-@case(Cluster, **TWO_SHARDS, nodes={"one": f"roles = {ALL_ROLES}", "near": 'roles = ["apply"]\nsite = "main"'})
-def head_from_an_earlier_epoch_does_not_reopen_without_a_gate(rig):
-    """No gate; one head, its site's apply node and all copies, as cluster.md asks. The head returns with a disk from
-    before its last restart, whose epoch is not the copies' fence, and stays closed."""
-    rig.follow()
-    image = rig.head.backup()
-    rig.head.stop()
-    rig.head.start()
-    rig.source.sql("UPDATE accounts SET balance = 7")
-    assert rig.reaches(rig.head, 30), "the set-up has failed"
-    rig.kill("one")
-    rig.head.restore(image)
-    assert eventually(rig.head.lsn, 20), attempt(rig.head, "SELECT count(*) FROM accounts")
-
-
 @expected_to_fail("ready-while-no-read-is-answered", fails_with=r"/readyz says \(200")
 @case(Cluster, **TWO_SHARDS)
 def ready_while_the_head_reaches_no_copy(rig):
@@ -125,3 +109,25 @@ def late_fence_from_earlier_queues_keeps_a_site_closed(rig):
     rig.follow()
     rig.a.sql("UPDATE tidemark_data.shard SET fence = fence + (1::int8 << 32)")
     assert eventually(rig.head.lsn, 20), f"the head stays closed: {attempt(rig.head, 'SELECT tidemark.consistent_lsn()')}"
+
+
+@expected_to_fail("server-that-goes-back-without-a-restart-answers", fails_with="a reader had seen")
+@case(Cluster, servers="replica other", sites="replica = {replica}", nodes={})
+def machine_that_gets_its_address_back_answers_with_less(rig):
+    """Another machine stands in for the replica for a while. Then the first returns, with no restart and no gate."""
+    def move_address(old, new):
+        sh(*old.inside, "ip", "address", "delete", f"{rig.replica.host}/24", "dev", "eth0")
+        sh(*new.inside, "ip", "address", "add", f"{rig.replica.host}/24", "dev", "eth0")
+        sh("ip", "neighbour", "flush", "all")
+
+    rig.follow()
+    rig.kill()
+    rig.other.restore(rig.replica.backup())
+    move_address(rig.replica, rig.other)
+    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+    rig.start()
+    assert eventually(lambda: attempt(rig.replica, "TABLE bystander") == [(1,)], 150), "the set-up has failed"
+    rig.kill()
+    move_address(rig.other, rig.replica)
+    answer = attempt(rig.replica, "TABLE bystander")
+    assert refused(answer) or answer == [(1,)], f"a reader had seen one row, and now gets {answer}"

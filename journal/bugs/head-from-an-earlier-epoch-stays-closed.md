@@ -1,13 +1,14 @@
-# Without a gate, a head whose disk is from before its last restart stays closed
+# Without a gate, a head whose disk was from before its last restart stayed closed
 
-Open. Stop.
+Fixed. Stop.
 
 **How it showed.** The conditions of cluster.md hold, but the site's apply node does not reopen the head.
 
 **Cause.** It wants the copies' fence to be the head's epoch, and each restart takes a new epoch.
 
-**What was tried.** Nothing yet. The plan: give a site's only head the epoch of the fence.
+**Fix.** A copy's fence now says which head it is for, if that is the site's only one. The apply node gives that head the highest such epoch among the
+copies that have not restarted (`HeadReopening`).
 
-**How to avoid it.** Bring a gate back.
+**Cost.** The apply node's file must spell the head's address as the gate's does.
 
-**Test.** `head_from_an_earlier_epoch_does_not_reopen_without_a_gate` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ReopeningTest.aHeadFromAnEarlierEpochOpensWithoutAGateIfTheCopiesKnowItAsTheOnlyOne`, `HeadReopeningTest`

@@ -1,16 +1,17 @@
-# An only head that left the file with its copy goes on answering
+# An only head that left the file with its copy went on answering
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** A site's only head and the copy that it read were taken out of the file, and a new head was put in. The old one still ran,
 and answered at its old LSN while the new one showed more.
 
 **Cause.** An only head's lease has no end, so only a fence on the copy that it reads can stop it. No gate fences a copy that is not in its file.
 
-**What was tried.** A new head [waits until every copy in the file is fenced](two-heads-answered-after-a-second-was-added.md), and the status says to shut
-the old one down before a copy is taken out. To wait for a copy that has left the file would keep the site closed for good if it is really lost. With a lease that
-ends, an only head would stop answering whenever Tidemark is down.
+**Fix.** ZooKeeper's record of that lease now has the head's address and its copies (`EndlessLease`), and the copies keep it too, for a ZooKeeper that is new.
+Fences count only if all of those are still in the file.
+Otherwise the gate connects to the old head, with no password but one from the password file, and has it stand by. If it cannot, the new head stays closed until an
+operator says that the old one is shut down; the status gives the statement.
 
-**How to avoid it.** Shut a head down, or run `DELETE FROM tidemark.serving` on it, before you take it out of the file.
+**Cost.** Replacing a lost only head at another address, together with a lost copy, takes that one statement. The znode and the head's layout have changed.
 
-**Test.** `head_that_left_the_file_with_its_copy_goes_on_answering` in `it/known-issues`.
+**Test.** `ChangedSiteTest.anOnlyHeadThatLeftTheFileWithItsCopyStopsBeforeTheNextOpens`

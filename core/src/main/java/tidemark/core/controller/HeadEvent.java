@@ -24,11 +24,17 @@ public sealed interface HeadEvent extends Event {
   /**
    * The head has a new epoch, and does not serve yet.
    *
-   * @param afterEndlessLease whether another head may still hold a lease without end, from when it
-   *     was the site's only one
+   * @param former another head that may still hold a lease without end, from when it was the site's
+   *     only one
    */
-  record Activated(String site, TimedLsn consistent, boolean afterEndlessLease)
+  record Activated(String site, TimedLsn consistent, Optional<FormerHead> former)
       implements HeadEvent {}
+
+  /** Fences stop it only if every copy that it may read is still in the file. */
+  record FormerHead(String location, boolean canBeFenced) {}
+
+  /** It has been told to stand by, or an operator says that it is down. This answers no action. */
+  record FormerHeadStopped(String site, long token) implements HeadEvent {}
 
   /**
    * The outcome of a step of a schema change.

@@ -28,8 +28,8 @@ final class HeadPublisher {
   private static final long RENEW_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final String ENDLESS_LEASE =
-      "the site's earlier head may still answer from a copy that the gate cannot reach;"
-          + " bring every copy back, or shut that head down and take the lost copies out of the file";
+      "the site's earlier head %1$s may still answer from a copy that the gate cannot reach; let the gate reach that head,"
+          + " or shut it down and run on the new one: UPDATE tidemark_data.head SET shut_down = '%1$s'";
 
   /**
    * A session goes through these in order, and a resumed head skips to the last. A failure leads
@@ -64,8 +64,8 @@ final class HeadPublisher {
 
   private long renewedNanos;
 
-  /** Whether only the fence can stop the old head, since its lease has no end. */
-  private boolean afterEndlessLease;
+  /** The old head, for as long as it may hold a lease without end. */
+  private Optional<HeadEvent.FormerHead> former = Optional.empty();
 
   /** What the head was last told in this session: to serve, or to refuse. */
   private Optional<Boolean> serving = Optional.empty();
@@ -113,6 +113,10 @@ final class HeadPublisher {
       sessionWith(probe.token())
           .ifPresent(active -> active.probeEnded(probe.copy(), probe.answered(), step));
       copyChanged(cluster.copy(probe.copy()), step);
+    } else if (event instanceof HeadEvent.FormerHeadStopped stopped) {
+      if (sessionWith(stopped.token()).isPresent()) {
+        former = Optional.empty();
+      }
     } else {
       Invariant.check(underWay.isPresent(), "%s answers no action", event);
       HeadAction action = underWay.get();
@@ -150,7 +154,7 @@ final class HeadPublisher {
         start(new HeadAction.Activate(site.name(), head.getAsInt(), connected.token()), step);
       }
     } else if (answer instanceof HeadEvent.Activated activated) {
-      afterEndlessLease = activated.afterEndlessLease();
+      former = activated.former();
       begin(Phase.AWAITING_OLD_HEAD, session.orElseThrow().token(), activated.consistent(), step);
     } else if (action instanceof HeadAction.Serve) {
       site.opened();
@@ -191,7 +195,7 @@ final class HeadPublisher {
       active.review(step);
     } else if (phase == Phase.AWAITING_OLD_HEAD && step.since(leasedNanos) >= LEASE_OVER_NANOS) {
       phase = Phase.AWAITING_ALL_FENCES;
-      failure = ENDLESS_LEASE;
+      failure = ENDLESS_LEASE.formatted(former.orElseThrow().location());
       active.review(step);
     }
     if (phase == Phase.CATCHING_UP && hasRecovered(recovery.orElseThrow(), active.applied())) {
@@ -209,9 +213,11 @@ final class HeadPublisher {
 
   private boolean hasOldHeadStopped(Step step) {
     boolean leaseIsOver =
-        !afterEndlessLease
+        former.isEmpty()
             && (site.spec().heads() == 1 || step.since(leasedNanos) >= LEASE_OVER_NANOS);
-    return leaseIsOver || site.copies().stream().allMatch(copy -> copy.fence() >= site.headEpoch());
+    return leaseIsOver
+        || (former.map(HeadEvent.FormerHead::canBeFenced).orElse(true)
+            && site.copies().stream().allMatch(copy -> copy.fence() >= site.headEpoch()));
   }
 
   private boolean hasRecovered(RecoveryTarget target, TimedLsn applied) {

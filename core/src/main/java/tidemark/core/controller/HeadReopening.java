@@ -29,7 +29,7 @@ public final class HeadReopening {
   /**
    * What a copy has answered. It must have been asked after the head had started.
    *
-   * @param fence the epoch of the head that it answers
+   * @param fence the epoch that it answers, which a gate must have given to this very head
    * @param catalog in force at {@code consistent}
    * @param hasQuarantine whether it has closed any table by itself, now or lately
    * @param unwaited see {@link CopyEvent.Connected}
@@ -49,11 +49,12 @@ public final class HeadReopening {
    * Do these in order, each only while the head's gate token is unchanged, and then let the head
    * serve.
    *
+   * @param epoch the head takes this one. With an old disk, it has an earlier one
    * @param read the copies to send reads to, at most one of each shard
    * @param publish if present, give the head this copy's catalog, and publish its consistent LSN. A
    *     site that waits for closed tables must not, if the head could not create one.
    */
-  public record Plan(List<Copy> read, Optional<Copy> publish) {}
+  public record Plan(long epoch, List<Copy> read, Optional<Copy> publish) {}
 
   /**
    * Empty if the copies that have {@code answered} cannot vouch for the head, or cannot bring it
@@ -65,25 +66,29 @@ public final class HeadReopening {
     if (bound.isEmpty()) {
       return Optional.empty();
     }
+    long epoch =
+        answered.stream().filter(Copy::current).map(Copy::fence).reduce(headEpoch, Math::max);
     TimedLsn applied = bound.get().consistent();
     TimedLsn target =
         site.waitsForClosedTables() ? targetOfWaitingSite(bound.get(), answered) : applied;
     if (headConsistent.covers(target)) {
-      List<Copy> read = furthest(site, answered, headConsistent, headEpoch);
-      return read.isEmpty() ? Optional.empty() : Optional.of(new Plan(read, Optional.empty()));
+      List<Copy> read = furthest(site, answered, headConsistent, epoch);
+      return read.isEmpty()
+          ? Optional.empty()
+          : Optional.of(new Plan(epoch, read, Optional.empty()));
     }
     // A restarted copy may have a disk that is ahead of all that the gate knows of its shard. If
     // the
     // head published through it, the gate's bound on what was published would be too low.
     List<Copy> read =
-        furthest(site, answered.stream().filter(Copy::current).toList(), target, headEpoch);
+        furthest(site, answered.stream().filter(Copy::current).toList(), target, epoch);
     boolean mustWait =
         site.waitsForClosedTables()
             && (!lastWhole(bound.get()).covers(applied)
                 || read.stream().anyMatch(Copy::hasQuarantine));
     return mustWait || read.size() < site.shards()
         ? Optional.empty()
-        : Optional.of(new Plan(read, bound));
+        : Optional.of(new Plan(epoch, read, bound));
   }
 
   /** The site may have been set to wait only after it had published LSNs with a closed table. */

@@ -13,7 +13,12 @@ public final class Candidate {
     WAIT,
     /** No one leads, or the record names an earlier process of this node. */
     TAKE_VACANCY,
-    REPLACE_LEADER
+    REPLACE_LEADER,
+    /**
+     * The leader is silent, but goes by another list of candidates. It would not ask this node
+     * before it extends its lease, or this node would shut one of the others out.
+     */
+    FILES_DISAGREE
   }
 
   /** The answer to a heartbeat while this process has read no term from ZooKeeper. */
@@ -69,7 +74,10 @@ public final class Candidate {
     if (leader.isEmpty() || leader.equals(self)) {
       return Decision.TAKE_VACANCY;
     }
-    return isLeaderLost(nowNanos) ? Decision.REPLACE_LEADER : Decision.WAIT;
+    if (!isLeaderLost(nowNanos)) {
+      return Decision.WAIT;
+    }
+    return agreesWith(observation.candidates()) ? Decision.REPLACE_LEADER : Decision.FILES_DISAGREE;
   }
 
   /** Takes in a direct heartbeat, and returns the answer: the latest term known here. */
@@ -86,6 +94,13 @@ public final class Candidate {
     long lastHeardNanos =
         directHeartbeatNanos - unchangedSinceNanos > 0 ? directHeartbeatNanos : unchangedSinceNanos;
     return new LeaderLease(term, rivals, lastHeardNanos);
+  }
+
+  /** This node's file may have more candidates, so that one can be added without a break. */
+  private boolean agreesWith(List<String> candidates) {
+    return candidates.isEmpty()
+        || (candidates.contains(self)
+            && candidates.stream().allMatch(each -> each.equals(self) || rivals.contains(each)));
   }
 
   private boolean isLeaderLost(long nowNanos) {

@@ -47,11 +47,13 @@ class HeadReopeningTest {
   }
 
   @Test
-  void aHeadIsNotReopenedIfItHasBeenReplacedOrHasASpare() {
+  void aHeadTakesTheEpochOfTheFenceButIsNotReopenedIfItHasASpare() {
     List<HeadReopening.Copy> all = IntStream.range(0, 4).mapToObj(i -> current(i, 100)).toList();
 
     assertThat(HeadReopening.plan(SITE, at(100), EPOCH, all)).isPresent();
-    assertThat(HeadReopening.plan(SITE, at(100), EPOCH - 1, all)).isEmpty();
+    assertThat(HeadReopening.plan(SITE, at(100), EPOCH - 1, all).orElseThrow().epoch())
+        .isEqualTo(EPOCH);
+    assertThat(HeadReopening.plan(SITE, at(100), EPOCH + 1, all)).isEmpty();
     assertThat(HeadReopening.plan(Specs.sharded(2, 2, 2), at(100), EPOCH, all)).isEmpty();
   }
 

@@ -29,6 +29,23 @@ class CandidateTest {
   }
 
   @Test
+  void aLeaderIsReplacedOnlyByANodeThatItKnowsAndThatKnowsAllItsCandidates() {
+    assertThat(afterSilenceOf("a")).isEqualTo(Decision.FILES_DISAGREE);
+    assertThat(afterSilenceOf("a", "b", "d")).isEqualTo(Decision.FILES_DISAGREE);
+    assertThat(afterSilenceOf("a", "b")).isEqualTo(Decision.REPLACE_LEADER);
+  }
+
+  private static Decision afterSilenceOf(String... candidates) {
+    Candidate b = new Candidate("b", List.of("a", "c"), TIMEOUTS, 0);
+    LeaderObservation silent = new LeaderObservation(SILENT.term(), 7, List.of(candidates));
+    Decision decision = Decision.WAIT;
+    for (long now = 0; decision == Decision.WAIT; now += POLL) {
+      decision = b.observe(silent, now);
+    }
+    return decision;
+  }
+
+  @Test
   void aLeaderThatHasLostOnlyZooKeeperIsReplacedMuchLater() {
     assertTakesOverAfter(TIMEOUTS.withoutZooKeeper(), 0, now -> spare.acknowledgeHeartbeat(1, now));
   }

@@ -54,7 +54,7 @@ final class HeadReopener {
         () -> {
           if (--left[0] == 0) {
             HeadReopening.plan(site.spec(), found.consistent(), found.epoch(), answers)
-                .ifPresentOrElse(plan -> reopen(found.gateToken(), plan, 0), this::pollLater);
+                .ifPresentOrElse(plan -> takeEpoch(found.gateToken(), plan), this::pollLater);
           }
         };
     for (CopyServer copy : site.copies) {
@@ -81,6 +81,10 @@ final class HeadReopener {
         new ShardViews("", catalog.viewsFingerprint()),
         false,
         copy.unwaited());
+  }
+
+  private void takeEpoch(long token, HeadReopening.Plan plan) {
+    session.execute(() -> head.takeEpoch(token, plan.epoch()), () -> reopen(token, plan, 0));
   }
 
   /** One statement for each step, so that a gate can come between any two. */

@@ -67,6 +67,11 @@ final class HeadServer extends Server {
     return consistent();
   }
 
+  void takeEpoch(long token, long epoch) {
+    requireToken(token);
+    setTokens(epoch, token);
+  }
+
   void standBy(long activeEpoch) {
     lease = state.epoch() < activeEpoch ? Optional.empty() : lease;
   }

@@ -151,7 +151,10 @@ final class HeadSession {
               gate.term(), name, seen, new ZooKeeper.ActiveHead(step.head(), step.epoch()));
           return true;
         },
-        unused -> call(() -> new HeadEvent.Activated(name, server.activate(step.epoch()), false)),
+        unused ->
+            call(
+                () ->
+                    new HeadEvent.Activated(name, server.activate(step.epoch()), Optional.empty())),
         () -> fail("the active head could not be recorded"));
   }
 

@@ -51,6 +51,28 @@ class RestoredDatabaseTest {
     }
   }
 
+  /** A clone may have had its name meanwhile. A grant changes the same row of the catalogs. */
+  @SideBySide
+  @Test
+  void aDatabaseThatGetsItsNameBackRefusesButAGrantClosesNone() {
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = stopped(site)) {
+      Database replica = replication.replica();
+      Database other = site.servers().get(0).postgres().database("postgres");
+      eventually(() -> assertThat(refusal(other, "ALTER DATABASE bank RENAME TO aside")).isEmpty());
+      other.execute("ALTER DATABASE aside RENAME TO bank");
+      assertRefusesUntilAGateIsBack(replication);
+
+      assertThat(refusal(replica, "GRANT CONNECT ON DATABASE bank TO pg_monitor; TABLE items"))
+          .isEmpty();
+      String renewed =
+          "SELECT bool_or(version = tidemark.database_version()) FROM tidemark.serving";
+      eventually(() -> assertThat(replica.value(renewed)).isEqualTo("t"));
+      replication.run().kill();
+      assertThat(refusal(replica, "TABLE items")).isEmpty();
+    }
+  }
+
   /** The database itself stays. The oldest release is one that any pg_dump can read. */
   @SideBySide
   @Test

@@ -11,11 +11,16 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Disk;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Site;
 import tidemark.node.Json;
 
@@ -106,6 +111,107 @@ class ChangedSiteTest {
         eventually(() -> assertThat(refusal(second.database(), "TABLE items")).isEmpty());
         assertThat(refusal(first.database(), "TABLE items")).isEqualTo("40001");
       }
+    }
+  }
+
+  /** The gate either reaches the old head, or waits for an operator's word. */
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true"})
+  void anOnlyHeadThatLeftTheFileWithItsCopyStopsBeforeTheNextOpens(
+      boolean reachable, boolean zooKeeperIsLost) {
+    Database source = Servers.newDatabase();
+    source.execute(ITEMS);
+    try (Site site = Site.start(new Site.Layout(1, 2, 2, true), Site::smallServer)) {
+      Site.Server first = site.heads().get(0);
+      Database second = site.heads().get(1).database();
+      try (Replication replication =
+          Replication.between(
+              source, site, cluster -> cluster.set("sites.main.heads", Json.write(uris(first))))) {
+        replication.assertSame();
+        awaitFollowing(replication.cluster());
+        String fenced = "SELECT FROM tidemark_data.shard WHERE fence > 0";
+        site.copies()
+            .forEach(copy -> eventually(() -> assertThat(copy.database().rows(fenced)).hasSize(1)));
+        replication.run().kill();
+        if (zooKeeperIsLost) {
+          new Disk(replication.cluster().dataFolder("run")).erase();
+        }
+        String options =
+            first
+                .database()
+                .value("SELECT srvoptions FROM pg_foreign_server WHERE srvname = 'tidemark_0'");
+        Site.Server other =
+            site.copies().stream()
+                .filter(copy -> !options.contains("port=" + copy.proxy().orElseThrow().port()))
+                .findAny()
+                .orElseThrow();
+        CuttableProxy toFirst = first.proxy().orElseThrow();
+        toFirst.set(reachable ? CuttableProxy.Cut.NONE : CuttableProxy.Cut.NODES);
+        replication.cluster().set("sites.main.heads", Json.write(uris(site.heads().get(1))));
+        replication.cluster().set("sites.main.shards", Json.write(List.of(uris(other))));
+        replication.run().restart();
+
+        if (!reachable) {
+          String confirm =
+              "UPDATE tidemark_data.head SET shut_down = '127.0.0.1:%d/bank'"
+                  .formatted(toFirst.port());
+          eventually(
+              () ->
+                  assertThat(
+                          refusal(second, "TABLE items").isEmpty()
+                              || replication.cluster().status().toString().contains(confirm))
+                      .isTrue());
+          assertThat(refusal(second, "TABLE items")).isNotEmpty();
+          second.execute(confirm);
+        }
+        eventually(() -> assertThat(refusal(second, "TABLE items")).isEmpty());
+        if (reachable) {
+          assertThat(refusal(first.database(), "TABLE items")).isEqualTo("40001");
+        }
+      }
+    }
+  }
+
+  /** The node that has left the file may remember an LSN, and would open an old disk at it. */
+  @SideBySide
+  @Test
+  void aServerPublishesNothingWithoutTheApplyNodeThatMayVouchForIt() {
+    Database source = Servers.newDatabase();
+    source.execute(ITEMS);
+    try (Site site = Site.start("far", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication =
+            Replication.between(
+                source,
+                site,
+                cluster ->
+                    cluster
+                        .shape(ClusterShape.parse("coordination+queue+capture+gate,2xapply"))
+                        .set("nodes.apply1.site", "far"))) {
+      LocalCluster cluster = replication.cluster();
+      Database server = replication.replica();
+      replication.assertSame();
+      cluster.node("queue1").kill();
+      String remembered = "SELECT FROM tidemark_data.site_node WHERE published IS NOT NULL";
+      eventually(() -> assertThat(server.rows(remembered)).isNotEmpty());
+      cluster.node("apply1").kill();
+      cluster.node("apply2").kill();
+      source.execute("UPDATE items SET v = 1");
+
+      cluster.set("nodes.apply2.site", "far");
+      cluster.node("queue1").restart();
+      cluster.node("apply2").restart();
+
+      String confirm = "UPDATE tidemark_data.shard SET site_nodes = '{}'";
+      eventually(
+          () ->
+              assertThat(
+                      server.value("SELECT v FROM items").equals("1")
+                          || cluster.node("queue1").log().contains(confirm))
+                  .isTrue());
+      assertThat(server.value("SELECT v FROM items")).isEqualTo("0");
+      server.execute(confirm);
+      replication.assertSame();
     }
   }
 

@@ -81,6 +81,23 @@ class LostCopyOrHeadTest {
     }
   }
 
+  /** Its own clock is the time of day, which may be set back. */
+  @SideBySide
+  @Test
+  void aHeadWithoutTheSystemsUptimeTakesNoLeaseThatEnds() {
+    try (Site site = Site.start(new Site.Layout(1, 1, 1, false), Site::smallServer);
+        Replication replication = replicate(site, UnaryOperator.identity())) {
+      replication.catchUp();
+      String serve =
+          "BEGIN; ALTER FUNCTION pg_read_file(text, int8, int8, bool) RENAME TO hidden;"
+              + " CREATE FUNCTION pg_catalog.pg_read_file(text, int8, int8, bool) RETURNS text RETURN NULL;"
+              + " SELECT tidemark_data.serve(gate_token, '%s') FROM tidemark.consistent; ROLLBACK";
+
+      assertThat(refusal(replication.replica(), serve.formatted("Infinity"))).isEmpty();
+      assertThat(refusal(replication.replica(), serve.formatted("100"))).isEqualTo("0A000");
+    }
+  }
+
   /** A snapshot is taken by a transaction's first query, which may come long after its BEGIN. */
   @SideBySide
   @Test

@@ -8,6 +8,7 @@ import static tidemark.it.fixture.Replication.refusal;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,47 @@ class OneMachineTest {
 
       replication.assertSameAfter("UPDATE items SET v = 1");
       awaitFollowing(replication.cluster());
+    }
+  }
+
+  /** A prepared transaction stands for a backend that cancels a statement on a frozen copy. */
+  @SideBySide
+  @Test
+  void aReaderThatCannotBeTerminatedClosesOnlyTheTablesThatChange() {
+    Map<String, String> settings =
+        Map.of("shared_buffers", "32MB", "max_prepared_transactions", "1");
+    try (Site site = Site.start(new Site.Layout(1, 1, 1, false), () -> Postgres.start(settings));
+        Replication replication = replicate(site, each -> each.set("apply.evict-after", "1s"))) {
+      Database head = replication.replica();
+      replication.assertSame();
+      replication.assertSameAfter("CREATE TABLE others (k int PRIMARY KEY)");
+      head.execute(
+          "GRANT SELECT ON items TO pg_monitor; CREATE VIEW own AS SELECT k FROM items",
+          "BEGIN; LOCK items IN ACCESS SHARE MODE; PREPARE TRANSACTION 'reader'");
+
+      replication.source().execute("ALTER TABLE items RENAME v TO w; CREATE TABLE fresh (k int)");
+      for (int round = 1; round <= 2; round++) {
+        replication.source().execute("INSERT INTO others VALUES (" + round + ")");
+        replication.catchUp();
+        assertThat(head.rows("TABLE others")).hasSize(round);
+        assertThat(List.of("SELECT w FROM items", "TABLE fresh", "TABLE own"))
+            .allSatisfy(query -> assertThat(refusal(head, query)).isEqualTo("40001"));
+        eventually(
+            () ->
+                assertThat(replication.cluster().status().toString())
+                    .contains("cannot be terminated"));
+        if (round == 1) {
+          replication.run().kill();
+          replication.run().restart();
+        }
+      }
+
+      head.execute("ROLLBACK PREPARED 'reader'");
+      replication.awaitOpen();
+      replication.assertSameAfter("UPDATE items SET w = 1");
+      assertThat(head.rows("TABLE own")).containsExactly("1");
+      assertThat(head.value("SELECT has_table_privilege('pg_monitor', 'items', 'SELECT')"))
+          .isEqualTo("t");
     }
   }
 

@@ -182,6 +182,39 @@ class ReopeningTest {
     }
   }
 
+  /** The copies say which head the gate's file has, and the apply node's file may have another. */
+  @SideBySide
+  @Test
+  void aHeadFromAnEarlierEpochOpensWithoutAGateIfTheCopiesKnowItAsTheOnlyOne() throws IOException {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE);
+    try (Site site = Site.start(new Site.Layout(1, 1, 1, false), Site::smallServer);
+        Scratch backups = Scratch.create("backups");
+        Replication replication =
+            replicate(
+                source,
+                site,
+                cluster(source.uri(), site)
+                    .shape(ClusterShape.parse("coordination+queue+capture+gate,apply"))
+                    .set("nodes.apply1.site", "main"))) {
+      Site.Server head = site.heads().get(0);
+      Site.Server copy = site.copies().get(0);
+      awaitRows(site, "1");
+      backUp(head, backups);
+      source.execute("INSERT INTO t VALUES (2)");
+      awaitRows(site, "1", "2");
+      awaitTrue(copy, "SELECT EXISTS (TABLE tidemark_data.shard_is_current)");
+      replication.cluster().node("queue1").kill();
+      copy.database().execute("UPDATE tidemark_data.shard SET reopens = 'other' || reopens");
+
+      restore(head, backups);
+      assertStaysClosed(head);
+
+      copy.database().execute("UPDATE tidemark_data.shard SET reopens = substr(reopens, 6)");
+      awaitRows(site, "1", "2");
+    }
+  }
+
   private static void awaitTrue(Site.Server server, String query) {
     eventually(() -> assertThat(server.database().value(query)).isEqualTo("t"));
   }

@@ -135,7 +135,7 @@ public final class Node {
   private static void startReopener(
       Scope roles, Config config, Site site, NodeConfig self, ApplyRole apply) {
     if (site.heads().isEmpty()) {
-      new ServerReopener(config, site, self, apply::hasGate).start(roles);
+      new ServerReopener(site, self, apply::hasGate).start(roles);
     } else if (site.heads().size() == 1) {
       new HeadReopener(config, site).start(roles);
     }

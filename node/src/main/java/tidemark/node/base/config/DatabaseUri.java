@@ -152,6 +152,11 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
     return keywords.get("host").contains(",");
   }
 
+  /** The address and the database's name, as the file spells them. */
+  public String location() {
+    return address() + "/" + database();
+  }
+
   /** Whether both have the same address text and database name, whatever the user and options. */
   public boolean isSameDatabase(DatabaseUri other) {
     return address().equals(other.address()) && database().equals(other.database());

@@ -80,7 +80,8 @@ public record CheckFindings(
       }
       for (Site site : config.sites()) {
         errors.addAll(new SiteLocaleCheck(site).problems());
-        site.heads().forEach(head -> visit("head", head, (scope, session) -> head(head, session)));
+        site.heads()
+            .forEach(head -> visit("head", head, (scope, session) -> head(site, head, session)));
         for (Copy copy : site.copies()) {
           visit(Preflight.label(copy), copy.uri(), (scope, session) -> copy(copy, session));
         }
@@ -142,10 +143,10 @@ public record CheckFindings(
       }
     }
 
-    private void head(DatabaseUri uri, Session session) throws SQLException {
+    private void head(Site site, DatabaseUri uri, Session session) throws SQLException {
       types(session, found -> found.about("the head at " + uri));
       new ReplicaSuitability(session)
-          .headProblems()
+          .headProblems(site.heads().size() > 1)
           .forEach(found -> errors.add(found.about("the head at " + uri)));
     }
 

@@ -10,6 +10,7 @@ import tidemark.core.election.ElectionTimeouts;
 import tidemark.core.election.LeaderLease;
 import tidemark.core.election.LeaderObservation;
 import tidemark.core.election.Term;
+import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Scope;
@@ -19,12 +20,20 @@ public final class LeaderElection {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderElection.class);
   private static final ElectionTimeouts TIMEOUTS = ElectionTimeouts.DEFAULT;
 
+  private static final String FILES_DISAGREE =
+      "the gate %1$s is silent, and this node cannot take over: that node's file has the gates %2$s, and this one's %3$s."
+          + " Give this node the same gates, or start a gate named %1$s";
+
+  private final RateLimitedLog problemLog = new RateLimitedLog(LOG);
   private final Config config;
   private final ZooKeeperSession zooKeeper;
   private final LeaderRecord leaderRecord;
   private final ElectionId electionId;
   private final NodeConfig self;
   private final List<NodeConfig> rivals;
+
+  /** Empty in an election of capture, which relies on no lease. */
+  private final List<String> gates;
 
   /** Guarded by this object. */
   private final Candidate candidate;
@@ -37,6 +46,10 @@ public final class LeaderElection {
     this.self = self;
     leaderRecord = new LeaderRecord(zooKeeper.client(), electionId);
     rivals = electionId.candidates(config).stream().filter(other -> !other.equals(self)).toList();
+    gates =
+        role == NodeConfig.Role.GATE
+            ? electionId.candidates(config).stream().map(NodeConfig::name).toList()
+            : List.of();
     candidate =
         new Candidate(
             self.name(),
@@ -64,10 +77,14 @@ public final class LeaderElection {
     for (; ; Thread.sleep(TIMEOUTS.poll().toMillis())) {
       LeaderObservation seen = leaderRecord.read();
       Candidate.Decision decision = observe(seen);
+      if (decision == Candidate.Decision.FILES_DISAGREE) {
+        problemLog.warn(FILES_DISAGREE.formatted(seen.term().leader(), seen.candidates(), gates));
+        continue;
+      }
       Optional<Term> won =
           decision == Candidate.Decision.WAIT
               ? Optional.empty()
-              : leaderRecord.take(seen, self.name());
+              : leaderRecord.take(seen, self.name(), gates);
       if (won.isPresent()) {
         if (decision == Candidate.Decision.REPLACE_LEADER) {
           LOG.info("{} has fallen silent; taking over as {}", seen.term().leader(), electionId);

@@ -1,8 +1,11 @@
 package tidemark.node.io.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.zookeeper.KeeperException;
@@ -40,13 +43,17 @@ final class LeaderRecord {
     }
     Stat holder = new Stat();
     byte[] node = client.getData().storingStatIn(holder).forPath(holderPath);
+    List<String> names = List.of((node == null ? "" : new String(node, UTF_8)).split("\n", -1));
     return new LeaderObservation(
-        new Term(node == null ? "" : new String(node, UTF_8), holder.getVersion()),
-        beat.getVersion());
+        new Term(names.get(0), holder.getVersion()),
+        beat.getVersion(),
+        names.subList(1, names.size()));
   }
 
   /** Begins a new term, unless anything has changed since it was seen. */
-  Optional<Term> take(LeaderObservation seen, String node) throws Exception {
+  Optional<Term> take(LeaderObservation seen, String node, List<String> candidates)
+      throws Exception {
+    String names = Stream.concat(Stream.of(node), candidates.stream()).collect(joining("\n"));
     try {
       client
           .transaction()
@@ -56,7 +63,7 @@ final class LeaderRecord {
                   .transactionOp()
                   .setData()
                   .withVersion(seen.term().number())
-                  .forPath(holderPath, node.getBytes(UTF_8)));
+                  .forPath(holderPath, names.getBytes(UTF_8)));
       return Optional.of(new Term(node, seen.term().number() + 1));
     } catch (KeeperException.BadVersionException e) {
       return Optional.empty();

@@ -39,9 +39,10 @@ public record ReplicaSuitability(Session session) {
     return problems;
   }
 
-  public List<Problem> headProblems() throws SQLException {
+  public List<Problem> headProblems(boolean hasSpare) throws SQLException {
     List<Problem> problems =
-        new ArrayList<>(session.problems(Sql.load(ReplicaSuitability.class, "check-head.sql")));
+        new ArrayList<>(
+            session.problems(Sql.load(ReplicaSuitability.class, "check-head.sql"), hasSpare));
     if (!session.hasRelation("tidemark_data.head")) {
       problems.addAll(notEmpty());
     }

@@ -51,11 +51,14 @@ public final class HeadReopener {
   /** A copy that takes longer is left out. */
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A gate connects within a second, and is left to do the work. */
+  /**
+   * A gate connects within a second, and is left to do the work. The head must have served as an
+   * only one, or the head before it may not have stopped.
+   */
   private static final String UNATTENDED =
       """
       SELECT lsn, micros, epoch, gate_token, replicator, queues FROM tidemark.consistent, tidemark_data.head
-      WHERE epoch > 0 AND now() - pg_postmaster_start_time() > interval '1 s'
+      WHERE epoch > 0 AND pg_sequence_last_value('tidemark.lease_end') = 9e18 AND now() - pg_postmaster_start_time() > interval '1 s'
         AND NOT EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in))
         AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark head')
       """;
@@ -124,7 +127,7 @@ public final class HeadReopener {
             new HeadLayout(
                 site, setup.plan(), setup.id(), setup.queues(), config.apply().evictAfter()));
     watching.ping(); // The copies' answers hold only if the head has not restarted again since.
-    session.actFor(head.gateToken());
+    session.actFor(head.gateToken(), plan.get().epoch());
     for (HeadReopening.Copy copy : plan.get().read()) {
       session.readFrom(
           config.copy(copy.spec().name()),
@@ -188,13 +191,21 @@ public final class HeadReopener {
     session.keepSchemaMarker(marker::set);
     boolean wasCurrent = session.isCurrent(); // A rebuild may begin or end at any time.
     TimedLsn consistent = session.publish(PublishProposal.NONE);
+    Optional<Long> fence =
+        plain.first(
+            "SELECT fence FROM tidemark_data.shard WHERE reopens = ?",
+            row -> row.getLong(1),
+            uri.location());
+    if (fence.isEmpty()) {
+      return Optional.empty(); // The gate's file has another head, or no apply node for the site.
+    }
     return Optional.of(
         new Answer(
             new HeadReopening.Copy(
                 spec.copies().get(site.copies().indexOf(copy)),
                 consistent,
                 wasCurrent && session.isCurrent(),
-                plain.number("SELECT fence FROM tidemark_data.shard"),
+                fence.get(),
                 session.floor(),
                 ClusterSpecs.version(catalog.get(), false),
                 new ShardViews(marker.get().name(), marker.get().fingerprint()),

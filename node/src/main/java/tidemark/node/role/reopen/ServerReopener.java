@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
@@ -23,7 +22,7 @@ import tidemark.node.io.replica.PromotedCheck;
  * each does while it hears from a gate. A node that no longer does withdraws its permission, and
  * remembers the consistent LSN. So once all have, the highest LSN that they remember is all that
  * readers can have seen. If the server then restarts, they tell it, and it opens if it still has
- * that LSN.
+ * that LSN. Which nodes those are is the server's to say, and not this node's file.
  */
 public final class ServerReopener {
   private static final Logger LOG = LoggerFactory.getLogger(ServerReopener.class);
@@ -50,7 +49,7 @@ public final class ServerReopener {
           + " DO UPDATE SET (since, made_in, pid, allows_publishing, published) = (excluded.since, excluded.made_in, excluded.pid, false, NULL)";
 
   private static final String SERVING =
-      "EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in))";
+      "EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in) AND tidemark.kept_its_name(version, witness))";
 
   /**
    * The lock waits for a publishing statement that has already seen the permission. It holds up no
@@ -64,29 +63,28 @@ public final class ServerReopener {
   private static final String REOPEN =
       """
       INSERT INTO tidemark.serving SELECT pg_postmaster_start_time() FROM tidemark.consistent, tidemark_data.shard,
-        (SELECT count(published), max(published) FROM tidemark_data.site_node
-         WHERE node = ANY (?) AND tidemark.holds_here(since, made_in)) remembered(nodes, published)
-      WHERE nodes = ? AND lsn = published AND lsn >= collected AND to_regclass('tidemark.promotion') IS NULL
-        AND NOT EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in))
+        LATERAL (SELECT count(published), max(published) FROM tidemark_data.site_node
+         WHERE node = ANY (site_nodes) AND tidemark.holds_here(since, made_in)) remembered(nodes, published)
+      WHERE nodes = cardinality(site_nodes) AND lsn = published AND lsn >= collected AND to_regclass('tidemark.promotion') IS NULL
+        AND NOT %s
       RETURNING true
-      """;
+      """
+          .formatted(SERVING);
 
-  /** What this node saw when it withdrew its permission, and of which replicator. */
-  private record Remembered(long lsn, String replicator) {}
+  /** What this node saw when it withdrew its permission, and among which other nodes. */
+  private record Remembered(long lsn, String replicator, String siteNodes) {}
 
   private final Site site;
   private final String self;
-  private final String[] siteNodes;
   private final BooleanSupplier hasGate;
 
   /** Forgotten before any permission is given. */
   private volatile Optional<Remembered> remembered = Optional.empty();
 
-  public ServerReopener(Config config, Site site, NodeConfig self, BooleanSupplier hasGate) {
+  public ServerReopener(Site site, NodeConfig self, BooleanSupplier hasGate) {
     this.site = site;
     this.self = self.name();
     this.hasGate = hasGate;
-    siteNodes = config.applyNodesOf(site).stream().map(NodeConfig::name).toArray(String[]::new);
   }
 
   /** The gate and the workers report a server that is down, so this does not. */
@@ -156,8 +154,9 @@ public final class ServerReopener {
     session.execute(WITHDRAW);
     remembered =
         session.first(
-            "SELECT lsn, id FROM tidemark.consistent, tidemark_data.setup WHERE " + SERVING,
-            row -> new Remembered(row.getLong(1), row.getString(2)));
+            "SELECT lsn, id, site_nodes::text FROM tidemark.consistent, tidemark_data.setup, tidemark_data.shard WHERE "
+                + SERVING,
+            row -> new Remembered(row.getLong(1), row.getString(2), row.getString(3)));
   }
 
   /**
@@ -165,12 +164,13 @@ public final class ServerReopener {
    */
   private void vouch(Session session, Remembered seen) throws SQLException {
     session.call(
-        "UPDATE tidemark_data.site_node SET published = ? FROM tidemark_data.setup"
+        "UPDATE tidemark_data.site_node SET published = ? FROM tidemark_data.setup, tidemark_data.shard"
             + OWN_ROW
-            + " AND id = ? AND published IS NULL",
+            + " AND id = ? AND site_nodes::text = ? AND published IS NULL",
         seen.lsn(),
-        seen.replicator());
-    if (session.queryBoolean(REOPEN, siteNodes, siteNodes.length)) {
+        seen.replicator(),
+        seen.siteNodes());
+    if (session.queryBoolean(REOPEN)) {
       LOG.info(
           "site {} has all that was published, and is open for reading without a gate",
           site.name());

@@ -1,7 +1,7 @@
 -- The range of LSNs whose state a copy holds (see SiteServer.CopyContents). The sum measures progress: it changes for
 -- as long as the slowest channels are still applying.
 SELECT id, collected, greatest(lsn, durable_lsn, least_resolved), fence,
-  EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in)),
+  EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in) AND tidemark.kept_its_name(version, witness)),
   (SELECT sum(ordinal + frames) FROM tidemark_data.channel
    WHERE resolved_lsn <= greatest(lsn, durable_lsn, least_resolved)),
   greatest(micros, durable_micros, least_micros), waits

@@ -18,10 +18,13 @@ CREATE TABLE tidemark_data.uncatalogued_type (name text NOT NULL);
 
 -- One row, for heads. "collected" is the LSN below which row versions may have been removed. "fence" is the epoch of
 -- the one head that may read. "examined" is the LSN as of which "last_whole" is complete. "sweep_is_due" is
--- set while objects that were kept are yet to be dropped.
+-- set while objects that were kept are yet to be dropped. If the head with that epoch is the site's only one,
+-- "only_head" has its EndlessLease, and "reopens" its address if apply nodes may reopen it. On a single server,
+-- "site_nodes" are those that may; see site_node.
 CREATE TABLE tidemark_data.shard AS
   SELECT 0::int8 AS collected, 0::int8 AS fence, NULL::timestamptz AS fenced_at_start, NULL::oid[] AS fenced_in,
-    0::int8 AS examined, false AS sweep_is_due;
+    0::int8 AS examined, false AS sweep_is_due,
+    NULL::text AS only_head, NULL::text AS reopens, ARRAY[]::text[] AS site_nodes;
 
 -- For each closed table, the storage that has all its rows as of an earlier LSN (see LastWholeRows).
 CREATE TABLE tidemark_data.last_whole (relation int4 PRIMARY KEY, lsn int8 NOT NULL, storage regclass NOT NULL);
@@ -60,9 +63,27 @@ BEGIN
 END $$;
 
 {readable}
+CREATE FUNCTION tidemark.database_version() RETURNS xid LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RETURN (SELECT xmin FROM pg_database WHERE datname = current_database());
+END $$;
+
+-- While a database had another name, a clone may have shown readers more. A rename changes its row in pg_database, but
+-- so does a GRANT. No database is renamed while it has a session, so one that stays connected can tell them apart.
+CREATE FUNCTION tidemark.kept_its_name(version xid, witness int) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  IF version = tidemark.database_version() THEN
+    RETURN true;
+  END IF;
+  RETURN EXISTS (
+    SELECT FROM pg_stat_get_activity(witness)
+    WHERE datid = (tidemark.incarnation())[1] AND application_name IN ('tidemark publish', 'tidemark reopen'));
+END $$;
+
 -- Holds the server's start time once it has proved that it has all that was ever published; see holds_here().
 -- A crash empties an unlogged table, and any other restart changes the start time.
-CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, made_in oid[] DEFAULT tidemark.incarnation());
+CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, made_in oid[] DEFAULT tidemark.incarnation(),
+  version xid DEFAULT tidemark.database_version(), witness int NOT NULL DEFAULT pg_backend_pid());
 
 -- The same for a copy behind a head, which has no readers of its own. While all copies of a shard have this row, the
 -- highest of their LSNs bounds what the site has published, and a head that restarts need reach no more than that.
@@ -166,11 +187,11 @@ CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8, run_l
 
 CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in)) THEN
+  IF EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in) AND tidemark.kept_its_name(version, witness)) THEN
     RETURN CASE WHEN tidemark.lsn() OPERATOR(pg_catalog.>=) floor THEN true ELSE tidemark.refuse_newer_plan() END;
   ELSIF EXISTS (SELECT FROM tidemark.consistent) THEN
     RAISE 'the replica is catching up' USING ERRCODE = '40001',
-      DETAIL = 'The server has restarted, and has not yet proved that it holds all that was published.',
+      DETAIL = 'The server has restarted or its database was altered, and it has not yet proved that it holds all that was published.',
       HINT = 'Try again shortly. If this lasts, see "tidemark status".';
   END IF;
   RAISE 'the replica has no consistent state yet' USING ERRCODE = '40001',
@@ -382,4 +403,4 @@ END $$;
 GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress TO PUBLIC;
 GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.lsn, tidemark.floor, tidemark.is_long_transaction,
-  tidemark.refuse_newer_plan, tidemark.consistent_lsn TO PUBLIC;
+  tidemark.refuse_newer_plan, tidemark.consistent_lsn, tidemark.database_version, tidemark.kept_its_name TO PUBLIC;

@@ -53,12 +53,13 @@ class LeaderElectionTest {
 
   private final Scope scope = new Scope();
   private final Scope zooKeeper = scope.own(new Scope());
+  private Path file;
   private Config config;
 
   @BeforeEach
   void start(@TempDir Path folder) throws Exception {
     String text = CLUSTER.formatted(freePort() - 2, freePort(), freePort());
-    Path file = Files.writeString(folder.resolve("cluster.toml"), text);
+    file = Files.writeString(folder.resolve("cluster.toml"), text);
     config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
     EmbeddedZooKeeper.start(zooKeeper, config, config.member("z"));
   }
@@ -122,6 +123,27 @@ class LeaderElectionTest {
     seenTerm.set(0); // As after a restart, when it may have led and forgotten that.
 
     assertThat(leader.awaitProof(A_WHILE)).isFalse();
+  }
+
+  /** Such a leader writes no heartbeats, and takes itself for the leader without asking anyone. */
+  @Test
+  void aLeaderWhoseFileHasNoOtherGateIsNotReplaced(@TempDir Path folder) throws Exception {
+    Config both = config;
+    String text = Files.readString(file);
+    Path lacking = folder.resolve("lacking.toml");
+    Files.writeString(lacking, text.substring(0, text.indexOf("[nodes.b]")));
+    config = ConfigFile.read(Optional.of(lacking), ConfigFile.Flags.NONE);
+    Node first = start("a", true);
+    Leadership alone = first.lead().get();
+    config = both;
+    Node second = start("b", true);
+    awaitKnownTerm("b", alone.number());
+
+    awaitAssuredForLong(alone);
+    assertThat(second.lead()).isNotDone();
+
+    first.term().close();
+    assertThat(second.lead().get().number()).isGreaterThan(alone.number());
   }
 
   @Test

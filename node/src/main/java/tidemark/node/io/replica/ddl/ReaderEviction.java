@@ -51,12 +51,17 @@ public final class ReaderEviction {
     blockedNanos = OptionalLong.empty();
   }
 
+  /** Whether the limit has passed. */
+  public synchronized boolean isDue() {
+    return blockedNanos.isPresent()
+        && System.nanoTime() - blockedNanos.getAsLong() >= limit.toNanos();
+  }
+
   /** To be held open around one try. If the limit has passed, it ends that session's blockers. */
   public synchronized Scope clearWayFor(Session session) throws SQLException {
     int pid = session.backendPid();
     Scope scope = new Scope();
-    if (blockedNanos.isPresent()
-        && System.nanoTime() - blockedNanos.getAsLong() >= limit.toNanos()) {
+    if (isDue()) {
       scope.spawn("eviction", () -> endBlockers(database, scope, "SELECT " + pid, POLL_MILLIS));
     }
     return scope;

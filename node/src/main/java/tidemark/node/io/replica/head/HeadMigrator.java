@@ -4,14 +4,17 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import tidemark.core.ProblemException;
 import tidemark.core.ddl.CatalogSteps;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.layout.CatalogDiff;
@@ -125,12 +128,40 @@ final class HeadMigrator {
     PlaceholderViews placeholders = new PlaceholderViews(session);
     placeholders.removeFromHead();
     for (CatalogVersions.Entry catalogNumber : schemaChanges) {
-      List<Table> lost =
-          placeholders.missing(catalogNumber.source(), mismatchedWith(catalogNumber)::contains);
-      if (!lost.isEmpty()) {
-        int most = LockBudget.tablesOnHead(session, layout.site().shards());
-        placeholders.createOnHead(lost.subList(0, Math.min(most, lost.size())));
-      }
+      createPlaceholders(
+          placeholders.missing(catalogNumber.source(), mismatchedWith(catalogNumber)::contains));
+    }
+  }
+
+  /**
+   * For a head that cannot get the locks to follow this catalog. It keeps its own, and returns the
+   * relations that differ, which must be published as mismatched. Placeholders get their names, so
+   * that no new table or column is denied. The next change undoes that.
+   */
+  Set<Integer> lagBehind(Catalog catalog) throws SQLException {
+    Catalog own = storedUpTo(Lsn.MAX).orElseThrow().source();
+    Set<Integer> differing = new CatalogDiff(own, catalog, Set.of()).views();
+    PlaceholderViews placeholders = new PlaceholderViews(session);
+    placeholders.removeFromHead();
+    // A view that gets no placeholder must keep its name.
+    int room =
+        LockBudget.tablesOnHead(session, layout.site().shards())
+            - placeholders.missing(catalog, differing::contains).size();
+    String[] names =
+        Stream.concat(
+                catalog.tables().stream(), catalog.parents().stream().map(ParentTable::asTable))
+            .filter(table -> differing.contains(table.id()))
+            .map(Sql::name)
+            .toArray(String[]::new);
+    session.call("SELECT tidemark_data.hide_views(?, ?)", names, Math.max(0, room));
+    createPlaceholders(placeholders.missing(catalog, differing::contains));
+    return differing;
+  }
+
+  private void createPlaceholders(List<Table> tables) throws SQLException {
+    if (!tables.isEmpty()) {
+      int most = LockBudget.tablesOnHead(session, layout.site().shards());
+      new PlaceholderViews(session).createOnHead(tables.subList(0, Math.min(most, tables.size())));
     }
   }
 
@@ -151,6 +182,7 @@ final class HeadMigrator {
 
   private ReducedCatalog make(Catalog held, ReducedCatalog wanted, Lsn since) throws SQLException {
     new PlaceholderViews(session).removeFromHead();
+    session.call("SELECT tidemark_data.unhide_views()");
     ContainedChange.Ddl ddl =
         target -> {
           attempted = new CatalogDiff(held, target.held(), Set.of());

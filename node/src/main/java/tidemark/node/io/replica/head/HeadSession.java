@@ -3,6 +3,7 @@ package tidemark.node.io.replica.head;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.quarantine.ExponentialBackoff;
 import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.quarantine.StorageForm;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
@@ -41,6 +43,13 @@ public final class HeadSession {
   private static final Duration NETWORK_TIMEOUT_WITH_A_SPARE = Duration.ofMillis(1500);
   private static final Duration NETWORK_TIMEOUT = Duration.ofMinutes(1);
 
+  /** How many tries in a row may terminate their blockers in vain. */
+  private static final int EVICTIONS = 10;
+
+  private static final String CANNOT_EVICT =
+      "a session on the head holds up a schema change, and cannot be terminated;"
+          + " it may be waiting for a frozen copy, or be a prepared transaction";
+
   private final Session session;
   private final HeadLayout layout;
   private final Duration networkTimeout;
@@ -62,6 +71,11 @@ public final class HeadSession {
 
   /** A head holds no rows, so it opens a quarantined table as soon as it can create it. */
   private ExponentialBackoff retries = newRetries();
+
+  /** See {@link #lagBehind}. */
+  private boolean lags;
+
+  private int failedEvictions;
 
   private OptionalInt readerLimit = OptionalInt.empty();
 
@@ -98,6 +112,7 @@ public final class HeadSession {
           "Give it a new database.");
     }
     Installation.requireReadable(session, "head");
+    lags = session.queryBoolean("SELECT lags FROM tidemark_data.head");
     // Rebuilt queues restart the fencing tokens of leases, as on the shards. A lease must end
     // with that, since its epoch would equal their fence again.
     session.call(
@@ -156,7 +171,7 @@ public final class HeadSession {
             epoch,
             epoch);
     session.execute(
-        "DELETE FROM tidemark.serving; ALTER DATABASE %s RESET default_transaction_read_only; COMMIT"
+        "DELETE FROM tidemark.serving; UPDATE tidemark_data.head SET shut_down = NULL WHERE shut_down IS NOT NULL; ALTER DATABASE %s RESET default_transaction_read_only; COMMIT"
             .formatted(Sql.name(session.text("SELECT current_database()"))));
     return consistent;
   }
@@ -184,8 +199,9 @@ public final class HeadSession {
   }
 
   /** Continues the work of the gate that has this token, until another gate takes the head over. */
-  public void actFor(long token) {
+  public void actFor(long token, long epoch) throws SQLException {
     gateToken = token;
+    update("UPDATE tidemark.consistent SET epoch = ? WHERE gate_token = ?", epoch, token);
   }
 
   /** Says which catalog the site's readers are at. It takes effect when the head next follows. */
@@ -230,13 +246,17 @@ public final class HeadSession {
   private boolean advance(
       CatalogVersions.Entry catalogNumber, Progress goal, Optional<TimedLsn> next)
       throws SQLException {
-    boolean retry = !quarantined.isEmpty() && retries.isDue(System.nanoTime());
+    boolean retry = (lags || !quarantined.isEmpty()) && retries.isDue(System.nanoTime());
     if (has(catalogNumber, goal) && !retry && !placeholdersOutdated) {
       return true;
     }
     long started = System.nanoTime();
     try {
-      migrate(catalogNumber, goal, retry, next);
+      if (lags && !retry) {
+        lagBehind(catalogNumber, goal, next);
+      } else {
+        migrate(catalogNumber, goal, retry, next);
+      }
       return has(catalogNumber, goal);
     } finally {
       if (quarantined.isEmpty()) {
@@ -278,6 +298,10 @@ public final class HeadSession {
       }
       session.withNetworkTimeout(networkTimeout).execute("ROLLBACK");
       eviction.blocked(session, migrator.attempted());
+      failedEvictions += eviction.isDue() && !layout.site().waitsForClosedTables() ? 1 : 0;
+      if (lags || failedEvictions > EVICTIONS) {
+        lagBehind(catalogNumber, goal, next);
+      }
       return;
     }
     session.withNetworkTimeout(networkTimeout);
@@ -290,7 +314,57 @@ public final class HeadSession {
     if (now == Progress.ALL) {
       eviction.succeeded();
     }
+    failedEvictions = 0;
+    if (lags) {
+      lags = false;
+      reached.clear();
+    }
     reached.put(now, catalogNumber.since());
+  }
+
+  /**
+   * Closes the tables that have changed, and lets the others go on, until a retry gets the locks. A
+   * backend that is cancelling a statement on a frozen copy can keep them for as long as the
+   * freeze.
+   */
+  private void lagBehind(CatalogVersions.Entry target, Progress goal, Optional<TimedLsn> next)
+      throws SQLException {
+    CatalogVersions.Entry shown = goal == Progress.ALL ? target : published.orElse(target);
+    session
+        .withNetworkTimeout(NETWORK_TIMEOUT)
+        .execute("BEGIN; " + ReaderEviction.SHORT_LOCK_TIMEOUT);
+    try {
+      mismatched = new HeadMigrator(session, layout).lagBehind(shown.source());
+    } catch (SQLException e) {
+      if (!Database.isLockWait(e)) {
+        throw e;
+      }
+      session.withNetworkTimeout(networkTimeout).execute("ROLLBACK");
+      return;
+    }
+    session.withNetworkTimeout(networkTimeout);
+    if (next.isPresent() && !layout.site().waitsForClosedTables()) {
+      publish(next.get());
+    }
+    session.execute("COMMIT");
+    lags = true;
+    placeholdersOutdated = false;
+    reached.clear();
+    reached.put(goal, target.since());
+    TimedLsn since = new TimedLsn(shown.since(), System.currentTimeMillis() * 1000);
+    Map<Integer, TimedLsn> earlier = new HashMap<>();
+    quarantined.forEach(each -> earlier.put(each.id(), each.since()));
+    quarantined =
+        mismatched.stream()
+            .map(
+                id ->
+                    new QuarantinedRelation(
+                        id,
+                        earlier.getOrDefault(id, since),
+                        Lsn.MAX,
+                        StorageForm.FULL,
+                        CANNOT_EVICT))
+            .toList();
   }
 
   private boolean has(CatalogVersions.Entry catalogNumber, Progress goal) {

@@ -23,7 +23,8 @@ public final class ReaderSchema {
 
   /** {@code tidemark.status} and its sister views. */
   public static String statusViews(boolean onHead) {
-    String leased = onHead ? " AND until > tidemark.uptime()" : "";
+    String leased =
+        onHead ? " AND until > tidemark.uptime()" : " AND tidemark.kept_its_name(version, witness)";
     return Sql.template(ReaderSchema.class, "status.sql", Map.of("leased", leased));
   }
 

@@ -13,6 +13,7 @@ import tidemark.core.controller.ShardViews;
 import tidemark.core.log.Lsn;
 import tidemark.core.publish.PublishProposal;
 import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Retry;
@@ -33,6 +34,7 @@ import tidemark.node.role.gate.term.LeaderTerm;
  */
 public final class CopyConnection {
   private static final Logger LOG = LoggerFactory.getLogger(CopyConnection.class);
+  private static final long RENEW_NANOS = Duration.ofMillis(200).toNanos();
 
   private final LeaderTerm term;
   private final ControllerDriver controller;
@@ -94,8 +96,13 @@ public final class CopyConnection {
     }
     startMaintenance(scope);
     CopyEvent.Answer answer;
+    long renewedNanos = System.nanoTime();
     do {
       answer = run(controller.take(CopyAction.class, name), session);
+      if (!copy.behindHead() && System.nanoTime() - renewedNanos > RENEW_NANOS) {
+        session.renewMark();
+        renewedNanos = System.nanoTime();
+      }
       if (answer instanceof CopyEvent.Published published) {
         highest = highest.max(published.consistent().lsn());
       }
@@ -115,8 +122,10 @@ public final class CopyConnection {
                     new CopyEvent.CatalogRead(
                         name, ClusterSpecs.version(entry, copy.behindHead()))));
     session.setGateTerm(term.leadership().number());
-    if (!copy.behindHead() && !term.config().applyNodesOf(site).isEmpty()) {
-      session.requirePermission();
+    if (!copy.behindHead()) {
+      session.requirePermission(
+          term.config().applyNodesOf(site).stream().map(NodeConfig::name).toList());
+      session.renewMark();
     }
     session.showDeferredViews(
         new ReaderEviction(Database.replica(copy.uri()), term.config().apply().evictAfter()));
@@ -157,7 +166,8 @@ public final class CopyConnection {
     } else if (action instanceof CopyAction.Reveal reveal) {
       return new CopyEvent.Revealed(name, session.reveal(reveal.lsn()));
     } else if (action instanceof CopyAction.Fence fence) {
-      return new CopyEvent.Fenced(name, session.fence(fence.epoch()));
+      boolean hasOwnNodes = !term.config().applyNodesOf(site).isEmpty();
+      return new CopyEvent.Fenced(name, session.fence(fence.epoch(), hasOwnNodes));
     } else if (action instanceof CopyAction.MarkCurrent mark) {
       session.raiseUnwaited(mark.unwaited());
       session.markCurrent();

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.core.controller.HeadAction;
 import tidemark.core.controller.HeadEvent;
 import tidemark.core.controller.ProbeCopy;
@@ -35,9 +37,17 @@ public final class HeadConnection {
    * The head that was activated last, and its epoch. It is stored before the head is activated, so
    * no head has a later epoch.
    *
-   * @param endlessLease the database of the head that may hold a lease without end; empty if none
+   * @param endlessLease {@link EndlessLease#NONE} unless some head may hold one
    */
-  record ActiveHeadRecord(int head, long epoch, String endlessLease) {}
+  record ActiveHeadRecord(int head, long epoch, EndlessLease endlessLease) {}
+
+  @FunctionalInterface
+  private interface Proof {
+    boolean isFound(Scope scope) throws SQLException;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(HeadConnection.class);
+  private static final long PROOF_MILLIS = 1000;
 
   private final LeaderTerm term;
   private final ControllerDriver controller;
@@ -48,7 +58,7 @@ public final class HeadConnection {
   private final ReaderLimit readers;
 
   /** As the present session has last read or written it. */
-  private ZooKeeperSession.Versioned<ActiveHeadRecord> recorded;
+  private volatile ZooKeeperSession.Versioned<ActiveHeadRecord> recorded;
 
   public HeadConnection(LeaderTerm term, Site site, ReaderLimit readers) {
     this.readers = readers;
@@ -78,13 +88,14 @@ public final class HeadConnection {
     controller.take(HeadAction.class, name);
     recorded =
         term.zooKeeper()
-            .readOrCreate(recordPath, new ActiveHeadRecord(0, 0, ""), ActiveHeadRecord.class);
+            .readOrCreate(
+                recordPath, new ActiveHeadRecord(0, 0, EndlessLease.NONE), ActiveHeadRecord.class);
     controller.post(
         new HeadEvent.RecordRead(name, recorded.value().head(), recorded.value().epoch()));
 
     HeadAction.Connect connect = (HeadAction.Connect) controller.take(HeadAction.class, name);
     DatabaseUri head = site.heads().get(connect.head());
-    String database = head.address() + "/" + head.database();
+    EndlessLease ownLease = EndlessLease.of(head, site);
     HeadSession session = new HeadSession(scope, head, layout);
     long token = HeadEpoch.of(layout.queues(), term.leadership().nextEpoch());
     Optional<TimedLsn> resumedAt = session.resume(connect.recordedEpoch(), token);
@@ -95,16 +106,22 @@ public final class HeadConnection {
     while (true) {
       HeadAction action = controller.take(HeadAction.class, name);
       if (action instanceof HeadAction.Activate activate) {
-        String holder = recorded.value().endlessLease();
-        store(new ActiveHeadRecord(activate.head(), activate.epoch(), holder));
+        EndlessLease lease =
+            recorded.value().epoch() == 0
+                ? EndlessLease.foundOnCopies(scope, site)
+                : recorded.value().endlessLease();
+        store(new ActiveHeadRecord(activate.head(), activate.epoch(), lease));
+        Optional<EndlessLease> former = Optional.of(lease).filter(it -> it.isHeldByOtherThan(head));
         controller.post(
             new HeadEvent.Activated(
-                name,
-                session.activate(activate.epoch()),
-                !holder.isEmpty() && !holder.equals(database)));
+                name, session.activate(activate.epoch()), former.map(it -> it.formerHeadOf(site))));
+        if (former.isPresent()) {
+          awaitStop(scope, inner -> lease.end(inner, layout, token), token);
+          awaitStop(scope, inner -> lease.isConfirmedOver(inner, head), token);
+        }
       } else if (action instanceof HeadAction.Serve serve) {
         session.limitReaders(readers.sessions());
-        serve(serve, session, database);
+        serve(serve, session, ownLease);
         controller.post(new HeadEvent.Done(name));
       } else if (action instanceof HeadAction.StartProbes) {
         startProbes(scope, head, token);
@@ -115,22 +132,41 @@ public final class HeadConnection {
     }
   }
 
+  /** Looks for the proof in the background, until the former head's lease is off the record. */
+  private void awaitStop(Scope scope, Proof proof, long token) {
+    EndlessLease lease = recorded.value().endlessLease();
+    scope.spawn(
+        "the former head of " + name,
+        () -> {
+          for (; lease.equals(recorded.value().endlessLease()); Thread.sleep(PROOF_MILLIS)) {
+            try (Scope attempt = scope.own(new Scope())) {
+              if (proof.isFound(attempt)) {
+                controller.post(new HeadEvent.FormerHeadStopped(name, token));
+                return;
+              }
+            } catch (SQLException e) {
+              LOG.debug("no word of the former head of {}", name, e);
+            }
+          }
+        });
+  }
+
   /** A lease without end is on record from before it is granted until after it is replaced. */
-  private void serve(HeadAction.Serve serve, HeadSession session, String database)
+  private void serve(HeadAction.Serve serve, HeadSession session, EndlessLease own)
       throws Exception {
     if (serve.untilNanos().isPresent()) {
       session.serveUntil(serve.untilNanos().getAsLong());
-      recordEndlessLease("");
+      recordEndlessLease(EndlessLease.NONE);
     } else {
-      recordEndlessLease(database);
+      recordEndlessLease(own);
       session.serve();
     }
   }
 
-  private void recordEndlessLease(String holder) throws Exception {
+  private void recordEndlessLease(EndlessLease lease) throws Exception {
     ActiveHeadRecord last = recorded.value();
-    if (!last.endlessLease().equals(holder)) {
-      store(new ActiveHeadRecord(last.head(), last.epoch(), holder));
+    if (!last.endlessLease().equals(lease)) {
+      store(new ActiveHeadRecord(last.head(), last.epoch(), lease));
     }
   }
 

@@ -13,6 +13,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.publish.PublishProposal;
 import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.node.Json;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -32,11 +33,13 @@ public final class PublishSession {
       ", ARRAY(SELECT (SELECT %s FROM tidemark_data.channel WHERE channel = own ORDER BY applied_lsn DESC, commits DESC LIMIT 1) FROM unnest(?::int4[]) own)";
 
   /**
-   * Whether one of the site's own apply nodes allows publishing. They vouch for the server while
-   * none does.
+   * Whether one of the site's own apply nodes allows publishing, if it has any. They vouch for the
+   * server while none does. The server keeps their list, since the nodes' files may differ.
    */
   private static final String ALLOWED =
-      "EXISTS (SELECT FROM tidemark_data.site_node WHERE allows_publishing AND tidemark.holds_here(since, made_in))";
+      "(SELECT cardinality(site_nodes) = 0 OR EXISTS (SELECT FROM tidemark_data.site_node"
+          + " WHERE node = ANY (site_nodes) AND allows_publishing AND tidemark.holds_here(since, made_in))"
+          + " FROM tidemark_data.shard)";
 
   private static final int PERMISSION_POLLS = 50;
   private static final String PUBLISH = statement("");
@@ -94,11 +97,28 @@ public final class PublishSession {
   }
 
   /**
-   * For a single server whose site has apply nodes of its own: it publishes and opens only while
-   * one of them allows it.
+   * For a single server: if its site has apply nodes of its own, it publishes and opens only while
+   * one of them allows it. Their list changes only with the same permission, or the former nodes
+   * could vouch for an LSN that has been passed.
    */
-  public void requirePermission() {
+  public void requirePermission(List<String> siteNodes) throws SQLException {
     needsPermission = true;
+    Object names = siteNodes.stream().sorted().toArray(String[]::new);
+    String same = "SELECT site_nodes = ?::text[] FROM tidemark_data.shard";
+    for (int poll = 0; !session.queryBoolean(same, names); poll++) {
+      if (poll == PERMISSION_POLLS) {
+        throw new SQLException(
+            "the file names other apply nodes for the site than %s, and none of those is connected to both the server and the gate;"
+                    .formatted(session.text("SELECT site_nodes FROM tidemark_data.shard"))
+                + " once they are stopped or have the new file, run on the server: UPDATE tidemark_data.shard SET site_nodes = '{}'",
+            "40001");
+      }
+      // The lock is that of a publishing statement, for which a node waits when it withdraws.
+      session.call(
+          "BEGIN; LOCK tidemark.consistent IN ROW EXCLUSIVE MODE; UPDATE tidemark_data.shard SET site_nodes = ? WHERE %s; COMMIT; SELECT pg_sleep(0.02)"
+              .formatted(ALLOWED),
+          names);
+    }
   }
 
   /**
@@ -165,8 +185,15 @@ public final class PublishSession {
    */
   public boolean isCurrent() throws SQLException {
     return session.queryBoolean(
-        "SELECT EXISTS (SELECT FROM %s WHERE tidemark.holds_here(since, made_in))"
-            .formatted(currentMark()));
+        "SELECT EXISTS (SELECT FROM %s WHERE %s)".formatted(currentMark(), markHolds()));
+  }
+
+  /** Keeps a single server's mark valid if its database is altered, as by a {@code GRANT}. */
+  public void renewMark() throws SQLException {
+    session.call(
+        "UPDATE tidemark.serving SET version = DEFAULT, witness = DEFAULT"
+            + " WHERE (version <> tidemark.database_version() OR witness <> pg_backend_pid()) AND "
+            + markHolds());
   }
 
   /** See {@link tidemark.core.controller.CopyEvent.Connected}. */
@@ -190,8 +217,12 @@ public final class PublishSession {
    */
   public void markCurrent() throws SQLException {
     String statement =
-        "WITH old AS (DELETE FROM %1$s WHERE NOT tidemark.holds_here(since, made_in)) INSERT INTO %1$s SELECT pg_postmaster_start_time()%3$s WHERE ? OR %2$s RETURNING true"
-            .formatted(currentMark(), ALLOWED, site.heads().isEmpty() ? "" : ", " + copiesOfShard);
+        "WITH old AS (DELETE FROM %1$s WHERE NOT (%4$s)) INSERT INTO %1$s SELECT pg_postmaster_start_time()%3$s WHERE ? OR %2$s RETURNING true"
+            .formatted(
+                currentMark(),
+                ALLOWED,
+                site.heads().isEmpty() ? "" : ", " + copiesOfShard,
+                markHolds());
     for (int poll = 0; !session.queryBoolean(statement, !needsPermission); poll++) {
       if (poll == PERMISSION_POLLS) {
         throw new SQLException(
@@ -210,18 +241,27 @@ public final class PublishSession {
    * Makes the copy refuse heads with earlier fencing tokens, and terminates their open sessions: a
    * frozen head's snapshots would keep old rows forever. Returns the copy's token, which may be
    * higher still.
+   *
+   * @param hasOwnNodes whether the site has apply nodes of its own, which may reopen an only head
    */
-  public long fence(long epoch) throws SQLException {
+  public long fence(long epoch, boolean hasOwnNodes) throws SQLException {
     session.call(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
             + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')"
             + " AND xact_start < now() - interval '500 ms' AND (SELECT fence FROM tidemark_data.shard) < ?",
         epoch);
+    boolean only = site.heads().size() == 1;
     return session
         .first(
-            "UPDATE tidemark_data.shard SET fence = greatest(fence, ?), fenced_at_start = pg_postmaster_start_time(), fenced_in = tidemark.incarnation() RETURNING fence",
+            "UPDATE tidemark_data.shard SET fence = greatest(fence, ?), fenced_at_start = pg_postmaster_start_time(), fenced_in = tidemark.incarnation(),"
+                + " (only_head, reopens) = (SELECT CASE WHEN late THEN only_head ELSE ? END, CASE WHEN late THEN reopens ELSE ? END"
+                + " FROM (SELECT fence > ? OR (SELECT gate_term > ? FROM tidemark.consistent)) ours(late)) RETURNING fence",
             row -> row.getLong(1),
-            epoch)
+            epoch,
+            only ? Json.write(EndlessLease.of(site.heads().get(0), site)) : null,
+            only && hasOwnNodes ? site.heads().get(0).location() : null,
+            epoch,
+            gateTerm)
         .orElseThrow();
   }
 
@@ -234,6 +274,11 @@ public final class PublishSession {
 
   public void ping() throws SQLException {
     session.ping();
+  }
+
+  private String markHolds() {
+    return "tidemark.holds_here(since, made_in)"
+        + (site.heads().isEmpty() ? " AND tidemark.kept_its_name(version, witness)" : "");
   }
 
   private String currentMark() {

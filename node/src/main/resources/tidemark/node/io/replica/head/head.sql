@@ -10,9 +10,13 @@ CREATE EXTENSION IF NOT EXISTS postgres_fdw SCHEMA pg_catalog;
 CREATE SCHEMA tidemark;
 CREATE SCHEMA tidemark_data;
 -- One row. "source" is the source's catalog, and "catalog" is as much of it as this head could create.
--- "reader_limit" is the connection limit that Tidemark has set.
+-- "reader_limit" is the connection limit that Tidemark has set. In "shut_down", an operator names a former head that is gone.
 CREATE TABLE tidemark_data.head AS SELECT {replicator}::text AS replicator, {queues}::int8 AS queues,
-  {format} AS format, 0::int8 AS since, {catalog}::text AS catalog, {catalog}::text AS source, -1 AS reader_limit;
+  {format} AS format, 0::int8 AS since, {catalog}::text AS catalog, {catalog}::text AS source, -1 AS reader_limit,
+  NULL::text AS shut_down, false AS lags;
+
+-- While the head "lags": the views whose names placeholders have taken. See HeadMigrator.lagBehind().
+CREATE TABLE tidemark_data.hidden_view (view regclass PRIMARY KEY, name name NOT NULL);
 
 -- Planning asks the shards for estimates, which fixes their snapshots. Under READ COMMITTED the head
 -- would then take a newer one to run the statement, with an LSN that the shards' do not reach.
@@ -27,7 +31,7 @@ CREATE TABLE tidemark.consistent WITH (vacuum_truncate = off) AS
 SELECT 0::int8 AS lsn, 0::int8 AS micros, 0::int8 AS epoch, 0::int8 AS gate_token, ARRAY[]::int4[] AS mismatched;
 
 -- The lease's clock, in seconds. Setting the time of day back must not revive a lease, so it is the
--- system's uptime wherever that can be read.
+-- system's uptime. Where that cannot be read, serve() takes no lease that ends.
 DO $$ BEGIN
   EXECUTE 'CREATE FUNCTION tidemark.uptime() RETURNS float8 LANGUAGE sql SECURITY DEFINER '
       'SET search_path = pg_catalog, pg_temp RETURN '
@@ -141,6 +145,7 @@ BEGIN
   PERFORM FROM tidemark.consistent WHERE epoch < active_epoch FOR UPDATE;
   IF FOUND THEN
     DELETE FROM tidemark.serving;
+    PERFORM setval('tidemark.lease_end', 1); -- No apply node reopens it now.
     EXECUTE format('ALTER DATABASE %I SET default_transaction_read_only = on', current_database());
   END IF;
 END $$;
@@ -153,11 +158,42 @@ BEGIN
   IF NOT FOUND THEN
     RAISE 'another gate has taken this head over';
   END IF;
+  IF abs(until) < 'Infinity' AND pg_read_file('/proc/uptime', 0, 64, true) IS NULL THEN
+    RAISE 'a head that has a spare must run on Linux: its lease needs /proc/uptime' USING ERRCODE = '0A000';
+  END IF;
   DELETE FROM tidemark.serving RETURNING CASE WHEN tidemark.holds_here(since, made_in) THEN lease END INTO running;
   INSERT INTO tidemark.serving VALUES (pg_postmaster_start_time(), until, coalesce(running, nextval('tidemark.lease')));
   IF until > 1 THEN
     PERFORM setval('tidemark.lease_end', least(floor(until * 1000), 9e18)::int8);
   END IF;
+END $$;
+
+-- Renames views as ALTER VIEW would, but without the lock, which is not to be had. Whoever has one open goes by its OID.
+CREATE FUNCTION tidemark_data.hide_views(names text[], most int) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  hidden record;
+BEGIN
+  FOR hidden IN
+    SELECT c.oid, relname, reltype FROM unnest(names) name JOIN pg_class c ON c.oid = to_regclass(name)
+    WHERE tidemark.is_replicated_view(c.oid) LIMIT most
+  LOOP
+    INSERT INTO tidemark_data.hidden_view VALUES (hidden.oid, hidden.relname);
+    UPDATE pg_class SET relname = '_tm_hidden_' || oid WHERE oid = hidden.oid;
+    UPDATE pg_type SET typname = '_tm_hidden_' || typrelid WHERE oid = hidden.reltype;
+  END LOOP;
+  UPDATE tidemark_data.head SET lags = true WHERE NOT lags;
+END $$;
+
+CREATE FUNCTION tidemark_data.unhide_views() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  hidden record;
+BEGIN
+  FOR hidden IN DELETE FROM tidemark_data.hidden_view RETURNING * LOOP
+    IF EXISTS (SELECT FROM pg_class WHERE oid = hidden.view) THEN
+      EXECUTE format('ALTER VIEW %s RENAME TO %I', hidden.view, hidden.name);
+    END IF;
+  END LOOP;
+  UPDATE tidemark_data.head SET lags = false WHERE lags;
 END $$;
 
 CREATE FUNCTION tidemark_data.limit_readers(sessions int) RETURNS void LANGUAGE plpgsql AS $$
