@@ -101,16 +101,6 @@ def start_and_await_rows(rig):
     assert until(lambda: rig.replica.sql("SELECT 1 FROM pg_stat_progress_copy WHERE tuples_processed > 0"), 90), "no sync was seen"
 
 
-@expected_to_fail("lost-site-keeps-a-table-closed-on-the-others", fails_with="replica 40001")
-@case(rig=TwoSites, config='channels = 4\napply.give-up = "10s"')
-def lost_second_site_keeps_a_table_closed_on_the_first(rig):
-    """With queues that are not replicated, a resynced table stays closed on the healthy site while another site is down."""
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY, v int); INSERT INTO a VALUES (1, 1)")
-    rig.far.stop()
-    rig.source.sql("ALTER TABLE a ALTER v TYPE bigint")
-    rig.same("TABLE a", seconds=75)
-
-
 @expected_to_fail("views-of-many-tables-overflow-the-lock-table", fails_with="out of shared memory")
 @case(replica={"extra": "max_connections = 60\nmax_locks_per_transaction = 10\nmax_prepared_transactions = 0"})
 def lock_table_overflows_on_the_replica(rig):

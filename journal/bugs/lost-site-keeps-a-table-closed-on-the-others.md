@@ -1,14 +1,14 @@
-# A site that is down keeps a resynced table closed on the others
+# A site that was down kept a resynced table closed on the others
 
-Open. Stop.
+Fixed. Stop.
 
 **How it showed.** It happens with `queue.copies = 1`, and lasts until that site is back.
 
 **Cause.** The resync waits until every copy has its rows.
 
-**What was tried.** Nothing yet. The plan: let the message that opens a table count its pieces, so that a copy which lacks one closes it by
-itself.
+**Fix.** A resync ends once the queues have its rows, as with replicated queues. [Queues that are lost, or go back as a whole](resynced-table-opened-empty-after-the-queues-were-lost.md), were
+already noticed. A bookie that goes back without ZooKeeper now is too: capture finds a watermark below the recorded end of a resync, and replaces the queues.
 
-**How to avoid it.** Use three bookies with several sites.
+**Cost.** None.
 
-**Test.** `lost_second_site_keeps_a_table_closed_on_the_first` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `NewQueuesTest.aResyncWaitsForNoSiteAndIsRepeatedIfTheBookieAloneLosesItsRows`, and the simulation, whose resyncs wait no longer either.

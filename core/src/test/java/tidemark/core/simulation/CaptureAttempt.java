@@ -189,15 +189,15 @@ final class CaptureAttempt extends Node {
     if (world.percent(20)) {
       queues.manifests().trimThrough(capture.lowestWatermark());
     }
-    resync(safe);
+    resync(capture.lowestWatermark().lsn());
     if (walsender.hasMore() && mayRead()) {
       wake();
     }
   }
 
-  private void resync(Lsn safe) {
+  private void resync(Lsn queued) {
     resyncs.keySet().retainAll(capture.catalog().closed().keySet());
-    resyncs.values().removeIf(resync -> !resync.advance(safe));
+    resyncs.values().removeIf(resync -> !resync.advance(queued));
     for (int table : capture.catalog().closed().keySet()) {
       resyncs.computeIfAbsent(table, same -> new TableResync(cluster, capture, table));
     }

@@ -45,9 +45,9 @@ final class TableResync {
   /**
    * Returns false once this try is over: the table is open, or the token is void.
    *
-   * @param safe nothing that was queued up to here can be lost any more
+   * @param queued the lowest watermark
    */
-  boolean advance(Lsn safe) {
+  boolean advance(Lsn queued) {
     boolean read = capture.read().lsn().covers(announced);
     if (step != Step.AWAITING_EARLIER_WRITERS
         && read
@@ -65,7 +65,7 @@ final class TableResync {
     } else if (step == Step.READING) {
       sendPiece();
     } else if (step == Step.SENT
-        && (safe.covers(announced) || cluster.sabotage() == Sabotage.OPEN_BEFORE_ROWS_ARE_SAFE)) {
+        && (queued.covers(announced) || cluster.sabotage() == Sabotage.OPEN_BEFORE_ROWS_ARE_SAFE)) {
       cluster.recordResync(announced);
       announced =
           source.announce(

@@ -124,6 +124,42 @@ class NewQueuesTest {
     }
   }
 
+  /** Both sites are down, so only the queues have the resync's rows. */
+  @SideBySide
+  @Test
+  void aResyncWaitsForNoSiteAndIsRepeatedIfTheBookieAloneLosesItsRows() {
+    try (Postgres server = Site.smallServer();
+        Site other = Site.start("other", Site.Layout.ONE_SERVER, Site::smallServer)) {
+      Database source = Servers.newDatabase();
+      source.execute(TABLE, ROWS.formatted(1, 10));
+      Postgres lost = other.servers().get(0).postgres();
+      Database far = other.servers().get(0).database();
+      try (Replication replication =
+          Replication.between(source, server.createDatabase("replica"), it -> it.site(other))) {
+        awaitCount(replication, far, "10");
+        replication.assertSame();
+        lost.stop();
+        server.stop();
+        Disk bookie = new Disk(replication.cluster().dataFolder("run").resolve("queue"));
+        replication.run().pause();
+        bookie.keepImage();
+        replication.run().resume();
+
+        source.execute("ALTER TABLE t ADD number bigserial");
+        eventually(() -> assertThat(replication.run().log()).contains("resynced 10 rows"));
+
+        replication.run().kill();
+        bookie.restoreImage();
+        server.restart();
+        lost.restart();
+        replication.run().restart();
+        replication.awaitOpen();
+        replication.assertSame();
+        awaitCount(replication, far, "10");
+      }
+    }
+  }
+
   @SideBySide
   @Test
   void aDataDirectoryFromAnEarlierTimeIsReplaced() {

@@ -131,6 +131,9 @@ public final class CaptureRole {
             new SchemaHistory(zooKeeper, setup),
             resyncRecord,
             leadership.nextEpoch());
+    if (config.canQueuesGoBack()) {
+      resyncRecord.checkQueuesEndAt(attempt.captureLoop().lowestWatermark().lsn());
+    }
     if (bootstrap.hasMadeQueues() || !config.canQueuesGoBack()) {
       attempt.captureLoop().setFloor(setup.madeAt());
     }
@@ -155,7 +158,7 @@ public final class CaptureRole {
         });
     TableResyncScheduler resyncs =
         new TableResyncScheduler(
-            config, source, setup.slot(), resyncRecord, attempt.captureLoop(), warnings);
+            source, setup.slot(), resyncRecord, attempt.captureLoop(), warnings);
     scope.spawnWithRetry(new Retry("resyncing tables", warnings::resync), unused -> resyncs.run());
     SchemaComparison comparison =
         new SchemaComparison(source, setup.slot(), attempt.captureLoop(), selection);

@@ -17,12 +17,14 @@ final class ResyncRecord {
 
   private final Leadership leadership;
   private final Task discardQueues;
+  private final Lsn madeAt;
   private volatile ResyncedRows stored;
 
   ResyncRecord(ZooKeeperSession zooKeeper, Leadership leadership, Setup setup, Task discardQueues)
       throws Exception {
     this.discardQueues = discardQueues;
     this.leadership = leadership;
+    madeAt = setup.madeAt();
     stored =
         zooKeeper
             .read(PATH, ResyncedRows.class)
@@ -34,15 +36,25 @@ final class ResyncRecord {
   boolean hasRows(SchemaChange.Open open) {
     if (stored.lack(open)) {
       try {
-        discardQueues.run();
+        discard();
       } catch (Exception e) {
         throw new CompletionException(e);
       }
-      throw new CompletionException(
-          new IOException(
-              "the queues' data is older than a resync, so they are rebuilt from the source"));
     }
     return open.queues() == stored.queues();
+  }
+
+  /** The same if a bookie has gone back and ZooKeeper has not. Call it before reading any WAL. */
+  void checkQueuesEndAt(Lsn lowestWatermark) throws Exception {
+    if (!lowestWatermark.max(madeAt).covers(stored.through())) {
+      discard();
+    }
+  }
+
+  private void discard() throws Exception {
+    discardQueues.run();
+    throw new IOException(
+        "the queues' data is older than a resync, so they are rebuilt from the source");
   }
 
   /** Records that a resync's rows are safe, and returns the message that may now end it. */

@@ -59,20 +59,19 @@ final class TableResync {
     READY,
     READING,
     /**
-     * Waits until the rows cannot be lost, since the logical message that reopens the table stays
-     * in the WAL.
+     * Waits until the queues have the rows. The logical message that reopens the table stays in the
+     * WAL, so {@link ResyncRecord} notices if they lose them.
      */
     SENT,
     /** Waits for capture to read the logical message that reopens the table. */
     OPENING
   }
 
-  /** What the steps work with. Nothing that was queued up to {@code safe} can be lost any more. */
+  /** What the steps work with. */
   record Context(
       TableResyncSource source,
       CaptureLoop captureLoop,
       ResyncRecord resyncRecord,
-      Lsn safe,
       TableResyncWorker small,
       TableResyncWorker large) {}
 
@@ -203,7 +202,8 @@ final class TableResync {
       backOff("", SHORT_BACKOFF);
     } else if (step == Step.READY && !resyncWorker.orElseThrow().isReading()) {
       read(context, catalog.table(relation).orElseThrow());
-    } else if (step == Step.SENT && context.safe().covers(announced)) {
+    } else if (step == Step.SENT
+        && context.captureLoop().lowestWatermark().lsn().covers(announced)) {
       announced =
           context
               .source()
@@ -341,7 +341,7 @@ final class TableResync {
       return "resyncing %s: %,d rows, %d%%"
           .formatted(name, transfer.orElseThrow().rows(), transfer.orElseThrow().percent());
     } else if (step == Step.SENT) {
-      return "resyncing %s: all %,d rows are sent, and the table reopens once they are durable. With queues that are not replicated, every site must apply them first"
+      return "resyncing %s: all %,d rows are sent, and the table reopens once they are durable"
           .formatted(name, transfer.orElseThrow().rows());
     }
     return failure.isEmpty() ? "" : name + " stays closed to readers: " + failure;

@@ -10,12 +10,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import tidemark.core.capture.WalReleasePolicy;
-import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
-import tidemark.node.base.config.Config;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.cluster.CaptureWarnings;
 import tidemark.node.io.source.Source;
@@ -45,13 +42,11 @@ final class TableResyncScheduler {
   private final Source.Slot slot;
   private final ResyncRecord resyncRecord;
   private final CaptureLoop captureLoop;
-  private final WalReleasePolicy walRelease;
   private final CaptureWarnings warnings;
   private final Map<Integer, TableResync> closed = new LinkedHashMap<>();
   private Catalog observed = Catalog.EMPTY;
 
   TableResyncScheduler(
-      Config config,
       Source source,
       Source.Slot slot,
       ResyncRecord resyncRecord,
@@ -62,7 +57,6 @@ final class TableResyncScheduler {
     this.resyncRecord = resyncRecord;
     this.captureLoop = captureLoop;
     this.warnings = warnings;
-    walRelease = new WalReleasePolicy(config.areFramesRedundant());
   }
 
   void run() throws Exception {
@@ -91,11 +85,8 @@ final class TableResyncScheduler {
         resyncWorker.recount(
             closed.values().stream().filter(table -> table.occupies(resyncWorker)).count());
       }
-      Lsn safe =
-          walRelease.advance(
-              captureLoop.lowestWatermark().lsn(), captureLoop.durable().consistent());
       TableResync.Context context =
-          new TableResync.Context(resyncSource, captureLoop, resyncRecord, safe, small, large);
+          new TableResync.Context(resyncSource, captureLoop, resyncRecord, small, large);
       for (TableResync table : closed.values()) {
         table.advance(context);
       }
