@@ -63,5 +63,5 @@ with 40001, and at the end the tables equalled the source's.
 
 ## Not done
 
-A head does not switch to a spare copy just because the copy that it reads has a quarantined table. And a damaged copy is not repaired from another copy of its
+A damaged copy is not repaired from another copy of its
 shard, which would spare the source and the other sites.

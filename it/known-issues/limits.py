@@ -32,13 +32,12 @@ def changed_table_refuses_while_another_shard_is_stalled(rig):
 @expected_to_fail("table-refuses-though-the-spare-copy-has-it", fails_with="a reader gets: 40001")
 @case(Cluster, **TWO_COPIES)
 def table_refuses_though_the_spare_copy_has_it(rig):
-    """The copy that the head reads has closed a table, since it rejects a row. The other copy has the table whole."""
+    """One copy has closed a table, since it rejects a row. The other has it whole, but the resync closes it there too."""
     rig.follow(BANK + "CREATE TABLE holds (id int PRIMARY KEY, amount int)")
-    read = rig.a if rig.status()["copies"][0]["read"] else rig.b
-    read.sql(f"ALTER TABLE {rig.storage(read, 'holds')} ADD CHECK (amount >= 0)")
+    rig.a.sql(f"ALTER TABLE {rig.storage(rig.a, 'holds')} ADD CHECK (amount >= 0)")
     with contextlib.closing(left_open(rig, "BEGIN; INSERT INTO holds VALUES (0, -5); COMMIT; BEGIN; LOCK holds")):
-        assert rig.reaches(rig.head, 60), "the site stands still"
-        eventually(lambda: attempt(rig.head, "TABLE holds") == [(0, -5)], 15)
+        assert eventually(lambda: "requesting a resync" in rig.log(), 150), "the set-up has failed"
+        eventually(lambda: "is closed until" in str(attempt(rig.head, "TABLE holds")), 150)
         answer = attempt(rig.head, "TABLE holds")
     assert answer == [(0, -5)], f"a reader gets: {answer}"
 
@@ -142,17 +141,26 @@ def captures_with_different_heaps_judge_a_row_differently(rig):
 @expected_to_fail("rebuild-starts-over-at-the-cap", fails_with="has started over")
 @case(Cluster, **SINGLE, config='channels = 4\nqueue.cap = "4MB"\napply.give-up = "5s"')
 def rebuild_starts_over_at_the_cap(rig):
-    """More than queue.cap is written while the source makes the snapshot for a rebuild."""
+    """A transaction begins while the snapshot for a rebuild waits for the second time, and outlasts it and queue.cap."""
+    def holds_the_snapshot_up(transaction):
+        waiting = f"{CREATING_A_SLOT} AND {transaction.get_backend_pid()} = ANY (pg_blocking_pids(pid))"
+        assert eventually(lambda: rig.source.sql(waiting), 150), "the set-up has failed"
+
     rig.follow("CREATE TABLE notes (id serial PRIMARY KEY, note text)")
+    first = left_open(rig, "BEGIN; SELECT txid_current()")
+    rig.replica.wipe()
+    holds_the_snapshot_up(first)
+    second = left_open(rig, "BEGIN; SELECT txid_current()")
+    first.close()
+    holds_the_snapshot_up(second)
     with contextlib.closing(left_open(rig, "BEGIN; SELECT txid_current()")):
-        rig.replica.wipe()
-        assert eventually(lambda: rig.source.sql(CREATING_A_SLOT), 90), "no rebuild began"
-        for _ in range(20):
+        for _ in range(12):
             rig.source.sql("INSERT INTO notes (note) SELECT repeat(md5(random()::text), 30) FROM generate_series(1, 1000)")
-        time.sleep(5)
-    rig.reaches(rig.replica, 120)
-    snapshots = Path(f"{rig.source.folder}.log").read_text().count("exported logical decoding snapshot")
-    assert snapshots <= 2, f"the rebuild has started over: the source made {snapshots - 1} snapshots for it"
+        end = rig.end()
+        assert eventually(lambda: number(rig.status().get("gate_lsn") or "0/0") >= end, 150), "the set-up has failed"
+        second.close()
+        assert eventually(lambda: re.search(" is built|raise queue.cap", rig.log()), 150), "the set-up has failed"
+    assert "raise queue.cap" not in rig.log(), "the rebuild has started over"
 
 
 @expected_to_fail("site-without-a-gate-stays-closed-after-a-restart", fails_with="still closed")

@@ -1,12 +1,14 @@
-# A rebuild from the source starts over if more than `queue.cap` is written meanwhile
+# A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot
 
 Open. Stop.
 
-**How it showed.** It happens each time that so much is written while the source makes the snapshot.
+**How it showed.** The source's snapshot waits twice for the transactions that are open. A transaction begins during the second wait, the queues then reach their cap,
+and it is still open when the snapshot is made. The rebuild starts over, and says to raise the cap. It does so too if capture is a whole cap behind the snapshot by then.
 
-**Cause.** The queues keep frames from before the snapshot, and give the copy up at the cap.
+**Cause.** Chunks of that transaction may lie in the frames that were let go.
 
-**What was tried.** Nothing yet. No fix is known that keeps the cap.
+**What was tried.** The rebuild now [moves its start](long-transaction-made-a-rebuild-start-over-at-the-cap.md), which covers the transactions that the snapshot waits for.
+For the others, capture would have to send their chunks again. That is not built.
 
 **How to avoid it.** Raise `queue.cap`, and end long transactions on the source.
 

@@ -6,7 +6,9 @@ Open. Stop.
 
 **Cause.** Nothing is left that can tell a restart from an old disk.
 
-**What was tried.** No fix is known that never answers with less.
+**What was tried.** Nothing was built. If every machine of the site restarts, no fix exists: with the disks of yesterday they would hold just what they held
+after a restart yesterday, when they had to answer. If the site's apply nodes run on, they could vouch for an only head as they do for a single server. The head
+would then publish only with their permission.
 
 **How to avoid it.** Bring a gate back, or promote the site.
 

@@ -1,12 +1,13 @@
-# A table that the read copy has closed refuses, though the spare copy has it
+# A table that one copy has closed is resynced, and refuses, though another copy has it
 
 Open. Stall.
 
-**How it showed.** It raises 40001 until its resync, which closes it at every site.
+**How it showed.** One copy rejected a row. The table raised 40001 at every site until its resync had ended.
 
-**Cause.** The choice of copy ignores closed tables.
+**Cause.** A copy gets a table's rows again only by a resync, which closes it everywhere.
 
-**What was tried.** Nothing yet. The plan: prefer the copy with the fewest closed tables.
+**What was tried.** The head now [reads the copy that has the table](head-stayed-on-a-copy-that-lacked-a-table.md), which helps until the resync begins. To build the
+whole copy again from its peer would keep the table open, but leave the shard with one copy for far longer. Filling one table from a peer is not built.
 
 **How to avoid it.** Do not change Tidemark's storage tables.
 

@@ -9,15 +9,21 @@ import static tidemark.it.recovery.Rebuilds.cluster;
 import static tidemark.it.recovery.Rebuilds.lose;
 import static tidemark.it.recovery.Rebuilds.replicate;
 
+import java.sql.SQLException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Copies;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
+import tidemark.node.base.postgres.Session;
 
 /** A copy is lost or given up while the queues are at their cap, and is still rebuilt. */
 class RebuildWithFullQueuesTest {
@@ -53,6 +59,63 @@ class RebuildWithFullQueuesTest {
           .as("it does not take a try for each cap")
           .hasSizeBetween(1, 4);
     }
+  }
+
+  /**
+   * The snapshot waits twice for open transactions, and not for one that begins in the second wait.
+   * The first chunks of that one are then let go, so the rebuild must not go on.
+   */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void moreThanTheCapIsWrittenWhileTheSourceMakesTheSnapshot(boolean oneOutlastsIt)
+      throws SQLException {
+    String large = "INSERT INTO t SELECT k, md5(k::text) FROM generate_series(1000, 6000) k";
+    try (Postgres server = Postgres.start(Map.of("logical_decoding_work_mem", "64kB"));
+        Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer)) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t SELECT generate_series(1, 100)");
+      try (Replication replication =
+              replicate(source, site, cluster(source.uri(), site).set("queue.cap", "2MB"));
+          OpenTransaction first = OpenTransaction.on(source, "SELECT");
+          OpenTransaction second = OpenTransaction.on(source, "SELECT")) {
+        replication.catchUp();
+        first.execute("BEGIN; SELECT pg_current_xact_id()");
+        lose(site.copies());
+        awaitSnapshotBehind(first, source);
+        second.execute("BEGIN; SELECT pg_current_xact_id()");
+        first.execute("COMMIT");
+        awaitSnapshotBehind(second, source);
+        first.execute("BEGIN");
+        (oneOutlastsIt ? first : second).execute(large);
+
+        for (int i = 0; i < 12; i++) {
+          source.execute("UPDATE t SET v = repeat('%d', 5000) WHERE k <= 100".formatted(i % 10));
+        }
+        Lsn written = replication.sourceLsn();
+        eventually(
+            () ->
+                assertThat(Lsn.parse(replication.cluster().status().get("gate_lsn").asText()))
+                    .isGreaterThanOrEqualTo(written));
+        assertThat(replication.run().log()).containsOnlyOnce("] from the source");
+        second.execute("COMMIT");
+        eventually(
+            () ->
+                assertThat(replication.run().log()).containsAnyOf(" is built", "raise queue.cap"));
+        first.execute("COMMIT");
+
+        replication.assertSame();
+      }
+    }
+  }
+
+  private static void awaitSnapshotBehind(OpenTransaction open, Database source)
+      throws SQLException {
+    String waiting =
+        "SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND %d = ANY (pg_blocking_pids(pid))"
+            .formatted(new Session(open.connection()).backendPid());
+    eventually(() -> assertThat(source.rows(waiting)).isNotEmpty());
   }
 
   /**

@@ -117,6 +117,11 @@ public final class TableResyncSource {
     return new TableSnapshot(scope, database, slot, table, stamp, lockTimeout);
   }
 
+  /** It is above that of every transaction that has written so far. */
+  public long takeTransactionId() throws SQLException {
+    return session.number("SELECT pg_current_xact_id()");
+  }
+
   public Lsn announce(SourceMessage message) throws SQLException {
     return SourceObjects.announce(checked(), objectsSchema, message);
   }

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,7 @@ import tidemark.node.io.source.TableResyncSource;
  */
 final class CopyRebuild {
   private static final Logger LOG = LoggerFactory.getLogger(CopyRebuild.class);
+  private static final long POLL_MILLIS = 50;
 
   /**
    * Where copies that are filled from the source take up the queues.
@@ -67,6 +70,8 @@ final class CopyRebuild {
 
     /** Keeps every frame from the queues' present ends on. */
     Start hold() throws Exception;
+
+    boolean areFull();
 
     /** Waits until capture has read the WAL up to an LSN. Fails if the queues fill up first. */
     void keepTo(Lsn lsn) throws Exception;
@@ -182,10 +187,14 @@ final class CopyRebuild {
       progress.accept(SyncProgress.before("waiting for capture to catch up"));
       queues.skipTo(present);
     }
-    Start start = queues.hold();
+    Start held = queues.hold();
     progress.accept(SyncProgress.before("waiting for the source's open transactions to end"));
     // Before anything is emptied: if the source is gone, an old state is better than none.
-    Source.Snapshot snapshot = source.snapshot(scope, setup.slot());
+    CompletableFuture<Source.Snapshot> making = new CompletableFuture<>();
+    scope.spawn("snapshot", () -> making.complete(source.snapshot(scope, setup.slot())));
+    Start start =
+        resyncSource.isEmpty() ? held : keepRoom(making, held, queues, resyncSource.get());
+    Source.Snapshot snapshot = making.get();
     checkAdmitted(scope, start);
     check(snapshot, start);
     Basis basis =
@@ -212,6 +221,30 @@ final class CopyRebuild {
     for (Target target : targets) {
       attach(target, snapshot.lsn(), start, floor);
     }
+  }
+
+  /**
+   * The snapshot waits for the source's open transactions, and the queues may reach their cap
+   * meanwhile. The copies then start further on. That holds if the snapshot turns out to lie beyond
+   * every transaction that was open by then, as it does unless one began late and lasts long.
+   */
+  private static Start keepRoom(
+      Future<Source.Snapshot> making, Start held, Queues queues, TableResyncSource source)
+      throws Exception {
+    Start start = held;
+    long laterTransaction = Source.Snapshot.NO_HORIZON;
+    for (; !making.isDone(); Thread.sleep(POLL_MILLIS)) {
+      Start further = queues.areFull() ? queues.hold() : start;
+      if (!further.cursors().equals(start.cursors())) {
+        start = new Start(further.gate(), further.cursors(), held.admission());
+        laterTransaction = source.takeTransactionId();
+      }
+    }
+    if (making.get().horizon() < laterTransaction) {
+      throw new IOException(
+          "the queues reached their cap while the source was making the snapshot; raise queue.cap");
+    }
+    return start;
   }
 
   private void attach(Target target, Lsn filledAt, Start start, Lsn floor) throws SQLException {

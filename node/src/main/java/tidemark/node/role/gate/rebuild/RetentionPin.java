@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import tidemark.core.capture.Capture;
 import tidemark.core.controller.Controller;
 import tidemark.core.controller.RebuildAction;
 import tidemark.core.controller.RebuildEvent;
@@ -45,6 +47,13 @@ final class RetentionPin implements CopyRebuild.Queues {
     TimedLsn gate = moveToTheEnds();
     return new CopyRebuild.Start(
         gate, Map.copyOf(offsets), VerifiedSourceRecord.read(term.zooKeeper()));
+  }
+
+  @Override
+  public boolean areFull() {
+    return controller.snapshot().watermarks().reports().stream()
+        .anyMatch(
+            last -> last.report().throttle().equals(Optional.of(Capture.Throttle.QUEUES_FULL)));
   }
 
   @Override
