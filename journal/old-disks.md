@@ -42,8 +42,8 @@ is exactly the case that this design guards against, so the restriction stays.
 3.7 s from connecting to the gate to streaming WAL.
 
 ## What cannot be detected
-- Two bad disks at once, or a second one before the first has caught up. An empty disk counts as bad. Capture then stops
-  if the missing WAL has already been confirmed to the source's slot; that check does not cover lost frames that have not been confirmed yet.
+- Two bad disks at once, or a second one before the first has caught up. An empty disk counts as bad. Capture finds that from the slot or
+  the first copy's cursors, and [makes the queues again](bugs/two-bad-disks-lose-acknowledged-frames.md), unless a copy lagged so far that the source has released the WAL.
 - A disk that changes under a running process, or a virtual machine restored with its memory: the checks run only when a process starts.
 - An old disk on the only ZooKeeper server. A replication factor of three needs three ZooKeeper servers.
 - With a replication factor of one and the bookie on a node of its own: lost frames that a surviving apply node has already read, but commits only after the

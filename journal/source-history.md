@@ -10,12 +10,13 @@ and PostgreSQL streams from wherever it is asked. The replica would keep what th
 - **Read the timeline history.** Exact for every promotion and point-in-time recovery. It needs the timeline that was being read, and
   where that began, since two standbys can both become timeline 2. But a disk image keeps its timeline, and its slot too.
 - **Keep a counter in a table on the source**, and remember its value. That means constant writes to the source, and misses a loss within the last interval.
+  It was [added later](bugs/restored-source-with-an-early-clock-commits-below-the-consistent-lsn.md), as a limit on reading in a sequence.
 - **Hash the raw bytes of the WAL** through a physical replication connection. That needs a second walsender at all times, which is always a little behind capture.
 - **Read the last commits again.** The slot in a disk image is never ahead of the image's WAL, so the doubtful range can always be decoded.
   The last commit that we read must be there, with the same time, and no commit below our position may be newer than all those that we have read.
 
 ## The choice
-Tidemark makes all these checks but the third and fourth, on every new connection. A virtual machine that was restored along with its memory keeps its server's start time,
+Tidemark makes all these checks but the fourth, on every new connection. A virtual machine that was restored along with its memory keeps its server's start time,
 so only the WAL itself can be trusted. The connection that streams is opened before the checks, so it cannot survive a later restore.
 
 **The watermarks hold the evidence.** A watermark carries the time of the last commit below it, and that time is stored with it. `MonotonicCommitClock` makes the time
@@ -41,7 +42,8 @@ messages that it reads, and capture continues with the same stream (`WalRereader
   acknowledged, and so as a rule cannot go on with our TCP stream. If less was lost than fits in its send window, TCP may splice the two
   histories. The protocol has no checksum over the stream, so that is noticed only if the splice breaks a message, or TLS.
 - **Three failures at once:** Tidemark's data directory is gone, the source is restored along with its clock, and its new WAL has a commit that ends at
-  exactly the LSN of the copies' last commit. The copies know only an upper bound of that commit's time.
+  exactly the LSN of the copies' last commit. That commit also needs the same time to the microsecond, or the lost one was out of order, and
+  [less WAL was lost than the source's limit on reading lies ahead](bugs/short-restore-with-the-same-commit-times-goes-unnoticed.md).
 
 `tidemark verify` finds both.
 

@@ -271,26 +271,6 @@ def short_lock_timeout_fails_behind_the_initial_sync(rig):
     assert not (error := attempt(rig.source, "SET lock_timeout = '100ms'; ALTER TABLE big ADD c int")), error
 
 
-@expected_to_fail("waiting-commit-that-cannot-be-seen-is-acknowledged", fails_with="that no standby has", race=True)
-@case(source={"extra": "track_activities = off\nsynchronous_commit = local"})
-def waiting_commit_that_cannot_be_seen_is_acknowledged(rig):
-    """A commit waits for a standby that is gone, and then the setting becomes '*'."""
-    def set_standbys(names):
-        rig.source.sql(f"ALTER SYSTEM SET synchronous_standby_names = '{names}'")
-        rig.source.sql("SELECT pg_reload_conf()")
-        time.sleep(2)
-
-    rig.follow()
-    settle(rig, "bystander")
-    rig.source.sql("CREATE TABLE ticks (n int)")
-    in_background(rig.source, "DO $$ BEGIN LOOP INSERT INTO ticks VALUES (1); COMMIT; PERFORM pg_sleep(0.02); END LOOP; END $$")
-    set_standbys("absent")
-    commit = in_background(rig.source, "SET synchronous_commit = on; INSERT INTO bystander DEFAULT VALUES")
-    if not concurrent.futures.wait([commit], 8).done:
-        set_standbys("*")
-        assert not concurrent.futures.wait([commit], 5).done, "a commit was acknowledged that no standby has"
-
-
 @expected_to_fail("status-forgets-the-holder-of-a-lock-for-a-moment", fails_with="no longer names the holder", race=True)
 @case()
 def status_forgets_the_holder_of_a_lock_for_a_moment(rig):

@@ -4,11 +4,6 @@ from cluster import *
 PLAIN_REPLICA = dict(servers="replica", sites='replica = "postgresql://tidemark_replica@10.77.0.11/bank"', nodes={})
 
 
-def lose_data_directory(rig, name="tidemark-data"):
-    rig.kill()
-    shutil.rmtree(rig.folder / name)
-
-
 def promote(rig):
     code, said = rig.command("promote", "--yes")
     if code:
@@ -54,38 +49,6 @@ def physical_decoders_rows_are_published_unaudited(rig):
     assert rig.reaches(rig.replica, 60), "the replica stands still"
     audited = rig.status()["decoding"]["audited_transactions"] - before
     assert audited, f"50,000 rows were published, and {audited} audited"
-
-
-@expected_to_fail("restore-with-a-commit-at-the-same-lsn-goes-unnoticed", fails_with="is followed, and the replica has", race=True)
-@case(Cluster, **SINGLE, settings={"source": "autovacuum = off"})
-def restore_with_a_commit_at_the_same_lsn_goes_unnoticed(rig):
-    """The data directory is lost, and the source is restored with its clock, so that another commit has the LSN of the
-    replica's last and no later time. Making that commit first stands for the clock."""
-    rig.follow("CREATE TABLE t (v text PRIMARY KEY)")
-    rig.kill()
-    rig.source.tool("pg_ctl", "-D", rig.source.folder, "-m", "fast", "stop")
-    other, common = rig.folder / "other", rig.folder / "common"
-    sh("cp", "-a", rig.source.folder, common)
-    rig.source.start()
-    rig.source.sql("INSERT INTO t VALUES ('b')")
-    for _ in range(3):
-        rig.source.sql("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()")
-    rig.source.stop()
-    sh("cp", "-a", rig.source.folder, other)
-    rig.source.restore(common)
-    rig.source.sql("INSERT INTO t VALUES ('a')")
-    rig.source.sql("SELECT pg_logical_emit_message(false, '', '')")
-    frozen = left_open(rig, "BEGIN; SELECT txid_current()")
-    rig.start()
-    assert eventually(lambda: attempt(rig.replica, "TABLE t") == [("a",)], 60, 0.01), "the replica stands still"
-    lose_data_directory(rig)
-    frozen.close()
-    rig.source.restore(other)
-    rig.start()
-    rig.source.sql("INSERT INTO t VALUES ('c')")
-    rig.reaches(rig.replica, 30)
-    answer = attempt(rig.replica, "TABLE t ORDER BY v")
-    assert answer != [("a",), ("c",)], f"the source with b and c is followed, and the replica has {answer}"
 
 
 @expected_to_fail("users-object-answers-for-a-new-table", fails_with=r"the replica has \[\(2,\)\]")
@@ -218,21 +181,6 @@ def restarted_site_stays_closed_while_capture_is_down(rig):
     assert eventually(rig.replica.lsn, 30), "the replica is still closed after 30 s"
 
 
-@expected_to_fail("replica-that-restarts-with-a-single-node-stays-closed", fails_with="still refuses: 40001")
-@case()
-def replica_that_restarts_with_a_single_node_stays_closed(rig):
-    """The only node and the replica restart with intact disks, while the source is down."""
-    rig.follow()
-    rig.kill()
-    rig.source.stop()
-    rig.replica.stop()
-    rig.replica.start()
-    rig.start()
-    eventually(lambda: not refused(attempt(rig.replica, "TABLE bystander")), 30)
-    answer = attempt(rig.replica, "TABLE bystander")
-    assert answer == [], f"the replica still refuses: {answer}"
-
-
 @expected_to_fail("large-transaction-is-decoded-again-after-a-failover", fails_with="decoded .* again")
 @case(source={"binaries": release("18")})
 def large_transaction_is_decoded_again_after_a_failover(rig):
@@ -262,17 +210,6 @@ def waiting_fails_for_good_after_a_promotion(rig):
     promote(rig)
     answer = attempt(rig.replica, "CALL tidemark.wait_for_lsn('0/1')")
     assert answer is None or refused(answer), f"wait_for_lsn gives {answer}"
-
-
-@expected_to_fail("pause-ends-when-the-data-directory-is-lost", fails_with="has moved on")
-@case()
-def pause_ends_when_the_data_directory_is_lost(rig):
-    rig.follow()
-    assert rig.command("pause")[0] == 0, "the pause failed"
-    lose_data_directory(rig, "one")
-    rig.start()
-    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
-    assert not rig.caught_up(60), "the replica has moved on without a resume"
 
 
 @expected_to_fail("resync-drops-a-users-index", fails_with="index is gone")

@@ -39,34 +39,3 @@ def shards_keep_last_whole_rows_of_different_lsns(rig):
     assert code == 0, report
     values = {row for copy in rig.copies for row in ask(connect(copy), f"SELECT v FROM tidemark_retired_tables.whole_rates_{oid}")}
     assert len(values) == 1, f"the last whole rows show half of a transaction: {values}"
-
-
-@expected_to_fail("restored-zookeeper-gives-out-ledger-ids-again", fails_with="cannot read queue", race=True)
-@case(config='channels = 4\nqueue.rollover = "1MB"')
-def restored_zookeeper_gives_out_ledger_ids_again(rig):
-    """ZooKeeper's directory alone goes back. New ledgers get the ids of some that the bookie still has, with more entries."""
-    def write():
-        for _ in range(300):
-            rig.source.sql("INSERT INTO a (note) SELECT repeat('x', 1000) FROM generate_series(1, 50)")
-
-    rig.follow("CREATE TABLE a (id serial PRIMARY KEY, note text)")
-    rig.kill()
-    coordination, backup = rig.folder / "one" / "coordination", rig.folder / "backup"
-    shutil.copytree(coordination, backup)
-    rig.start()
-    write()
-    wait_for(lambda: rig.caught_up(1), "the replica stands still")
-    rig.replica.stop()
-    write()
-    time.sleep(2)
-    rig.kill()
-    rig.replica.start()
-    shutil.rmtree(coordination)
-    shutil.copytree(backup, coordination)
-    for _ in range(2):
-        earlier = len(rig.log())
-        rig.start()
-        rig.source.sql("INSERT INTO a (note) VALUES ('y')")
-        wait_for(lambda: "cannot read queue" in rig.log()[earlier:] or rig.caught_up(1), "the replica stands still")
-        assert rig.caught_up(5) or "cannot read queue" not in rig.log(), "capture cannot read queues with another ledger's entries"
-        rig.kill()

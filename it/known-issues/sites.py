@@ -102,15 +102,6 @@ def replaced_gate_posts_an_older_status(rig):
     assert lsns == sorted(lsns, key=number), f"tidemark.sites showed {lsns[:12]}"
 
 
-@expected_to_fail("late-fence-from-earlier-queues-keeps-a-site-closed", fails_with="the head stays closed")
-@case(Cluster, **ONE_COPY)
-def late_fence_from_earlier_queues_keeps_a_site_closed(rig):
-    """The UPDATE stands for that of a gate of the earlier queues, which arrives after the new ones have reset the fence."""
-    rig.follow()
-    rig.a.sql("UPDATE tidemark_data.shard SET fence = fence + (1::int8 << 32)")
-    assert eventually(rig.head.lsn, 20), f"the head stays closed: {attempt(rig.head, 'SELECT tidemark.consistent_lsn()')}"
-
-
 @expected_to_fail("server-that-goes-back-without-a-restart-answers", fails_with="a reader had seen")
 @case(Cluster, servers="replica other", sites="replica = {replica}", nodes={})
 def machine_that_gets_its_address_back_answers_with_less(rig):

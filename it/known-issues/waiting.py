@@ -1,47 +1,6 @@
 from runner import *
 
 
-@expected_to_fail("restored-machine-forgets-that-its-site-had-ceased-to-wait", fails_with=r"readers got .*, and later")
-@case()
-def restored_machine_forgets_that_its_site_had_ceased_to_wait(rig):
-    """A site that waits is set to go on, and shows a closed table. The machine then returns to an image from before, with its setting, while
-    a crash of the source sets the slot back. The replica opens just before the closing."""
-    going_on, query = rig.config.read_text(), "SELECT count(*) FROM notes"
-    waiting, disks = 'on-closed-table = "wait"\n' + going_on, (rig.folder / "one", rig.replica.folder)
-    rig.config.write_text(waiting)
-    rig.follow("CREATE TABLE unfit (id int PRIMARY KEY); CREATE TABLE notes (id int PRIMARY KEY)")
-    job = left_open(rig, "BEGIN; INSERT INTO bystander DEFAULT VALUES")  # The source saves the slot no more while this is open.
-    for _ in range(3):
-        rig.source.sql("CHECKPOINT")
-        rig.goes_on()
-        time.sleep(2)
-    rig.kill()
-    rig.replica.stop()
-    for disk in disks:
-        subprocess.run(["cp", "-a", disk, f"{disk}.image"], check=True)
-    rig.replica.start()
-    rig.config.write_text(going_on)
-    rig.start()
-    rig.source.sql("ALTER TABLE unfit ADD _tm_unfit int")
-    rig.source.sql("INSERT INTO notes VALUES (1)")
-    rig.same(query, seconds=60)
-    seen = rig.replica.sql(query)
-    rig.kill()
-    rig.replica.stop()
-    rig.source.stop()
-    job.close()
-    for disk in disks:
-        subprocess.run(["sh", "-c", 'rm -rf "$0" && mv "$0.image" "$0"', disk], check=True)
-    rig.config.write_text(waiting)
-    rig.source.start()
-    rig.replica.start()
-    rig.start()
-    for _ in range(450):
-        answer = attempt(rig.replica, query)
-        assert isinstance(answer, str) or answer == seen, f"readers got {seen}, and later {answer}"
-        time.sleep(0.1)
-
-
 @expected_to_fail("widened-table-refuses-at-a-site-that-waits", fails_with="notes gives 40001")
 @case(config='channels = 4\non-closed-table = "wait"\nqueue.cap = "4MB"')
 def widened_table_refuses_at_a_site_that_waits(rig):

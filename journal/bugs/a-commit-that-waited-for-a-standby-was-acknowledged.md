@@ -7,9 +7,9 @@ Capture had confirmed those commits already, so its next reply had them acknowle
 
 **Cause.** Only commits made after the change were kept from being confirmed.
 
-**Fix.** While the setting is not empty, capture confirms WAL only once no transaction that had begun when it was written waits for a standby. The installed function
-`waits_for_standby` tells that to a plain role too. An installer that is no superuser needs `pg_read_all_stats` to see it, or [the bug is back](waiting-commit-that-cannot-be-seen-is-acknowledged.md).
+**Fix.** While the setting is not empty, capture confirms WAL only once every transaction that was open when it was written has ended. At first it
+looked only for those that wait, which [not every role can see](waiting-commit-that-cannot-be-seen-is-acknowledged.md).
 
-**Cost.** A source with synchronous standbys keeps a second more of WAL, and all WAL since a commit that still waits. The installed SQL changed.
+**Cost.** A source with synchronous standbys keeps a second more of WAL, and all WAL since a commit that still waits.
 
 **Test.** `UnfitSourceTest.aCommitThatWaitsForANamedStandbyIsNotConfirmed`

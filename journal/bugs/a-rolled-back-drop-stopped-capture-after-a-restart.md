@@ -12,4 +12,5 @@ barrier and counted as a commit with a change, while the same transaction sent w
 
 **Cost.** None. The installed SQL changed.
 
-**Test.** `CaptureTest.namesThatARolledBackSavepointChangedMakeNoBarrier`, `TriggerReportsTest.everyMessageNamesItsSavepoint`.
+**Test.** `CaptureTest.namesThatARolledBackSavepointChangedMakeNoBarrier`, `TriggerReportsTest.everyMessageNamesItsSavepoint`, and the simulation's
+`SAVEPOINTS` runs, which fail with `MESSAGES_NAME_NO_SAVEPOINT`.

@@ -14,8 +14,8 @@ made (`Setup.madeAt`). Where the queues can go back (`Config.canQueuesGoBack`), 
 source has passed the check for a restore. `pause` does not stop below a known floor.
 
 **Cost.** Availability, only where `queue.copies` is 1, there is one ZooKeeper server, or the servers are `[existing]`, and only
-if the gate and a site's servers all restart. That site then refuses readers until it has all that the source had at that moment.
-So it stays closed while the source is down or cannot be followed, and during a pause until `resume`. `promote --source-lost`
+if the gate and a site's servers all restart. That site then needs the source as a witness, so it [stays closed while that is down](restarted-machine-stays-closed-while-the-source-is-down.md).
+At first it also needed [the whole backlog](replica-that-restarts-with-a-single-node-stays-closed.md), and [the end of a pause](paused-site-refuses-after-a-restart-of-everything.md). `promote --source-lost`
 still works. The set-up and capture's report each have a new field.
 
 **Test.** `NewQueuesTest.aMachineThatGoesBackWithQueuesAndReplicaNeverAnswersWithLess`,

@@ -1,14 +1,14 @@
-# A late fence from the earlier queues keeps a site closed
+# A late fence from the earlier queues kept a site closed
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** By reading: a gate of the earlier queues fences a copy, or activates a head, just after new queues have reset the epochs. Half the time the new epochs never
-exceed that one. The case writes such a fence by hand. `promote` can likewise prefer a spare head that missed the reset.
+**How it showed.** A gate of the earlier queues fenced a copy, or activated a head, just after new queues had reset the epochs. Half the time the new epochs never
+exceeded that one. `promote` could likewise prefer a spare head that had missed the reset.
 
-**Cause.** Since [a fix](replaced-head-answered-again-with-new-queues.md), an epoch begins with bits of the queues' random id. Neither statement tests that id, and the simulation's ids only rise.
+**Cause.** Since [a fix](replaced-head-answered-again-with-new-queues.md), an epoch begins with bits of the queues' random id, and no statement tested that id. The simulation's ids only rose.
 
-**What was tried.** Nothing yet. That fix stays, since its bug gave wrong answers. The plan: test the queues' id in both statements.
+**Fix.** Fencing, activating and standing by lock the row with the queues' id, and test it. `promote` compares only epochs of the same queues. The simulation's ids rise and fall.
 
-**How to avoid it.** Stop every node before you remove the data directories. If it has happened, do that again.
+**Cost.** None.
 
-**Test.** `late_fence_from_earlier_queues_keeps_a_site_closed` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `NewQueuesTest.aGateOfEarlierQueuesNeitherFencesACopyNorActivatesAHead`, `HeadEpochTest`.

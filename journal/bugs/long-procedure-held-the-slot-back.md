@@ -7,7 +7,7 @@ would have kept all its WAL meanwhile.
 
 **Cause.** [That function](a-commit-that-waited-for-a-standby-was-acknowledged.md) went by the start of the statement, which is the same for all of a procedure's commits.
 
-**Fix.** It goes by the start of the transaction.
+**Fix.** It went by the start of the transaction. The function is gone now, and [the transactions' ids](waiting-commit-that-cannot-be-seen-is-acknowledged.md) decide.
 
 **Cost.** None.
 

@@ -1,13 +1,13 @@
-# A pause ends without a word if the data directories are lost
+# A pause ended without a word if the data directories were lost
 
-Open. Status.
+Fixed. Status.
 
-**How it showed.** The replica moves on without a `resume`.
+**How it showed.** The replica moved on without a `resume`.
 
-**Cause.** The pause is kept only in ZooKeeper.
+**Cause.** The pause was kept only in ZooKeeper.
 
-**What was tried.** Nothing yet. The plan: keep it on the copies too.
+**Fix.** New queues take the pause over from the [notes on the source](../../docs/source.md#notes-on-the-source).
 
-**How to avoid it.** Pause again after such a loss.
+**Cost.** None. The status counts the pause from when the new queues were made.
 
-**Test.** `pause_ends_when_the_data_directory_is_lost` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `NewQueuesTest.aPauseOutlastsTheDataDirectory`.

@@ -1,17 +1,16 @@
-# A paused site refuses readers after a restart of everything
+# A paused site refused readers after a restart of everything
 
-Open. Stall.
+Fixed. Stall.
 
-**How it showed.** `run` and its replica restart together during a pause, and readers get 40001 until `resume`, although a pause is
-to stay readable through any restart. They also refuse for as long as the source is down or cannot be followed. It needs queues that
-can go back: `queue.copies = 1`, one ZooKeeper server, or `[existing]`. Either restart alone does no harm.
+**How it showed.** `run` and its replica restarted together during a pause, and readers got 40001 until `resume`.
 
-**Cause.** It is the price of [a fix](consistent-lsn-went-back-with-new-or-old-queues.md). Both disks may be an image that was taken
-during the pause, from before a `resume`. Nothing on them tells that from a reboot, so the site must reach the end of the source's WAL.
+**Cause.** It was the price of [a fix](consistent-lsn-went-back-with-new-or-old-queues.md). Both disks may be an image that was taken
+during the pause, from before a `resume`, and nothing on them tells that from a reboot.
 
-**What was tried.** Trusting the stored pause brings the wrong answer back. The slot is no witness, since a crash of the source sets it
-back. The plan: `pause` leaves a record on the source, which `resume`, a promotion and new queues must remove before more is published.
+**Fix.** `pause` and `resume` leave [notes on the source](../../docs/source.md#notes-on-the-source). A stored pause that the source confirms bounds what was published (`PauseRequests`).
+That [needs the source](restarted-machine-stays-closed-while-the-source-is-down.md), as does a pause that is to be noted at all.
 
-**How to avoid it.** Restart Tidemark and the replica one after the other. Otherwise `resume`, and pause again.
+**Cost.** Where the queues can go back, `resume` fails while the source is down. A promotion still ends the pause. The request has a new field.
 
-**Test.** `paused_site_refuses_after_a_restart_of_everything` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `PauseAndWaitTest.aPauseOutlastsRestarts…`, `NewQueuesTest.aMachineThatGoesBackIntoAPauseThatHasEndedStaysClosed`,
+`RecoveryTargetTest.aStoredPauseIsABoundOnlyOnceTheSourceHasConfirmedIt`.

@@ -6,7 +6,8 @@ Open. Stall.
 
 **Cause.** Only capture can give a new gate a bound on what was published. A copy that is to be rebuilt has no publishing session.
 
-**What was tried.** Nothing yet. The second can keep its session until the rebuild empties the copy; for the first, no fix is known.
+**What was tried.** The [source's limit on reading](../../docs/source.md#notes-on-the-source) is a bound that a gate could fetch itself, but it lies ahead of the queues, so
+no site reaches it without capture. With replicated queues the gate could fence and read their ends, as capture does; that was not built. Nor was a session for the second case.
 
 **How to avoid it.** Start capture.
 

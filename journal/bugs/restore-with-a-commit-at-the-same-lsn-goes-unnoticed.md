@@ -1,14 +1,15 @@
-# A restore of the source can go unnoticed
+# A restore of the source went unnoticed if another commit had the same LSN
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**How it showed.** The data directory is lost, the source is restored with its clock, and its new WAL has a commit that ends at the LSN of
-the replica's last. The replica follows, with rows that the source never had. The same holds if a TCP connection survives a restore.
+**How it showed.** The data directory was lost, the source was restored with its clock, and its new WAL had a commit that ended at the LSN of
+the replica's last. The replica followed, with rows that the source never had.
 
-**Cause.** The copies know their last commit only by its LSN and time, and the stream has no checksum.
+**Cause.** The copies knew only an upper bound of their last commit's time, since `MonotonicCommitClock` may have raised it.
 
-**What was tried.** Nothing yet. The plan: keep a digest of the last commit's rows on each copy.
+**Fix.** That clock now gives a commit an even time if it is the commit's own, and an odd one if not. An even one has to be found exactly. Whatever the commits are,
+a restore that loses more than a few seconds of WAL also shows in the [notes on the source](../../docs/source.md#notes-on-the-source). [A little remains](short-restore-with-the-same-commit-times-goes-unnoticed.md).
 
-**How to avoid it.** Run `tidemark verify` after any restore of the source, and connect to it with TLS.
+**Cost.** Times on the replica can be a microsecond earlier.
 
-**Test.** `restore_with_a_commit_at_the_same_lsn_goes_unnoticed` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `WalRereaderTest.anEarlierCommitAtTheLsnOfTheReplicasLastIsNotTakenForIt`.

@@ -1,16 +1,15 @@
-# A restored machine forgets that its site had ceased to wait for closed tables
+# A restored machine forgot that its site had ceased to wait for closed tables
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**How it showed.** It takes four things together. A site that waits is set to `continue`, and shows a closed table. The data
-directory and the replica both return to an image from before that. The setting is `wait` again. And a crash of the source has set
-the slot back to before the image. The replica then opens just before the closing, below what readers have seen.
+**How it showed.** A site that waits was set to `continue`, and showed a closed table. The data directory and the replica both returned to an image from before that, with
+the setting of its time, and the slot had not moved on. The replica then opened just before the closing, below what readers had seen.
 
-**Cause.** The record of since when the site has waited is on the disks that went back, and the slot no longer gives them away.
+**Cause.** The record of since when the site has waited was only on the disks that went back.
 
-**What was tried.** Distrusting that record wherever the queues can go back would keep a waiting site of `run` closed after every
-reboot, for the whole wait. A fix needs the record on the source, which has no place for it yet.
+**Fix.** Where the queues can go back, a gate first raises one of the [notes on the source](../../docs/source.md#notes-on-the-source) when a site ceases to wait, and so do new queues.
+The record counts only once the source has shown that it is not older than that (`UnwaitedRecord`).
 
-**How to avoid it.** After restoring such a machine, remove its data directory.
+**Cost.** There, no gate starts after such a change until the source answers. Its log says so. The record has a new field.
 
-**Test.** `restored_machine_forgets_that_its_site_had_ceased_to_wait` in `it/known-issues/waiting.py`.
+**Test.** `NewQueuesTest.aMachineThatGoesBackToWhenItsSiteWaitedStaysClosed`.

@@ -1,17 +1,18 @@
-# A restored source whose clock is early can commit below the consistent LSN
+# A restored source whose clock was early could commit below the consistent LSN
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**How it showed.** The data directory is lost, and the source is restored from an image that lacks only WAL without commits. A new commit
-below the consistent LSN has a time no later than the last that the replica knows. It is applied, and shows channel by channel.
+**How it showed.** The data directory was lost, and the source was restored from an image that lacked only WAL without commits. A new commit
+below the consistent LSN had a time no later than the last that the replica knew. It was applied, and showed channel by channel. New commits below the snapshot of a
+rebuilt copy were skipped, and a slot that was advanced by hand hid any restore.
 
-By reading, two more restores go unnoticed when the data directory is lost. New commits below the snapshot of a rebuilt copy are
-skipped. And if the slot is made again or advanced by hand, the only replica is taken for an old one, and all tables are copied again.
+**Cause.** [The check](restored-source-committed-below-the-consistent-lsn.md) went by commit times, and read only from the slot on.
 
-**Cause.** [The check](restored-source-committed-below-the-consistent-lsn.md) goes by commit times, and reads only from the slot on.
+**Fix.** Capture passes on nothing beyond a limit that it has first written to the source ([notes on the source](../../docs/source.md#notes-on-the-source), `ReadLimit`). A restored source has
+an old limit, whatever its clock and slot say. The limit lies a few seconds of WAL ahead. Within that, a new commit is now judged by the time that capture would have given it, which is
+always later than the replica's last. [A little remains](short-restore-with-the-same-commit-times-goes-unnoticed.md).
 
-**What was tried.** Nothing yet. The plan: refuse any commit with changes for a channel that has resolved its LSN without applying it.
+**Cost.** Capture commits a `setval` on the source about every two seconds under load, and waits for one when the WAL suddenly grows faster. It stops if it cannot write.
+A restored source is refused even if only WAL without commits was lost. The installed SQL has four sequences and a function more.
 
-**How to avoid it.** After any restore of the source, run `tidemark verify` or `resync --all`. Leave Tidemark's slot alone.
-
-**Test.** `restored_source_with_an_early_clock_commits_below_the_consistent_lsn` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `SourceRestoreTest.aRestoredSourceStopsItThoughItsSlotWasAdvanced`, `WalRereaderTest.aNewCommitBelowWhatIsResolvedIsFoundWhateverItsTime`, `ReadLimitTest`.

@@ -15,5 +15,5 @@ says so (`LoseHandover`), and a shard that needs the row closes the table by its
 **Cost.** A copy that is rebuilt while a table is closed opens one commit later.
 
 **Test.** `SimulationTest.aSeedThatFoundABugKeepsEveryPromise`, which shows the floor only in the simulation's own rebuild, and
-`ReplayTest.aCopyThatAwaitsAResyncLetsNoOtherShardWaitForAMovedRow`. The simulation has no table that a copy closes by itself, so
-there the second way still ends in `CatchesUp` (`RESTORES:5889`, and probably `RESTORES:10793`; that the product escapes both is not proved).
+`ReplayTest.aCopyThatAwaitsAResyncLetsNoOtherShardWaitForAMovedRow`. `RESTORES:5889` and `10793` take the second way. They failed `CatchesUp`
+for as long as the simulation's copies ignored `LoseHandover`, and could close no table by themselves.

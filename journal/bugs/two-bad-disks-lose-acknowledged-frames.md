@@ -1,18 +1,16 @@
-# Two bad disks at once lose acknowledged frames
+# Two bad disks at once lost acknowledged frames
 
-Open. Lost data.
+Fixed. Lost data.
 
-**How it showed.** Two of three queue nodes return empty, and the third was down when a frame was written. The source has released that
-WAL, so the replica stands still until `resync --all`. Nothing that was published is lost. By reading, frames can also be lost if a queue
-node is restored with its memory, or if, without TLS, another Tidemark listens on a stopped node's ports
-([what cannot be detected](../old-disks.md#what-cannot-be-detected)).
+**How it showed.** Two of three queue nodes returned empty, and the third was down when a frame was written. The source had released that WAL, so the
+replica stood still until `resync --all`.
 
-**Cause.** A frame is acknowledged by two bookies, and the source then recycles its WAL. A bookie checks its disk only when it starts.
+**Cause.** The slot was confirmed up to the gate, as soon as two bookies had a frame. Replicated queues were never checked against the replica.
 
-**What was tried.** Nothing yet. No queue can keep a frame whose every copy is gone. The source could keep its WAL until every site has
-applied it, as [with `[existing]`](existing-bookies-could-lose-frames-whose-wal-was-gone.md), but a stalled site would then fill the
-source's disk, which replicated queues are there to prevent.
+**Fix.** The slot follows what every copy has applied, with replicated queues too (`WalReleasePolicy`). Capture then reads lost frames again. If the first copy
+had already taken them, its cursors or the slot show that (`OldQueuesCheck`), and new queues are made. Only behind a copy that lags by more than 128 to 256 MB of WAL,
+or a quarter of `max_slot_wal_keep_size`, do the queues take over from the source. [There the bug remains](two-bad-disks-lose-frames-behind-a-stalled-site.md).
 
-**How to avoid it.** Replace one disk at a time, and wait for "this node has caught up". Use TLS.
+**Cost.** While a copy is stalled or paused, the source keeps up to 384 MB more of WAL, and a new capture has it decoded again.
 
-**Test.** `two_bad_disks_lose_acknowledged_frames` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `TwoBadDisksTest`, `WalReleasePolicyTest.redundantQueuesKeepWhatIsNotAppliedAsFarAsTheSourceCanSpareIt`.

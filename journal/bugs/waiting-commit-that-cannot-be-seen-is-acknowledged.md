@@ -1,14 +1,16 @@
-# A waiting commit that Tidemark cannot see is acknowledged once the setting matches capture
+# A waiting commit that Tidemark could not see was acknowledged once the setting matched capture
 
-Open. Lost data.
+Fixed. Lost data.
 
-**How it showed.** A commit waits for a synchronous standby that is gone, and `synchronous_standby_names` becomes `'*'`. The source acknowledges the commit, which no standby has.
-It takes `track_activities = off`, an installer without `pg_read_all_stats`, or a source that refuses the watch its session.
+**How it showed.** A commit waited for a synchronous standby that was gone, and `synchronous_standby_names` became `'*'`. The source acknowledged the commit, which no standby had.
+It took `track_activities = off`, an installer without `pg_read_all_stats`, or a source that refused the watch its session.
 
-**Cause.** [Capture confirms no commit that waits](a-commit-that-waited-for-a-standby-was-acknowledged.md), but learns of those from `pg_stat_activity`.
+**Cause.** [Capture confirmed no commit that waits](a-commit-that-waited-for-a-standby-was-acknowledged.md), but learned of those from columns that can be hidden. A refused watch confirmed everything.
 
-**What was tried.** Nothing yet for this part. The plan: refuse the first two in `check` if the source has synchronous standbys.
+**Fix.** It goes by the ids of the open transactions, prepared ones too, which every role sees. An LSN is confirmed once all that were open there have ended.
+A watch that is refused keeps its last session, or else uses a walsender. With neither, capture stops and says why.
 
-**How to avoid it.** Never set `synchronous_standby_names` to `'*'`, and let no failover manager do so.
+**Cost.** With synchronous standbys, the slot is confirmed only behind the oldest open transaction, whose WAL the source keeps anyway. If the role may no longer log in and its sessions
+are ended, capture stops although its stream may be alive. The installed function `waits_for_standby` is gone.
 
-**Test.** `waiting_commit_that_cannot_be_seen_is_acknowledged` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `UnfitSourceTest.aCommitThatWaitsForANamedStandbyIsNotConfirmed`, `aWatchThatIsRefusedConfirmsNothingMore`.

@@ -4,8 +4,8 @@ import tidemark.core.log.Lsn;
 
 /**
  * Decides how far to confirm the slot's flush LSN, which lets the source recycle WAL (rule 3 in
- * ARCHITECTURE.md). If the queues' replication factor is above one, that is the gate; otherwise
- * only as far as the replica has published.
+ * ARCHITECTURE.md). That is as far as every copy has applied, so that lost queues can be made
+ * again. Behind a copy that lags, replicated queues take over, up to the gate.
  *
  * <p>The answer is always a watermark. The consistent LSN itself may fall inside a commit record,
  * and a source that resumed from there would skip that transaction.
@@ -21,10 +21,16 @@ public final class WalReleasePolicy {
     this.queuesAreRedundant = queuesAreRedundant;
   }
 
-  public Lsn advance(Lsn gate, Lsn consistent) {
-    if (queuesAreRedundant || consistent.covers(gate)) {
+  /** {@code spareBytes} is the most WAL to keep that replicated queues already have. */
+  public Lsn advance(Lsn gate, Lsn consistent, long spareBytes) {
+    long keptBytes = queuesAreRedundant ? spareBytes : Long.MAX_VALUE;
+    long sinceCandidate = gate.bits() - candidate.bits();
+    if (consistent.covers(gate)
+        || (!candidate.equals(Lsn.ZERO) && sinceCandidate > keptBytes)
+        || keptBytes == 0) {
       released = released.max(gate);
-    } else if (consistent.covers(candidate)) {
+      candidate = gate;
+    } else if (consistent.covers(candidate) || sinceCandidate > keptBytes / 2) {
       released = released.max(candidate);
       candidate = gate;
     }

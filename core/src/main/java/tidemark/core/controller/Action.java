@@ -53,8 +53,13 @@ public sealed interface Action
     long requestedMillis();
   }
 
-  /** The gate now stands still. Store that for later terms, and then tell the operator. */
-  record StorePause(long requestedMillis, Pause pause) implements PauseOutcome {}
+  /**
+   * The gate now stands still. Store that for later terms, and then tell the operator.
+   *
+   * @param coversPublished whether the pause is new, and nothing above it can have been published
+   */
+  record StorePause(long requestedMillis, Pause pause, boolean coversPublished)
+      implements PauseOutcome {}
 
   /** The gate has not learned in time where the queues end, and has not been paused. */
   record RefusePause(long requestedMillis) implements PauseOutcome {}

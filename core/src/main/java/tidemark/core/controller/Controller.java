@@ -177,6 +177,8 @@ public final class Controller {
       pause.requested(request.wallClockMillis(), step);
     } else if (event instanceof Event.PauseRestored restored) {
       cluster.watermarks().setPause(Optional.of(restored.pause()));
+    } else if (event instanceof Event.PauseConfirmed confirmed) {
+      cluster.watermarks().confirmPause(confirmed.at());
     } else if (event instanceof Event.UnwaitedRestored restored) {
       cluster.site(restored.site()).restoreUnwaited(restored.lsn());
     } else if (event instanceof Event.Resumed) {

@@ -26,6 +26,7 @@ public sealed interface Event
         Event.CaptureEpochsRead,
         Event.PauseRequested,
         Event.PauseRestored,
+        Event.PauseConfirmed,
         Event.UnwaitedRestored,
         Event.Resumed {
   /**
@@ -96,6 +97,9 @@ public sealed interface Event
 
   /** An earlier term has stored this pause. It must be told before any apply limit is sent. */
   record PauseRestored(Pause pause) implements Event {}
+
+  /** The source has noted a pause at this LSN, and no end of it. So nothing above was published. */
+  record PauseConfirmed(Lsn at) implements Event {}
 
   /** What {@link Action.StoreUnwaited} has stored in an earlier term, or the queues began with. */
   record UnwaitedRestored(String site, Lsn lsn) implements Event {}

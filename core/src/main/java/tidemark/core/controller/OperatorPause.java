@@ -37,10 +37,11 @@ final class OperatorPause {
     Request request = waiting.get();
     WatermarkTracker watermarks = cluster.watermarks();
     if (cluster.leadership().isGateCurrent(request.ticket())) {
+      boolean covers = watermarks.pause().isEmpty() && !watermarks.floor().equals(Lsn.MAX);
       Pause pause =
           watermarks.pause().orElse(new Pause(stop(watermarks), request.wallClockMillis()));
       watermarks.setPause(Optional.of(pause));
-      step.add(new Action.StorePause(request.wallClockMillis(), pause));
+      step.add(new Action.StorePause(request.wallClockMillis(), pause, covers));
       waiting = Optional.empty();
     } else if (step.since(request.nanos()) > TIMEOUT_NANOS) {
       step.add(new Action.RefusePause(request.wallClockMillis()));

@@ -164,7 +164,7 @@ final class SiteState {
   }
 
   void restoreUnwaited(Lsn lsn) {
-    storedUnwaited = lsn;
+    storedUnwaited = storedUnwaited.min(lsn);
   }
 
   void closed() {

@@ -27,6 +27,9 @@ final class WatermarkTracker {
   private Optional<ClusterSnapshot.CaptureReport> lastThrottled = Optional.empty();
   private Optional<Pause> pause = Optional.empty();
 
+  /** The LSN of the pause, once {@link Event.PauseConfirmed} has made it a bound. */
+  private Lsn confirmedPause = Lsn.MAX;
+
   /** Only a PostgreSQL source closes tables, and it has one capture. */
   private TimedLsn holdBefore = TimedLsn.ZERO;
 
@@ -110,7 +113,7 @@ final class WatermarkTracker {
    * @param unwaited see {@link SiteState#unwaited}
    */
   Lsn publishedAtMost(ClusterSpec.Site site, Lsn unwaited) {
-    Lsn bound = gate().lsn().max(floor());
+    Lsn bound = gate().lsn().max(floor()).min(confirmedPause);
     // Beyond what capture has read, the tables may have opened again.
     boolean allRead =
         reports.values().stream().allMatch(each -> each.report().read().lsn().covers(bound));
@@ -133,7 +136,14 @@ final class WatermarkTracker {
   }
 
   void setPause(Optional<Pause> now) {
+    confirmedPause = now.equals(pause) ? confirmedPause : Lsn.MAX;
     pause = now;
+  }
+
+  void confirmPause(Lsn at) {
+    if (pause.filter(it -> it.at().lsn().equals(at)).isPresent()) {
+      confirmedPause = at;
+    }
   }
 
   /** All that has ever been written to the queues. */

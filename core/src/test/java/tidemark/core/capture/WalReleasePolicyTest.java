@@ -22,6 +22,16 @@ class WalReleasePolicyTest {
   }
 
   @Test
+  void redundantQueuesKeepWhatIsNotAppliedAsFarAsTheSourceCanSpareIt() {
+    WalReleasePolicy walRelease = new WalReleasePolicy(true);
+    assertThat(advance(walRelease, 5000, 100, 1000)).isZero();
+    assertThat(advance(walRelease, 5400, 100, 1000)).isZero();
+    assertThat(advance(walRelease, 5600, 100, 1000)).isEqualTo(5000);
+    assertThat(advance(walRelease, 5700, 5650, 1000)).isEqualTo(5600);
+    assertThat(advance(walRelease, 9000, 5650, 1000)).isEqualTo(9000);
+  }
+
+  @Test
   void aLateReportTakesNothingBack() {
     WalReleasePolicy walRelease = new WalReleasePolicy(false);
     advance(walRelease, 400, 400);
@@ -30,6 +40,10 @@ class WalReleasePolicyTest {
   }
 
   private static long advance(WalReleasePolicy walRelease, long gate, long consistent) {
-    return walRelease.advance(new Lsn(gate), new Lsn(consistent)).bits();
+    return walRelease.advance(new Lsn(gate), new Lsn(consistent), 0).bits();
+  }
+
+  private static long advance(WalReleasePolicy walRelease, long gate, long consistent, long spare) {
+    return walRelease.advance(new Lsn(gate), new Lsn(consistent), spare).bits();
   }
 }

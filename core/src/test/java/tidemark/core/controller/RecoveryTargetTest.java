@@ -84,6 +84,16 @@ class RecoveryTargetTest {
   }
 
   @Test
+  void aStoredPauseIsABoundOnlyOnceTheSourceHasConfirmedIt() {
+    post(new Event.PauseRestored(new Pause(at(100), 1)));
+    connect(100, false);
+    captured(1, 900, new Lsn(500), 0);
+    assertThat(post(new Event.CaptureEpochsRead(1, List.of(1L)))).noneMatch(OPENS);
+    assertThat(post(new Event.PauseConfirmed(new Lsn(90)))).noneMatch(OPENS);
+    assertThat(post(new Event.PauseConfirmed(new Lsn(100)))).anyMatch(OPENS);
+  }
+
+  @Test
   void aSiteThatWaitsOpensWhereItIsHeld() {
     waitSince(100);
     captured(1, 900, Lsn.ZERO, 301);

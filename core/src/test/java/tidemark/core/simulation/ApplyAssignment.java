@@ -14,6 +14,7 @@ import tidemark.core.apply.Worker;
 import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.controller.AssignmentProgress;
 import tidemark.core.controller.ChannelProblem;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.gate.ApplyLimit;
 import tidemark.core.gate.MaxSkew;
 import tidemark.core.log.Frame;
@@ -21,7 +22,9 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.publish.ResolvedLsn;
+import tidemark.core.quarantine.TableFailureException;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
 
 /** Runs the workers of some channels of one copy. After any failure it claims them again. */
 final class ApplyAssignment extends Node {
@@ -70,13 +73,15 @@ final class ApplyAssignment extends Node {
     public Optional<Tuple> handedOver(long handover) {
       Optional<Tuple> row = copy.stage().handedOver(handover);
       for (CopyServer other : copy.site.copies) {
-        if (row.isEmpty()
+        if (row.filter(found -> found.columns() > 0).isEmpty()
             && !other.shard.equals(copy.shard)
             && other.answers(cluster.network(), host)) {
-          row = other.stage().handedOver(handover);
+          Optional<Tuple> lost = row;
+          row = other.stage().handedOver(handover).or(() -> lost);
           world.reachIf(row.isPresent(), Rare.ROW_FETCHED_FROM_OTHER_SHARD);
         }
       }
+      metLostRow = row.filter(found -> found.columns() == 0).isPresent();
       return row;
     }
   }
@@ -101,6 +106,7 @@ final class ApplyAssignment extends Node {
 
   private int rests;
   private boolean resting;
+  private boolean metLostRow;
 
   ApplyAssignment(ApplyNode node, AssignmentLimit first, Runnable progressed) {
     super(node);
@@ -260,7 +266,7 @@ final class ApplyAssignment extends Node {
       } while (sharing.size() == 1 && sharing.get(0).worker.mayFillAhead() && world.percent(70));
     } catch (ProblemException | IllegalStateException e) {
       if (sharing.stream().allMatch(own -> copy.holds(own.id, own.row))) {
-        throw e;
+        quarantineOrThrow(e);
       }
       // A zombie reads staged data and a catalog that are ahead of it, and can make no sense of
       // them.
@@ -270,6 +276,19 @@ final class ApplyAssignment extends Node {
     if (!isInVain(sharing, batches)) {
       send(sharing, batches);
     }
+  }
+
+  /** Only a row that another shard has dropped may close a table. The gate then has it resynced. */
+  private void quarantineOrThrow(RuntimeException failure) {
+    if (!(failure instanceof TableFailureException lost && metLostRow)) {
+      throw failure;
+    }
+    metLostRow = false;
+    copy.stage().quarantine(lost.table(), lost.commit());
+    cluster
+        .workload()
+        .announce(
+            new SchemaChange.Close(List.of(lost.table()), ClosureReason.Cause.REPLICA_FAILED, ""));
   }
 
   /** Notes the channels that have to wait for others, and returns whether all do. */
@@ -299,7 +318,8 @@ final class ApplyAssignment extends Node {
 
   private InFlightBatch fill(List<Channel> sharing, List<InFlightBatch> uncommitted) {
     Catalog catalog = copy.stage().catalogAt(Lsn.MAX).catalog();
-    Batch batch = new Batch(catalog, catalog.tablesById(), Map.of(), batchLimit());
+    Batch batch =
+        new Batch(catalog, catalog.tablesById(), copy.stage().quarantined(), batchLimit());
     List<ChannelProgress> next = new ArrayList<>();
     for (Channel own : sharing) {
       read(own);

@@ -136,8 +136,7 @@ final class CaptureAttempt extends Node {
             (commit, catalog, changes) -> schema.archive(commit, catalog),
             this::hasRows,
             this::announce);
-    floor =
-        cluster.scenario().redundantQueues() ? queues.madeAt() : new Lsn(cluster.history().end());
+    floor = cluster.scenario().redundantQueues() ? queues.madeAt() : cluster.source().readLimit();
     capture = new Capture(settings, subject, recovered, this::append);
     capture.applied(trimmedBytes());
     meter.applied(trimmedBytes());
@@ -184,7 +183,7 @@ final class CaptureAttempt extends Node {
     }
     meter.step(() -> capture.flush(false));
     cluster.recoveredGate().announced(capture.lowestWatermark());
-    Lsn safe = walRelease.advance(capture.lowestWatermark().lsn(), retention.consistent());
+    Lsn safe = walRelease.advance(capture.lowestWatermark().lsn(), retention.consistent(), 0);
     cluster.source().release(safe);
     if (world.percent(20)) {
       queues.manifests().trimThrough(capture.lowestWatermark());
@@ -260,6 +259,7 @@ final class CaptureAttempt extends Node {
         event instanceof WalEvent.Commit commit && capture.read().covers(commit.commit()),
         Rare.SOURCE_REPEATED_A_COMMIT);
     meter.step(() -> capture.accept(event));
+    cluster.source().noteRead(capture.read().lsn());
   }
 
   private boolean mayRead() {

@@ -66,7 +66,7 @@ final class Cluster {
     this.world = world;
     this.scenario = scenario;
     this.sabotage = sabotage;
-    workload = new Workload(world, scenario);
+    workload = new Workload(world, scenario, sabotage);
     source = new Source(world, history());
     network = new Network(world, scenario);
     manifests = scenario.capture().manifests();
@@ -125,7 +125,8 @@ final class Cluster {
             NewQueues.after(source.released(), onlyFirst ? known.subList(0, 1) : known).start(), 0);
     world.reachIf(
         !start.lsn().covers(known.get(0).since()), Rare.QUEUES_STARTED_BELOW_A_REBUILT_COPY);
-    makeQueues(++lastQueuesId, start); // As a random id, it differs from those of lost futures.
+    // As a random id, it differs from those of lost futures, and may be lower than the last.
+    makeQueues(++lastQueuesId * 0x9E3779B97F4A7C15L, start);
     firstCopies().forEach(copy -> copy.attachToNewQueues(start));
     copies().stream().filter(copy -> !copy.isAttached()).forEach(trimming::diskReplaced);
     startAll();

@@ -15,7 +15,7 @@ final class Faults {
   Faults(Cluster cluster) {
     this.cluster = cluster;
     world = cluster.world();
-    isCluster = cluster.scenario().kind() != Scenario.Kind.PIPELINE;
+    isCluster = cluster.scenario().kind().isCluster();
     meanGapMillis = isCluster ? world.oneOf(300, 900, 2500) : world.oneOf(30, 80, 250);
     List<Runnable> all = new ArrayList<>(pipelineFaults());
     if (isCluster) {

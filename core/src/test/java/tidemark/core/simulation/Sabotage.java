@@ -74,5 +74,7 @@ enum Sabotage {
   /** A site that waits for closed tables is taken to have always done so. */
   SETTING_PROVES_THE_WAIT,
   /** A gate reads capture's epoch from a ZooKeeper server that has missed the last change. */
-  STALE_ZOOKEEPER_READS
+  STALE_ZOOKEEPER_READS,
+  /** The event trigger writes its messages as if for the whole transaction. */
+  MESSAGES_NAME_NO_SAVEPOINT
 }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import static tidemark.core.simulation.Scenario.Kind.CLUSTER;
 import static tidemark.core.simulation.Scenario.Kind.PIPELINE;
 import static tidemark.core.simulation.Scenario.Kind.RESTORES;
+import static tidemark.core.simulation.Scenario.Kind.SAVEPOINTS;
 
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,7 @@ class SabotageTest {
         arguments(Sabotage.CLOSED_TABLE_ANSWERS, ClosedTables.class, PIPELINE),
         arguments(Sabotage.RESYNC_REPLAYS_NOTHING, ClosedTables.class, PIPELINE),
         arguments(Sabotage.OPEN_BEFORE_ROWS_ARE_SAFE, ClosedTables.class, PIPELINE),
+        arguments(Sabotage.MESSAGES_NAME_NO_SAVEPOINT, DurableOnce.class, SAVEPOINTS),
         arguments(Sabotage.SKEW_COUNTED_FROM_THE_SITE, InStep.class, CLUSTER),
         arguments(Sabotage.LIMIT_TRUSTED_AFTER_RESTART, InStep.class, CLUSTER),
         arguments(Sabotage.TRIMS_FOR_THE_FIRST_COPY_ONLY, NoNeededFrameTrimmed.class, CLUSTER),

@@ -62,14 +62,20 @@ record Scenario(
     /** Shards, copies, heads and sites, for long enough that leases and timeouts run out. */
     CLUSTER,
     /** The same, but the queues are lost or go back in time, and sites begin or cease to wait. */
-    RESTORES
+    RESTORES,
+    /** As {@link #PIPELINE}, with DDL in savepoints that may be rolled back. */
+    SAVEPOINTS;
+
+    boolean isCluster() {
+      return this == CLUSTER || this == RESTORES;
+    }
   }
 
   /** Without heads, a site is one server. */
   record SiteLayout(int shards, int copies, int heads, boolean waitsForClosedTables) {}
 
   static Scenario draw(World world, Kind kind) {
-    boolean cluster = kind != Kind.PIPELINE;
+    boolean cluster = kind.isCluster();
     boolean restores = kind == Kind.RESTORES;
     int shards = cluster ? world.oneOf(1, 2, 2) : 1;
     int channels = cluster ? shards * world.between(1, 4 / shards) : world.between(1, 6);
@@ -127,7 +133,7 @@ record Scenario(
    */
   private static Duration drawGiveUp(World world, Kind kind) {
     return switch (kind) {
-      case PIPELINE -> NEVER;
+      case PIPELINE, SAVEPOINTS -> NEVER;
       case CLUSTER -> world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER;
       case RESTORES -> Duration.ofSeconds(world.oneOf(1, 3, 20));
     };
@@ -147,10 +153,10 @@ record Scenario(
   }
 
   ElectionTimeouts election() {
-    return kind == Kind.PIPELINE ? HASTY : ElectionTimeouts.DEFAULT;
+    return kind.isCluster() ? ElectionTimeouts.DEFAULT : HASTY;
   }
 
   int heartbeatMillis() {
-    return kind == Kind.PIPELINE ? 200 : 1000;
+    return kind.isCluster() ? 1000 : 200;
   }
 }

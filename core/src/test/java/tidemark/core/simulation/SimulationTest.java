@@ -26,6 +26,7 @@ class SimulationTest {
       case PIPELINE -> 8000;
       case CLUSTER -> 2000;
       case RESTORES -> 600;
+      case SAVEPOINTS -> 1000;
     };
   }
 
@@ -71,7 +72,7 @@ class SimulationTest {
 
   /** These lie beyond the default seeds. Their bugs are in the journal. */
   @ParameterizedTest
-  @ValueSource(longs = {2416, 3478, 9002, 12515, 15844, 24279})
+  @ValueSource(longs = {2416, 3478, 5889, 9002, 10793, 12515, 15844, 24279})
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void aSeedThatFoundABugKeepsEveryPromise(long seed) {
     runOrFail(Scenario.Kind.RESTORES, seed);

@@ -14,12 +14,14 @@ final class Source {
   private final Set<Integer> everStreamed = new HashSet<>();
   private final NavigableSet<Lsn> positions = new TreeSet<>();
   private Lsn released;
+  private Lsn readLimit;
   private Lsn belowSnapshot = Lsn.ZERO;
 
   Source(World world, History history) {
     this.world = world;
     this.history = history;
     released = history.start().lsn();
+    readLimit = released;
     positions.add(released);
   }
 
@@ -44,6 +46,15 @@ final class Source {
   /** A copy is to be rebuilt from a snapshot above this LSN, and needs no WAL below it. */
   void snapshotFollows(Lsn lsn) {
     belowSnapshot = belowSnapshot.max(lsn);
+  }
+
+  /** As {@code SourceNotes.Note.READ_LIMIT}, with no margin. */
+  void noteRead(Lsn lsn) {
+    readLimit = readLimit.max(lsn);
+  }
+
+  Lsn readLimit() {
+    return readLimit;
   }
 
   Lsn belowSnapshot() {

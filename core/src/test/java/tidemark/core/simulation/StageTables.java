@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.controller.CatalogVersion;
 import tidemark.core.ddl.SchemaChange;
@@ -25,6 +26,8 @@ final class StageTables implements StagedChanges {
 
   private record Handed(Tuple row, Lsn commit) {}
 
+  private record Quarantine(int table, Lsn since, Lsn until) {}
+
   private final World world;
   private final Disk disk;
   private final Rows rows;
@@ -32,6 +35,9 @@ final class StageTables implements StagedChanges {
   private final Map<Long, Handed> handovers;
 
   private final Map<Integer, Arrive> arrivals;
+
+  /** The tables that this copy has closed by itself, or once had. */
+  private final Map<Long, Quarantine> quarantines;
 
   /** Under {@link #EVERYONE}, the last barriers whose schema changes were made. */
   private final Map<Integer, List<Long>> ended;
@@ -51,6 +57,7 @@ final class StageTables implements StagedChanges {
     chunks = disk.createTable();
     handovers = disk.createTable();
     arrivals = disk.createTable();
+    quarantines = disk.createTable();
     ended = disk.createTable();
     catalogs = disk.createTable();
   }
@@ -119,6 +126,8 @@ final class StageTables implements StagedChanges {
       disk.put(arrivals, arrive.channel(), arrive);
     } else if (step instanceof MakeSchemaChange schemaChangeStep) {
       applySchemaChange(schemaChangeStep);
+    } else if (step instanceof LoseHandover lost) {
+      disk.put(handovers, lost.handover(), new Handed(Tuple.of(List.of()), lost.commit()));
     } else if (step instanceof HandOver over) {
       RowId row = RowId.of(over.table().id(), over.key());
       DurableOnce.require(!handovers.containsKey(over.handover()), row, "is handed over twice");
@@ -157,10 +166,38 @@ final class StageTables implements StagedChanges {
     SchemaChange.Outcome outcome = change.applyTo(catalogAt(Lsn.MAX).catalog());
     for (int table : outcome.emptied()) {
       rows.truncate(table, barrier.commit());
+      Map.copyOf(quarantines)
+          .forEach(
+              (number, each) -> {
+                if (each.table() == table && each.until().equals(Lsn.MAX)) {
+                  disk.put(
+                      quarantines, number, new Quarantine(table, each.since(), barrier.commit()));
+                }
+              });
       find(id -> id.stream() == StagedChanges.deferredStream(table))
           .forEach(id -> disk.remove(chunks, id));
     }
     addCatalog(barrier.commit(), outcome.catalog());
+  }
+
+  /** As {@code quarantine.sql}. It lasts until the table gets new storage. */
+  void quarantine(int table, Lsn since) {
+
+    disk.begin();
+    disk.put(quarantines, (long) quarantines.size(), new Quarantine(table, since, Lsn.MAX));
+  }
+
+  /** For each table in quarantine, the first commit whose changes are skipped. */
+  Map<Integer, Lsn> quarantined() {
+    return quarantines.values().stream()
+        .filter(each -> each.until().equals(Lsn.MAX))
+        .collect(Collectors.toMap(Quarantine::table, Quarantine::since, Lsn::min));
+  }
+
+  boolean isQuarantined(int table, Lsn lsn) {
+    return quarantines.values().stream()
+        .anyMatch(
+            each -> each.table() == table && lsn.covers(each.since()) && !lsn.covers(each.until()));
   }
 
   void collect(Lsn consistent) {

@@ -65,6 +65,7 @@ final class Whole implements Promise {
     for (RowId row : all) {
       Violation.unless(
           (refusesClosed && catalog.isClosed(row.table()))
+              || copy.stage().isQuarantined(row.table(), lsn)
               || Objects.equals(seen.get(row), truth.get(row)),
           history.wasClosed(row.table(), lsn) ? ClosedTables.class : Whole.class,
           () ->

@@ -14,6 +14,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.ObjectKind;
 import tidemark.core.source.WalsenderMessages;
 
 /**
@@ -23,6 +24,7 @@ import tidemark.core.source.WalsenderMessages;
 final class Workload {
   private final World world;
   private final Scenario scenario;
+  private final Sabotage sabotage;
   private final SourceSchema schema = new SourceSchema();
   private final History history;
   private final Map<RowId, Values> committed = new TreeMap<>();
@@ -36,7 +38,8 @@ final class Workload {
   private int writes;
   private int hugeValuesLeft;
 
-  Workload(World world, Scenario scenario) {
+  Workload(World world, Scenario scenario, Sabotage sabotage) {
+    this.sabotage = sabotage;
     this.world = world;
     this.scenario = scenario;
     keys = world.oneOf(2, 5, 10);
@@ -118,6 +121,10 @@ final class Workload {
     } else if (world.percent(2)) {
       rollBack(session, 0);
       sessions.remove(session);
+    } else if (scenario.kind() == Scenario.Kind.SAVEPOINTS
+        && session.depth() > 0
+        && world.percent(30)) {
+      send(session, new SchemaChange.NamesChanged(List.of(ObjectKind.values()), session.xid()));
     } else if (world.percent(truncatePercent)) {
       truncate(session);
     } else if (world.percent(scenario.ddlPercent())) {
@@ -183,7 +190,9 @@ final class Workload {
   }
 
   private void send(Session session, SourceMessage message) {
-    String text = (session.subXid() - session.xid()) + " " + schema.write(message);
+    int savepoint =
+        sabotage == Sabotage.MESSAGES_NAME_NO_SAVEPOINT ? 0 : session.subXid() - session.xid();
+    String text = savepoint + " " + schema.write(message);
     WalsenderMessages.Content content =
         WalsenderMessages.logicalMessage(history.end() + 64, "tidemark", text);
     append(new LogRecord.Write(session.xid(), session.subXid(), content), 64);

@@ -52,9 +52,8 @@ class PauseAndWaitTest {
 
       assertThat(replication.run().stop()).isZero();
       assertThat(finish(cluster.command("resume"), 1)).contains("has to be running");
-      replication.run().restart();
-      assertHeld(replication, at);
       server.restart();
+      replication.run().restart();
       assertHeld(replication, at);
       assertThat(replica.rows("TABLE t")).isEmpty();
       assertThat(pause(cluster)).isEqualTo(at);

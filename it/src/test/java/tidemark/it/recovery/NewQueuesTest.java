@@ -1,6 +1,7 @@
 package tidemark.it.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
@@ -12,6 +13,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
@@ -24,10 +26,13 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
+import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.head.HeadSession;
+import tidemark.node.role.gate.publish.PublishSession;
 
 /** Queues that are new, or have gone back in time, know less than the replica's readers. */
 class NewQueuesTest {
@@ -156,6 +161,106 @@ class NewQueuesTest {
         replication.awaitOpen();
         replication.assertSame();
         awaitCount(replication, far, "10");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aMachineThatGoesBackIntoAPauseThatHasEndedStaysClosed() {
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer();
+        Replication replication = start(sourceServer.createDatabase("source"), server)) {
+      finish(replication.cluster().command("pause"), 0);
+      replication.source().execute(ROWS.formatted(1, 10));
+      withMachineDown(replication, server, Disk::keepImage);
+      awaitCount(replication, replication.replica(), "0");
+      sourceServer.stop();
+      assertThat(finish(replication.cluster().command("resume"), 1))
+          .contains("The source has to note");
+      sourceServer.restart();
+      finish(replication.cluster().command("resume"), 0);
+      replication.assertSame();
+
+      withMachineDown(replication, server, Disk::restoreImage);
+      assertStaysClosedUnderAGate(replication);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aPauseOutlastsTheDataDirectory() {
+    try (Postgres server = Site.smallServer();
+        Replication replication = start(Servers.newDatabase(), server)) {
+      finish(replication.cluster().command("pause"), 0);
+      replication.run().kill();
+      dataDirectory(replication).erase();
+      replication.source().execute(ROWS.formatted(1, 10));
+      server.restart();
+      replication.run().restart();
+      eventually(() -> assertThat(refusal(replication.replica(), COUNT)).isEmpty());
+      assertThat(replication.replica().value(COUNT)).isEqualTo("0");
+      assertThat(finish(replication.cluster().command("resume"), 0)).contains("Resumed from");
+      replication.assertSame();
+    }
+  }
+
+  /** The site that is down holds the slot back, which would give the old disks away. */
+  @SideBySide
+  @Test
+  void aMachineThatGoesBackToWhenItsSiteWaitedStaysClosed() {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE, "CREATE TABLE unfit (k int PRIMARY KEY)");
+    try (Postgres server = Site.smallServer();
+        Site other = Site.start("other", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication =
+            Replication.between(
+                source,
+                server.createDatabase("replica"),
+                it -> it.site(other).set("on-closed-table", "wait"))) {
+      replication.catchUp();
+      awaitCount(replication, other.servers().get(0).database(), "0");
+      other.servers().get(0).postgres().stop();
+      replication.cluster().set("on-closed-table", "continue");
+      withMachineDown(replication, server, Disk::keepImage);
+      source.execute("ALTER TABLE unfit ADD _tm_unfit int", ROWS.formatted(1, 10));
+      awaitCount(replication, replication.replica(), "10");
+
+      replication.cluster().set("on-closed-table", "wait");
+      withMachineDown(replication, server, Disk::restoreImage);
+      Lsn end = replication.sourceLsn();
+      eventually(
+          () ->
+              assertThat(Lsn.parse(replication.cluster().status().path("gate_lsn").asText("0/0")))
+                  .isGreaterThanOrEqualTo(end));
+      assertStaysClosed(replication.replica());
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aMachineThatRestartsNeedsOnlyTheBeginningOfItsBacklog() {
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer()) {
+      Database source = sourceServer.createDatabase("source");
+      source.execute(TABLE, "CREATE TABLE late (k int PRIMARY KEY)");
+      try (Replication replication =
+          Replication.between(
+              source,
+              server.createDatabase("replica"),
+              it -> it.plan(Map.of("public.t", "0", "public.late", "1")))) {
+        replication.catchUp();
+        replication.run().kill();
+        server.restart();
+        source.execute(
+            "SELECT pg_logical_emit_message(false, '', repeat('x', 10000000))",
+            ROWS.formatted(1, 10),
+            "INSERT INTO late VALUES (1)");
+        try (ReplicaLock unused = ReplicaLock.onTable(replication.replica(), "late")) {
+          replication.run().restart();
+          eventually(() -> assertThat(refusal(replication.replica(), COUNT)).isEmpty());
+        }
+        replication.assertSame();
       }
     }
   }
@@ -293,6 +398,47 @@ class NewQueuesTest {
     }
   }
 
+  /** These sessions stand for those of a gate that has not noticed the new queues. */
+  @SideBySide
+  @Test
+  void aGateOfEarlierQueuesNeitherFencesACopyNorActivatesAHead() throws Exception {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE);
+    try (Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
+        Replication replication = replicate(source, site, cluster(source.uri(), site));
+        Scope scope = new Scope()) {
+      replication.assertSame();
+      replication.run().kill();
+      Database shard = site.copiesOf(1).get(0).database();
+      String id = shard.value("SELECT id FROM tidemark_data.setup");
+      long queues = Long.parseLong(shard.value("SELECT queues FROM tidemark_data.setup"));
+      Config config = replication.cluster().config();
+      var main = config.sites().get(0);
+      PublishSession copy =
+          new PublishSession(
+              scope,
+              new Replica(config, main.copies().get(1), id, queues),
+              main,
+              List.of(),
+              unused -> {});
+      HeadSession head =
+          new HeadSession(
+              scope, main.heads().get(0), new HeadLayout(main, null, id, queues, Duration.ZERO));
+      new HeadSession(
+          scope, main.heads().get(0), new HeadLayout(main, null, id, queues + 1, Duration.ZERO));
+      assertThatThrownBy(() -> head.standBy(Long.MAX_VALUE)).hasMessageContaining("other queues");
+      assertThatThrownBy(() -> head.activate(Long.MAX_VALUE)).hasMessageContaining("other queues");
+
+      dataDirectory(replication).erase();
+      replication.run().restart();
+      replication.assertSameAfter(ROWS.formatted(1, 10));
+
+      assertThatThrownBy(() -> copy.fence(Long.MAX_VALUE, false))
+          .hasMessageContaining("other queues");
+      replication.assertSameAfter(ROWS.formatted(11, 20));
+    }
+  }
+
   private static Replication start(Database source, Postgres server) {
     source.execute(TABLE);
     Replication replication = Replication.between(source, server.createDatabase("replica"));
@@ -316,6 +462,15 @@ class NewQueuesTest {
                             "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots WHERE database = current_database()"
                                 .formatted(passed)))
                 .isEqualTo("t"));
+  }
+
+  private static void withMachineDown(
+      Replication replication, Postgres server, Consumer<Disk> action) {
+    replication.run().kill();
+    server.stop();
+    List.of(dataDirectory(replication), new Disk(server.dataFolder())).forEach(action);
+    server.restart();
+    replication.run().restart();
   }
 
   private static Disk dataDirectory(Replication replication) {

@@ -103,6 +103,26 @@ class SourceRestoreTest {
     }
   }
 
+  /** No commit tells of it, and the slot has been moved over the place where one might. */
+  @SideBySide
+  @Test
+  void aRestoredSourceStopsItThoughItsSlotWasAdvanced() throws IOException {
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Pairing.NEW_TO_OLD.start(createSource(server, TABLE)).replication()) {
+      Database source = replication.source();
+      replication.catchUp();
+      keepImage(server);
+      replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
+      replication.run().kill();
+      restoreImage(server);
+      overtake(source);
+      source.execute("SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn())" + OURS);
+      withoutDataDirectory(replication, "ERROR");
+      assertStoppedAt(replication, "has noted no reading beyond", "1", "2");
+    }
+  }
+
   /**
    * The server reports an unchanged start time, as if its memory had been restored with its disk.
    */

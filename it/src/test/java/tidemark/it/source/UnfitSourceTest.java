@@ -1,6 +1,7 @@
 package tidemark.it.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.source.Sources.TABLE;
@@ -13,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Commands;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -84,9 +88,11 @@ class UnfitSourceTest {
   }
 
   /** A failover manager may set "*" just then, and all that is confirmed would be acknowledged. */
-  @Test
-  void aCommitThatWaitsForANamedStandbyIsNotConfirmed() throws Exception {
-    try (Postgres server = Postgres.start(Map.of("synchronous_commit", "local"));
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "off"})
+  void aCommitThatWaitsForANamedStandbyIsNotConfirmed(String tracking) throws Exception {
+    try (Postgres server =
+            Postgres.start(Map.of("synchronous_commit", "local", "track_activities", tracking));
         WatchedSource watched = WatchedSource.on(server, TABLE);
         Scope scope = new Scope()) {
       Database source = watched.database();
@@ -109,30 +115,64 @@ class UnfitSourceTest {
 
       source.execute(WAITING_FOR_A_STANDBY.replace("SELECT", "SELECT pg_cancel_backend(pid)"));
       commits.forEach(CompletableFuture::join);
-      watch.poll();
-      assertThat(watch.confirmable().covers(committed)).isTrue();
+      awaitConfirmable(watch, committed);
     }
+  }
+
+  @SideBySide
+  @Test
+  void aWatchThatIsRefusedConfirmsNothingMore() throws Exception {
+    try (Postgres server = Postgres.start();
+        WatchedSource watched = WatchedSource.on(server, TABLE);
+        Scope scope = new Scope()) {
+      Source.Watch watch = watched.asSource().watch(scope, watched.slot());
+      watch.poll();
+      Lsn confirmable = watch.confirmable();
+      String admit = "ALTER DATABASE " + watched.database().name() + " ALLOW_CONNECTIONS ";
+      server
+          .database("postgres")
+          .execute(
+              admit + false,
+              "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name = 'tidemark watch'");
+      Throwable failure = catchThrowable(watch::poll);
+      server.database("postgres").execute(admit + true);
+      assertThat(watch.confirmable()).isEqualTo(confirmable);
+      assertThat(failure).hasMessageContaining("not currently accepting connections");
+    }
+  }
+
+  private static void awaitConfirmable(Source.Watch watch, Lsn lsn) {
+    eventually(
+        () -> {
+          watch.poll();
+          assertThat(watch.confirmable().covers(lsn)).isTrue();
+        });
   }
 
   @SideBySide
   @Test
   void aLaterCommitOfALongProcedureDoesNotHoldTheSlotBack() throws Exception {
     try (Postgres server = Postgres.start(Map.of("synchronous_commit", "local"));
-        WatchedSource watched = WatchedSource.on(server, TABLE)) {
+        WatchedSource watched = WatchedSource.on(server, TABLE);
+        OpenTransaction gate =
+            OpenTransaction.on(watched.database(), "SELECT pg_advisory_lock(1)");
+        Scope scope = new Scope()) {
       Database source = watched.database();
+      Source.Watch watch = watched.asSource().watch(scope, watched.slot());
       setStandbys(source, "absent");
       // Once the checkpointer has read the setting, a commit of this loop waits.
       CompletableFuture<Void> job =
           commitSynchronously(
               source,
-              "DO $$ BEGIN PERFORM pg_sleep(0.01); COMMIT; FOR i IN 2..100000 LOOP INSERT INTO t VALUES (i); COMMIT; PERFORM pg_sleep(0.01); END LOOP; END $$");
+              "DO $$ BEGIN PERFORM pg_advisory_lock(1); FOR i IN 2..100000 LOOP COMMIT; INSERT INTO t VALUES (i); PERFORM pg_sleep(0.01); END LOOP; END $$");
+      eventually(
+          () -> assertThat(source.rows("SELECT FROM pg_locks WHERE NOT granted")).isNotEmpty());
+      Lsn before = Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()"));
+      watch.poll();
+      source.execute(
+          "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'advisory' AND granted");
       eventually(() -> assertThat(source.rows(WAITING_FOR_A_STANDBY)).isNotEmpty());
-
-      String waits =
-          WAITING_FOR_A_STANDBY.replace(
-              "SELECT", "SELECT " + watched.slot().name() + ".waits_for_standby(%s)");
-      assertThat(source.value(waits.formatted("query_start"))).isEqualTo("f");
-      assertThat(source.value(waits.formatted("now()"))).isEqualTo("t");
+      awaitConfirmable(watch, before);
       assertThat(job).isNotDone();
     }
   }

@@ -113,7 +113,7 @@ public final class GeneratorClient implements Source {
     Lsn end = ask(scope, 'N');
     return new Wal() {
       @Override
-      public Lsn flushed() {
+      public Lsn readAtMost() {
         return end;
       }
 

@@ -19,18 +19,29 @@ public final class PauseClient {
 
   /** Returns the LSN at which the gate is held. */
   public static Lsn pause(Config config) throws InterruptedException {
-    return ask(config, true);
+    return ask(config, new Message.PauseRequest(true, false));
   }
 
   /** Returns the LSN at which the gate was held, if it was. */
   public static Optional<Lsn> resume(Config config) throws InterruptedException {
-    return Optional.of(ask(config, false)).filter(lsn -> !lsn.equals(Lsn.ZERO));
+    return resume(config, false);
   }
 
-  private static Lsn ask(Config config, boolean pause) throws InterruptedException {
-    String failure = pause ? "cannot pause" : "cannot resume";
+  /** The same, also if the source is lost. */
+  public static Optional<Lsn> resumeForPromotion(Config config) throws InterruptedException {
+    return resume(config, true);
+  }
+
+  private static Optional<Lsn> resume(Config config, boolean forPromotion)
+      throws InterruptedException {
+    return Optional.of(ask(config, new Message.PauseRequest(false, forPromotion)))
+        .filter(lsn -> !lsn.equals(Lsn.ZERO));
+  }
+
+  private static Lsn ask(Config config, Message.PauseRequest request) throws InterruptedException {
+    String failure = request.pause() ? "cannot pause" : "cannot resume";
     Message.PauseAnswer answer =
-        GateClient.askLeader(config, gate -> ask(config, gate, pause))
+        GateClient.askLeader(config, gate -> ask(config, gate, request))
             .orElseThrow(
                 () ->
                     new ProblemException(
@@ -44,11 +55,11 @@ public final class PauseClient {
     return answer.at();
   }
 
-  private static Message.PauseAnswer ask(Config config, NodeConfig gate, boolean pause)
-      throws IOException {
+  private static Message.PauseAnswer ask(
+      Config config, NodeConfig gate, Message.PauseRequest request) throws IOException {
     try (Scope scope = new Scope()) {
       NodeLink link = NodeLink.connect(scope, config, gate);
-      link.send(new Message.PauseRequest(pause));
+      link.send(request);
       link.expectWithin(TIMEOUT);
       return link.receive(Message.PauseAnswer.class);
     }

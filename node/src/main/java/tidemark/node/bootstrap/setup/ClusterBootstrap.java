@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.core.capture.NewQueues;
+import tidemark.core.controller.Pause;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.Router;
@@ -40,6 +41,7 @@ import tidemark.node.io.queue.QueueReset;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.source.Source;
+import tidemark.node.io.source.SourceNotes;
 import tidemark.node.io.source.WalFingerprint;
 
 /** Gets from whatever state the cluster is found in to a stored {@link Setup}. */
@@ -106,9 +108,29 @@ public final class ClusterBootstrap {
           whole.isPresent()
               ? adopt(scope, installation, whole.get())
               : copy(scope, installation, resync, begun, leadership);
+      if (whole.isPresent()) {
+        takeOverNotes(scope, setup, zooKeeper, leadership);
+      }
       setup.store(leadership);
       madeQueues = true;
       return setup;
+    }
+  }
+
+  /** A pause outlasts the queues. What was recorded of the sites that wait does not. */
+  private void takeOverNotes(
+      Scope scope, Setup setup, ZooKeeperSession zooKeeper, Leadership leadership)
+      throws Exception {
+    Optional<SourceNotes> notes = source.notes(scope, setup.slot());
+    if (notes.isPresent()) {
+      notes.get().raise(SourceNotes.Note.WAITED_UNTIL, new Lsn(setup.madeAt().bits() - 1));
+      Optional<Lsn> paused = notes.get().pause();
+      if (paused.isPresent() && StoredPause.read(zooKeeper).isEmpty()) {
+        LOG.info("the source has a note of a pause at {}, which stays in force", paused.get());
+        StoredPause.write(
+            leadership,
+            Optional.of(new Pause(new TimedLsn(paused.get(), 0), System.currentTimeMillis())));
+      }
     }
   }
 

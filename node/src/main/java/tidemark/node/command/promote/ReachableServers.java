@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
+import tidemark.core.election.HeadEpoch;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.Json;
@@ -134,14 +135,26 @@ final class ReachableServers {
     CopyChoice choice = CopyChoice.among(copies, furthest, needed);
     List<SiteServer> shards = choice.shards();
     TimedLsn resolved = choice.resolved();
+    long fence =
+        HeadEpoch.latest(
+            copies.get(shards.get(0)).fence(),
+            copies.values().stream().map(CopyContents::fence).toList());
+    // A spare head may have missed the change to new queues, and have an epoch of the old.
     Optional<SiteServer> head =
-        heads.keySet().stream().max(Comparator.comparing(each -> heads.get(each).epoch()));
+        heads.keySet().stream()
+            .max(
+                Comparator.comparing(
+                        (SiteServer each) ->
+                            HeadEpoch.areComparable(heads.get(each).epoch(), fence)
+                                ? heads.get(each).epoch()
+                                : -1)
+                    .thenComparing(each -> heads.get(each).lsn()));
     if (count > 1 && head.isEmpty()) {
       throw lacking(
           "no head of the site answers",
           "Name one of its heads. If none is left, let Tidemark make one of an empty database.");
     }
-    long fence = copies.values().stream().mapToLong(CopyContents::fence).max().orElseThrow();
+
     List<String> caveats = new ArrayList<>();
     if (!shards.get(0).isBehindHead()) {
       if (!copies.get(shards.get(0)).proved()) {
@@ -149,7 +162,7 @@ final class ReachableServers {
             "The replica has been restarted since Tidemark last checked it. If it was restored"
                 + " from an older disk, readers have seen more than it holds.");
       }
-    } else if (head.filter(each -> heads.get(each).epoch() >= fence).isEmpty()) {
+    } else if (head.filter(each -> HeadEpoch.isAtLeast(heads.get(each).epoch(), fence)).isEmpty()) {
       caveats.add("The last active head did not answer, so what it had published is not known.");
     }
     long work = copies.values().stream().mapToLong(CopyContents::work).sum();

@@ -273,7 +273,8 @@ final class ReplicationDrain {
     if (status.filter(known -> known.state() == Status.State.PAUSED).isEmpty()) {
       return false;
     }
-    PauseClient.resume(config).ifPresent(lsn -> listener.say("ending the pause at " + lsn));
+    PauseClient.resumeForPromotion(config)
+        .ifPresent(lsn -> listener.say("ending the pause at " + lsn));
     return true;
   }
 

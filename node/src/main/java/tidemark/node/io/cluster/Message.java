@@ -46,7 +46,7 @@ public sealed interface Message {
   record StatusAnswer(String json) implements Message {}
 
   /** From {@code tidemark pause} and {@code resume}. */
-  record PauseRequest(boolean pause) implements Message {}
+  record PauseRequest(boolean pause, boolean forPromotion) implements Message {}
 
   /**
    * The gate's answer to a {@link PauseRequest}.

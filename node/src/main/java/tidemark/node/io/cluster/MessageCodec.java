@@ -42,7 +42,7 @@ final class MessageCodec {
     } else if (message instanceof Message.StatusAnswer answer) {
       out.int8('S').text(answer.json());
     } else if (message instanceof Message.PauseRequest request) {
-      out.int8('z').flag(request.pause());
+      out.int8('z').flag(request.pause()).flag(request.forPromotion());
     } else if (message instanceof Message.PauseAnswer answer) {
       out.int8('Z').int64(answer.at().bits()).text(answer.refusal());
     } else if (message instanceof Message.Watermarks watermarks) {
@@ -79,7 +79,7 @@ final class MessageCodec {
           case 'p' -> new Message.Heartbeat(in.text(), in.int32());
           case 's' -> new Message.StatusRequest();
           case 'S' -> new Message.StatusAnswer(in.text());
-          case 'z' -> new Message.PauseRequest(in.flag());
+          case 'z' -> new Message.PauseRequest(in.flag(), in.flag());
           case 'Z' -> new Message.PauseAnswer(new Lsn(in.int64()), in.text());
           case 'M' -> watermarks(in);
           case 'D' ->

@@ -17,6 +17,7 @@ import tidemark.node.base.security.ExistingTls;
 import tidemark.node.base.task.Scope;
 import tidemark.node.embedded.bookkeeper.BookKeeperTls;
 import tidemark.node.embedded.bookkeeper.HeapBuffers;
+import tidemark.node.embedded.bookkeeper.RandomLedgerIds;
 import tidemark.node.embedded.bookkeeper.ScheduledWrites;
 import tidemark.node.embedded.zookeeper.LedgerMetadataZooKeeper;
 import tidemark.node.io.cluster.ZooKeeperSession;
@@ -59,6 +60,9 @@ public final class QueueClient implements AutoCloseable {
                   .eventLoopGroup(sockets)
                   .allocator(new HeapBuffers())
                   .build());
+      if (config.existing().isEmpty()) {
+        RandomLedgerIds.use(bookKeeper);
+      }
       writes =
           new ScheduledWrites(bookKeeper, ackQuorum(config), Duration.ofSeconds(TIMEOUT_SECONDS));
     } catch (Exception e) {

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.ChannelProgress;
@@ -298,13 +299,10 @@ public final class Installation {
     return new Lsn(session.number("SELECT collected FROM tidemark_data.shard"));
   }
 
-  /** How many frames of each channel's queue the replica has taken in, wholly or in part. */
-  public List<Long> framesTaken() throws SQLException {
-    return session
-        .texts("SELECT frames + (item > 0)::int FROM tidemark_data.channel ORDER BY channel")
-        .stream()
-        .map(Long::valueOf)
-        .toList();
+  /** The cursors of the copy's channels. */
+  public Map<Integer, ChannelProgress.Cursor> cursors() throws SQLException {
+    return session.list("TABLE tidemark_data.channel", ChannelPosition::read).stream()
+        .collect(Collectors.toMap(ChannelPosition::channel, each -> each.progress().cursor()));
   }
 
   public static SQLException takenOver() {

@@ -10,9 +10,10 @@ import tidemark.core.source.WalEvent;
 /**
  * Gives each commit a time by which a watermark can later prove which commits lie below it.
  *
- * <p>That time is the commit's own, or a microsecond after the last if the clock has not moved on.
- * So it changes with every commit, and comes out the same whenever the same WAL is read. Only
- * commits with a change count: one without is sent only if the source happened to stream it early.
+ * <p>That time is the commit's own, rounded down to an even microsecond, or the next odd one after
+ * the last if the clock has not moved on. So it changes with every commit, comes out the same
+ * whenever the same WAL is read, and shows whether it is the commit's own. Only commits with a
+ * change count: one without is sent only if the source happened to stream it early.
  */
 public final class MonotonicCommitClock {
   /** For each open transaction with a change, the oldest savepoint that has one. */
@@ -61,16 +62,23 @@ public final class MonotonicCommitClock {
     if (after.covers(commit.lsn())) {
       return event;
     }
-    boolean unadjusted = counts && commit.micros() > counted.micros();
+    boolean unadjusted = counts && even(commit) > counted.micros();
     if (counts) {
-      counted = unadjusted ? commit : new TimedLsn(commit.lsn(), counted.micros() + 1);
+      counted = new TimedLsn(commit.lsn(), unadjusted ? even(commit) : (counted.micros() + 1) | 1);
       latest = Optional.of(new WalFingerprint.KnownCommit(after, counted, commit.micros()));
       latestUnadjusted = unadjusted ? latest : latestUnadjusted;
     }
     after = commit.lsn();
-    return unadjusted
-        ? event
-        : new WalEvent.Commit(event.xid(), new TimedLsn(after, counted.micros()));
+    return new WalEvent.Commit(event.xid(), new TimedLsn(after, counted.micros()));
+  }
+
+  /** Whether this commit can have got that time, whichever commits came before it. */
+  static boolean canGive(long micros, TimedLsn commit) {
+    return (micros & 1) == 0 ? micros == even(commit) : micros > even(commit);
+  }
+
+  private static long even(TimedLsn commit) {
+    return commit.micros() & ~1L;
   }
 
   /** Whether a new stream would have to send no change a second time. */

@@ -192,6 +192,15 @@ final class PostgresSource implements Source {
   }
 
   @Override
+  public Optional<SourceNotes> notes(Scope scope, Slot slot) throws SQLException {
+    Session session = database.open(scope, "notes").withNetworkTimeout(NETWORK_TIMEOUT);
+    SlotProblems.checkSystemWhileRunning(slot, system(session));
+    return SlotProblems.hasSchema(session, slot.name())
+        ? Optional.of(new SourceNotes(session, slot))
+        : Optional.empty();
+  }
+
+  @Override
   public Problem cannotUse(Exception failure) {
     return database.cannotUse(
         failure instanceof SQLException known ? known : new SQLException(failure));

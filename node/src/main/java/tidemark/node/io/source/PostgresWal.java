@@ -39,6 +39,7 @@ final class PostgresWal implements Source.Wal {
   private final Source.Incarnation incarnation;
   private final SourceEncoding encoding;
   private Optional<WalRereader> reread = Optional.empty();
+  private Lsn readLimit = Lsn.MAX;
 
   PostgresWal(
       Scope scope,
@@ -79,8 +80,8 @@ final class PostgresWal implements Source.Wal {
   }
 
   @Override
-  public Lsn flushed() {
-    return flushed;
+  public Lsn readAtMost() {
+    return flushed.min(readLimit);
   }
 
   @Override
@@ -111,6 +112,13 @@ final class PostgresWal implements Source.Wal {
     if (!released.max(fingerprint.noted().after()).covers(fingerprint.lastKnownLsn())) {
       reread(fingerprint, released.max(fingerprint.noted().after().min(resume)), resume);
     }
+    SourceNotes notes = new SourceNotes(session, slot);
+    if (!read.equals(timelines.current())) {
+      // A standby that had all that was read may yet have lacked the last note.
+      notes.raise(SourceNotes.Note.READ_LIMIT, flushed);
+    }
+    readLimit = notes.read(SourceNotes.Note.READ_LIMIT).max(fingerprint.copies().initialSyncLsn());
+    SlotProblems.checkNoted(readLimit, fingerprint.passed());
   }
 
   private void reread(WalFingerprint fingerprint, Lsn from, Lsn resume)

@@ -121,11 +121,23 @@ public final class SlotProblems {
    * can make one of that name, but they cannot make event triggers.
    */
   static void checkSchema(Session session, String objectsSchema) throws SQLException {
-    if (!session.queryBoolean(
+    if (!hasSchema(session, objectsSchema)) {
+      throw lost("an event trigger or a publication of " + objectsSchema);
+    }
+  }
+
+  static boolean hasSchema(Session session, String objectsSchema) throws SQLException {
+    return session.queryBoolean(
         "SELECT EXISTS (SELECT FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid"
             + " WHERE pronamespace = to_regnamespace(?))",
-        objectsSchema)) {
-      throw lost("an event trigger or a publication of " + objectsSchema);
+        objectsSchema);
+  }
+
+  static void checkNoted(Lsn readLimit, Lsn read) {
+    if (!readLimit.covers(read)) {
+      throw restored(
+          "The source has noted no reading beyond %s, but Tidemark had got to %s."
+              .formatted(readLimit, read));
     }
   }
 

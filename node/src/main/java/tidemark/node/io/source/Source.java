@@ -106,8 +106,8 @@ public interface Source {
   interface Wal {
     Incarnation incarnation();
 
-    /** Where it ended when this connection was made. */
-    Lsn flushed();
+    /** No capture has passed on anything above this LSN. Known after {@link #checkContinues}. */
+    Lsn readAtMost();
 
     /** The encoding of the names and values in its stream. */
     default SourceEncoding encoding() {
@@ -135,6 +135,14 @@ public interface Source {
     default Lsn confirmable() {
       return Lsn.MAX;
     }
+
+    /** How much WAL the source can be asked to keep although the queues have it. For any thread. */
+    default long spareWalBytes() {
+      return 0;
+    }
+
+    /** Must return before capture passes on anything up to this LSN. For any thread. */
+    default void allowReading(Lsn lsn) throws SQLException {}
 
     /** Whether a stream that has come this far is so far behind that a new one would be faster. */
     default boolean isFarBehind(Lsn read) throws SQLException {
@@ -261,6 +269,11 @@ public interface Source {
 
   /** Nothing, if the schema of this source never changes. */
   default Optional<SchemaProbe> schemaProbe(Scope scope, Slot slot) throws SQLException {
+    return Optional.empty();
+  }
+
+  /** Nothing, if this source keeps no notes, or Tidemark's objects are gone from it. */
+  default Optional<SourceNotes> notes(Scope scope, Slot slot) throws SQLException {
     return Optional.empty();
   }
 

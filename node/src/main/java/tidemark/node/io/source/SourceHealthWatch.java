@@ -2,10 +2,13 @@ package tidemark.node.io.source;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
+import tidemark.core.capture.ReadLimit;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.postgres.Database;
@@ -28,19 +31,30 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   private static final String FORCE_WAL_FLUSH =
       Sql.load(SourceHealthWatch.class, "force-wal-flush.sql");
 
-  private static final String WRITTEN =
-      "SELECT pg_current_wal_insert_lsn()::text, clock_timestamp()::text";
+  /** Every role sees these. A transaction keeps its id for as long as it waits for a standby. */
+  private static final String OPEN_TRANSACTIONS =
+      "SELECT backend_xid::text FROM pg_stat_activity WHERE backend_xid IS NOT NULL"
+          + " UNION ALL SELECT transaction::text FROM pg_prepared_xacts";
 
-  /** Where the WAL ended, and the source's time just afterwards. */
-  private record Written(Lsn lsn, String time) {}
+  /** A new capture has to decode all that is kept, and the slot must stay far from its limit. */
+  private static final String SPARE_WAL =
+      "SELECT least(pg_size_bytes('256MB'), CASE WHEN most >= 0 THEN most / 4 END)"
+          + " FROM pg_size_bytes(current_setting('max_slot_wal_keep_size')) most";
+
+  /** Where the WAL ended, and the transactions that were open just afterwards. */
+  private record Written(Lsn lsn, List<String> open) {}
 
   private final Database database;
   private final Source.Slot slot;
   private final BacklogPlanner backlogPlanner;
   private final StandbySnapshotRequester standbySnapshots = new StandbySnapshotRequester();
   private volatile Scope connection = new Scope();
+  private volatile Scope connecting = new Scope();
   private volatile boolean closed;
   private volatile Lsn confirmable = Lsn.ZERO;
+  private volatile long spareWalBytes;
+  private volatile Lsn read = Lsn.ZERO;
+  private volatile ReadLimit readLimit = ReadLimit.NONE;
   private Optional<Written> nextConfirmable = Optional.empty();
   private Optional<Session> cachedSession = Optional.empty();
   private long openedNanos;
@@ -58,7 +72,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   }
 
   @Override
-  public Optional<Problem> poll() throws SQLException {
+  public synchronized Optional<Problem> poll() throws SQLException {
     if (cachedSession.isPresent() && System.nanoTime() - openedNanos < KEEP_NANOS) {
       try {
         return poll(cachedSession.get());
@@ -66,9 +80,37 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
         // It may be only this session that was ended.
       }
     }
-    cachedSession = Optional.empty();
-    connection.close();
-    connection = new Scope();
+    try {
+      return poll(reconnect(Map.of()));
+    } catch (SQLException e) {
+      if (Database.isUnavailable(e) || Thread.currentThread().isInterrupted()) {
+        connection.close();
+        throw e;
+      }
+      pollAlthoughRefused();
+      return Optional.of(database.cannotUse(e));
+    }
+  }
+
+  /**
+   * Capture cannot go on without this watch. The last session outlives a change of password, and a
+   * walsender does not count against {@code max_connections}.
+   */
+  private void pollAlthoughRefused() throws SQLException {
+    if (cachedSession.isPresent()) {
+      try {
+        poll(cachedSession.get());
+        return;
+      } catch (SQLException e) {
+        // It has been ended.
+      }
+    }
+    poll(reconnect(PostgresSource.REPLICATION));
+  }
+
+  /** The last session stays if the source gives no other. */
+  private Session reconnect(Map<String, String> driverSettings) throws SQLException {
+    connecting = new Scope();
     if (closed) {
       close(); // Its owner has closed the earlier scope, not this one.
     }
@@ -76,18 +118,17 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
       cachedSession =
           Optional.of(
               database
-                  .open(connection, "watch")
+                  .open(connecting, "watch", driverSettings)
                   .withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT));
-      openedNanos = System.nanoTime();
-      walEnd = Optional.of(Lsn.ZERO);
-      return poll(cachedSession.get());
     } catch (SQLException e) {
-      if (Database.isUnavailable(e) || Thread.currentThread().isInterrupted()) {
-        throw e;
-      }
-      confirmable = Lsn.MAX; // A changed password must not fill the source's disk.
-      return Optional.of(database.cannotUse(e));
+      connecting.close();
+      throw e;
     }
+    connection.close();
+    connection = connecting;
+    openedNanos = System.nanoTime();
+    walEnd = Optional.of(Lsn.ZERO);
+    return cachedSession.get();
   }
 
   private Optional<Problem> poll(Session session) throws SQLException {
@@ -97,15 +138,16 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
       throw e.asRetryable();
     }
     // The source may count a confirmation as a standby's, so later commits wait for the next poll.
-    Written written =
-        session
-            .first(WRITTEN, row -> new Written(Lsn.parse(row.getString(1)), row.getString(2)))
-            .orElseThrow();
+    Lsn written = session.lsn("SELECT pg_current_wal_insert_lsn()::text");
     List<Problem> obstacles = session.problems(PostgresSource.CHECK_READING);
     if (!obstacles.isEmpty()) {
       throw new ProblemException(obstacles);
     }
     allowConfirming(session, written);
+    spareWalBytes = session.number(SPARE_WAL);
+    if (readLimit.isHalfUsedBy(read)) {
+      raiseReadLimit(session);
+    }
     forceWalFlush(session);
     if (walEnd.isPresent()) {
       standbySnapshots.addIfDue(session, walEnd.get());
@@ -115,20 +157,22 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
 
   /**
    * A commit that waits for a named standby must not be confirmed either: if the setting then came
-   * to match capture, the source would acknowledge it.
+   * to match capture, the source would acknowledge it. Not every role can see who waits, so all
+   * that were open must have ended. Their WAL is kept in any case.
    */
-  private void allowConfirming(Session session, Written now) throws SQLException {
+  private void allowConfirming(Session session, Lsn written) throws SQLException {
     if (session.text("SHOW synchronous_standby_names").isEmpty()) {
-      confirmable = now.lsn();
-    } else if (nextConfirmable.isPresent()) {
-      Written earlier = nextConfirmable.get();
-      if (session.queryBoolean(
-          "SELECT " + slot.name() + ".waits_for_standby(?::timestamptz)", earlier.time())) {
+      confirmable = written;
+      return;
+    }
+    List<String> open = session.texts(OPEN_TRANSACTIONS);
+    if (nextConfirmable.isPresent()) {
+      if (!Collections.disjoint(nextConfirmable.get().open(), open)) {
         return;
       }
-      confirmable = earlier.lsn();
+      confirmable = confirmable.max(nextConfirmable.get().lsn());
     }
-    nextConfirmable = Optional.of(now);
+    nextConfirmable = Optional.of(new Written(written, open));
   }
 
   /**
@@ -155,7 +199,37 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   }
 
   @Override
-  public boolean isFarBehind(Lsn read) throws SQLException {
+  public long spareWalBytes() {
+    return spareWalBytes;
+  }
+
+  /** Mostly a poll has raised the limit in time. */
+  @Override
+  public void allowReading(Lsn lsn) throws SQLException {
+    read = read.max(lsn);
+    if (!readLimit.limit().covers(lsn)) {
+      synchronized (this) {
+        try {
+          raiseReadLimit(cachedSession.orElseThrow());
+        } catch (SQLException e) {
+          poll(); // It may be only the session that was ended.
+          raiseReadLimit(cachedSession.orElseThrow());
+        }
+      }
+    }
+  }
+
+  private void raiseReadLimit(Session session) throws SQLException {
+    ReadLimit next = readLimit.next(read, System.nanoTime());
+    Lsn expected = readLimit.limit();
+    Lsn found =
+        new SourceNotes(session, slot).raise(SourceNotes.Note.READ_LIMIT, next.limit(), expected);
+    SlotProblems.checkNoted(found, expected);
+    readLimit = next;
+  }
+
+  @Override
+  public synchronized boolean isFarBehind(Lsn read) throws SQLException {
     return cachedSession.isPresent()
         && backlogPlanner.isFarBehind(cachedSession.get(), slot.name(), read);
   }
@@ -163,6 +237,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    connecting.close();
     connection.close();
   }
 }

@@ -47,17 +47,24 @@ public record WalFingerprint(
       Lsn initialSyncLsn, TimedLsn lastCommit, Lsn furthest, Lsn loaded, TimedLsn resolved) {
     /**
      * Whether this commit, which has changes, cannot have been in the WAL that they have passed.
+     * Whatever its own time, {@link MonotonicCommitClock} would have given it a later one than
+     * their last commit's.
      */
     boolean contradict(TimedLsn commit) {
       return !loaded.covers(commit.lsn())
           && resolved.covers(commit)
-          && commit.micros() > resolved.micros();
+          && Math.max(commit.micros(), lastCommit.micros() + 1) > resolved.micros();
     }
   }
 
   /** Nothing above this has reached a queue or a copy. */
   Lsn furthest() {
     return queued.lsn().max(copies.furthest());
+  }
+
+  /** Capture has certainly got this far. */
+  Lsn passed() {
+    return queued.lsn().max(copies.loaded()).max(copies.resolved().lsn());
   }
 
   /**

@@ -53,15 +53,17 @@ final class WalRereader implements Source.Stream {
         TimedLsn commit = each.commit();
         at = commit.lsn();
         hasNoted |= at.equals(noted.lsn()) && commit.micros() == fingerprint.noted().micros();
-        hasCopied |= at.equals(copied.lsn()) && commit.micros() <= copied.micros();
+        hasCopied |=
+            at.equals(copied.lsn()) && MonotonicCommitClock.canGive(copied.micros(), commit);
+        TimedLsn timed = ((WalEvent.Commit) seen.orElseThrow()).commit();
         if (fingerprint.queued().covers(commit) && !noted.covers(commit)) {
-          counted = ((WalEvent.Commit) seen.orElseThrow()).commit();
+          counted = timed;
         }
         boolean hasChanges =
             commitClock.latest().filter(last -> last.commit().covers(commit)).isPresent();
         if (hasChanges
             && !fingerprint.queued().covers(commit)
-            && fingerprint.copies().contradict(commit)) {
+            && fingerprint.copies().contradict(timed)) {
           unknown = unknown.or(() -> Optional.of(commit));
         }
       } else if (event.orElse(null) instanceof WalEvent.Keepalive keepalive) {

@@ -12,6 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.apply.ChannelProgress;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.ChannelWatermarks;
 import tidemark.core.ddl.SchemaChange;
@@ -204,11 +205,15 @@ final class CaptureAttempt {
     return captureLoop;
   }
 
-  /**
-   * Whether a copy that has taken so many frames of each channel is beyond what this attempt found.
-   */
-  boolean foundLessThan(List<Long> taken) {
-    return channels().anyMatch(i -> taken.get(partition.queue(i)) > ends.get(i).frames());
+  /** Whether this cursor is beyond what this attempt found in the channel's queue. */
+  boolean foundLessThan(int channel, ChannelProgress.Cursor cursor) {
+    long taken = cursor.frame().frames() + (cursor.item() > 0 ? 1 : 0);
+    return partition.holds(channel) && taken > ends.get(partition.indexOf(channel)).frames();
+  }
+
+  /** The fencing token that its frames carry. */
+  long number() {
+    return number;
   }
 
   /** The highest watermark of any queue when this attempt took the queues over. */

@@ -137,7 +137,7 @@ public final class CaptureRole {
     if (bootstrap.hasMadeQueues() || !config.canQueuesGoBack()) {
       attempt.captureLoop().setFloor(setup.madeAt());
     }
-    if (config.canQueuesGoBack() && electionId.partitionNumber() == 0) {
+    if (electionId.partitionNumber() == 0) {
       new OldQueuesCheck(config, setup, source, discardQueues).start(scope, attempt);
     }
     attempt.report(scope, config, self);

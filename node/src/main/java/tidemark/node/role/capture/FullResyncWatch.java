@@ -10,9 +10,9 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.FullResync;
 import tidemark.node.bootstrap.setup.FullResyncRequest;
+import tidemark.node.bootstrap.setup.StoredPause;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
-import tidemark.node.role.gate.term.PauseRequests;
 
 /**
  * Lets the capture leader detect {@code tidemark resync --all}, whatever state its attempt is in.
@@ -39,7 +39,7 @@ final class FullResyncWatch {
               Database.replica(config.replica()).open(scope, "resync").withNetworkTimeout(TIMEOUT);
           for (; ; Thread.sleep(POLL_MILLIS)) {
             // Not while paused: a pause guarantees readers one fixed LSN until it ends.
-            if (FullResyncRequest.on(first).isPresent() && !PauseRequests.isStored(zooKeeper)) {
+            if (FullResyncRequest.on(first).isPresent() && StoredPause.read(zooKeeper).isEmpty()) {
               new FullResync(config.withSelection(selection.get()))
                   .discardSetup(first, zooKeeper, leadership);
             }

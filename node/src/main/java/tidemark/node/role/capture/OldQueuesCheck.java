@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Predicate;
 import tidemark.core.ProblemException;
+import tidemark.core.apply.ChannelProgress;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.postgres.Database;
@@ -15,8 +17,9 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.source.Source;
 
 /**
- * Finds queues that have come back with an old disk, and had no peer to catch up from. They are
- * discarded, and new ones are made from the source, as if their data directory had been removed.
+ * Finds queues that have lost frames: they came back with an old disk and had no peer to catch up
+ * from, or most of their disks were lost at once. They are discarded, and new ones are made from
+ * the source, as if their data directory had been removed.
  */
 final class OldQueuesCheck {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -36,10 +39,12 @@ final class OldQueuesCheck {
 
   /** To be called before the attempt reports, since the replica may then take its frames. */
   void start(Scope scope, CaptureAttempt attempt) throws Exception {
-    if (config.queue().replicationFactor() == 1
-        && config.copies().size() == 1
-        && hasReplicaTakenMore(scope, attempt)) {
-      replaceQueues();
+    if (config.queue().replicationFactor() == 1 && config.copies().size() == 1) {
+      try {
+        checkCursors(scope, attempt, unused -> true);
+      } catch (SQLException e) {
+        // Capture may go on filling the queues while the replica is unreachable.
+      }
     }
     scope.spawn(
         "checking the queues' age",
@@ -48,15 +53,41 @@ final class OldQueuesCheck {
             replaceQueues();
           }
         });
+    scope.spawn("checking the replica's cursors", () -> checkCursorsLater(scope, attempt));
   }
 
-  private boolean hasReplicaTakenMore(Scope parent, CaptureAttempt attempt) {
+  /** By now a cursor may be in this attempt's frames, or have been put there by a rebuild. */
+  private void checkCursorsLater(Scope scope, CaptureAttempt attempt) throws Exception {
+    while (true) {
+      Thread.sleep(POLL_MILLIS);
+      try {
+        checkCursors(
+            scope,
+            attempt,
+            cursor -> cursor.attempt() != 0 && cursor.attempt() != attempt.number());
+        return;
+      } catch (SQLException | ProblemException e) {
+        // Those who need the replica report that.
+      }
+    }
+  }
+
+  private void checkCursors(
+      Scope parent, CaptureAttempt attempt, Predicate<ChannelProgress.Cursor> counts)
+      throws Exception {
+    boolean beyond;
     try (Scope scope = parent.own(new Scope())) {
       Installation replica = open(scope);
-      return Setup.on(replica).filter(its -> its.queues() == setup.queues()).isPresent()
-          && attempt.foundLessThan(replica.framesTaken());
-    } catch (SQLException e) {
-      return false; // Capture may go on filling the queues while the replica is unreachable.
+      beyond =
+          Setup.on(replica).filter(its -> its.queues() == setup.queues()).isPresent()
+              && replica.cursors().entrySet().stream()
+                  .anyMatch(
+                      each ->
+                          counts.test(each.getValue())
+                              && attempt.foundLessThan(each.getKey(), each.getValue()));
+    }
+    if (beyond) {
+      replaceQueues();
     }
   }
 

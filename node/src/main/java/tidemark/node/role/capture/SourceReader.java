@@ -107,7 +107,7 @@ final class SourceReader {
       Source.Wal wal = source.wal(connection, setup.slot());
       poll(); // Its warning may explain why the next step takes long.
       divergenceCheck.admit(connection, wal);
-      captureLoop.setFloor(wal.flushed());
+      captureLoop.setFloor(wal.readAtMost());
       transcoder = new RowTranscoder(wal.encoding(), CopyDataReader.LARGEST_ROW_BYTES);
       return wal.from(captureLoop.read());
     } catch (ConfigException e) {
@@ -156,6 +156,11 @@ final class SourceReader {
             .admitted(decoded)
             .map(divergenceCheck::observe)
             .map(transcoder::convertLogicalMessage);
+    if (event.orElse(null) instanceof WalEvent.Commit commit) {
+      watch.allowReading(commit.commit().lsn());
+    } else if (event.orElse(null) instanceof WalEvent.Keepalive keepalive) {
+      watch.allowReading(keepalive.lsn());
+    }
     boolean free = true;
     if (message.length >= LargeValue.MIN_BYTES / transcoder.maxGrowth()
         && event.orElse(null) instanceof WalEvent.Row row) {
@@ -206,7 +211,8 @@ final class SourceReader {
     if (asked || now - lastReleaseNanos > RELEASE_NANOS) {
       lastReleaseNanos = now;
       Lsn gate = divergenceCheck.releasable(captureLoop.lowestWatermark()).min(watch.confirmable());
-      stream.release(walRelease.advance(gate, captureLoop.durable().consistent()));
+      stream.release(
+          walRelease.advance(gate, captureLoop.durable().consistent(), watch.spareWalBytes()));
     }
   }
 

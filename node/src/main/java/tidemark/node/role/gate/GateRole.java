@@ -117,8 +117,8 @@ public final class GateRole {
       RebuildProgress rebuilds = new RebuildProgress();
       StatusBuilder statusBuilder =
           new StatusBuilder(config, setup, controller::snapshot, rebuilds, poller);
-      PauseRequests pause = new PauseRequests(term);
-      new UnwaitedRecord(term).start(scope);
+      PauseRequests pause = new PauseRequests(scope, term);
+      new UnwaitedRecord(scope, term).start(scope);
       startConnections(scope, term, rebuilds);
       synchronized (this) {
         open = Optional.of(new Open(scope, term, statusBuilder, pause));

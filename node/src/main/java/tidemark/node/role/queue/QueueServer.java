@@ -108,7 +108,7 @@ public final class QueueServer {
     if (zooKeeper.hasPath(registeredCookie) && BookieCookies.isUnused(folder)) {
       if (config.queue().replicationFactor() > 1) {
         LOG.warn("queue: this node's disk is empty; it will be filled from the others");
-      } else if (zooKeeper.hasPath("/ledgers/idgen")) {
+      } else if (!ledgers.all().isEmpty()) {
         throw new ProblemException(
             "the queues are not replicated, and their data is gone",
             folder + " is empty, but ZooKeeper lists ledgers in it.",

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -81,10 +82,40 @@ class QueueWriterTest {
     await(() -> writer.end().frames() == 2);
   }
 
+  @Test
+  void aZooKeeperThatHasGoneBackGivesNoLedgerTheEntriesOfAnother() throws Exception {
+    Config config = config("");
+    Path coordination = config.member("a").dataDir().resolve("coordination");
+    Path image = folder.resolve("image");
+    try (Scope first = new Scope()) {
+      EmbeddedZooKeeper.start(first, config, config.member("a"));
+      LedgerClient ledgers = startBookies(first.own(new Scope()), config);
+      await(() -> !ledgers.register().writable().isEmpty());
+    }
+    PathUtils.copyDirectory(coordination, image);
+    long lost = writeOneFrame(config);
+    PathUtils.deleteDirectory(coordination);
+    Files.move(image, coordination);
+
+    assertThat(writeOneFrame(config)).isNotEqualTo(lost);
+  }
+
   /** Returns its ledger, which is left open. */
   private long writeOneFrame() throws Exception {
     Config config = config("");
     EmbeddedZooKeeper.start(scope, config, config.member("a"));
+    return writeOneFrameToZooKeeperOf(config);
+  }
+
+  /** The same, with a ZooKeeper server that runs only meanwhile. */
+  private long writeOneFrame(Config config) throws Exception {
+    try (Scope server = new Scope()) {
+      EmbeddedZooKeeper.start(server, config, config.member("a"));
+      return writeOneFrameToZooKeeperOf(config);
+    }
+  }
+
+  private long writeOneFrameToZooKeeperOf(Config config) throws Exception {
     try (Scope first = new Scope()) {
       QueueWriter writer = takeOver(first, startBookies(first, config));
       append(writer);

@@ -15,9 +15,9 @@ class MonotonicCommitClockTest {
   void everyCommitMovesTheTimeThoughTheClockStepsBack() {
     assertThat(changeAndCommit(20, 500)).isEqualTo(500);
     assertThat(changeAndCommit(30, 400)).isEqualTo(501);
-    assertThat(changeAndCommit(40, 501)).isEqualTo(502);
+    assertThat(changeAndCommit(40, 501)).isEqualTo(503);
     assertThat(commitClock.latest())
-        .contains(new WalFingerprint.KnownCommit(new Lsn(30), new TimedLsn(new Lsn(40), 502), 501));
+        .contains(new WalFingerprint.KnownCommit(new Lsn(30), new TimedLsn(new Lsn(40), 503), 501));
     assertThat(commitClock.latestUnadjusted().orElseThrow().after()).isEqualTo(new Lsn(10));
   }
 

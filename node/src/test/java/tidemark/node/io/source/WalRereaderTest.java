@@ -1,8 +1,11 @@
 package tidemark.node.io.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
@@ -11,6 +14,7 @@ import tidemark.core.log.TimedLsn;
 class WalRereaderTest {
   private static final Lsn START = new Lsn(1);
   private static final int KEEPALIVE_BYTES = 18;
+  private static final long EPOCH_2000 = 946_684_800_000_000L;
 
   /** Keepalives, whose LSNs count up. */
   private static final class Counting implements Source.Stream {
@@ -57,5 +61,59 @@ class WalRereaderTest {
 
   private static byte[] keepalive(long lsn) {
     return ByteBuffer.allocate(KEEPALIVE_BYTES).put((byte) 'k').putLong(lsn).array();
+  }
+
+  @Test
+  void anEarlierCommitAtTheLsnOfTheReplicasLastIsNotTakenForIt() throws Exception {
+    TimedLsn last = new TimedLsn(new Lsn(100), EPOCH_2000 + 5000);
+    checkAgainst(last, last, commit(100, 5001));
+    assertThatThrownBy(() -> checkAgainst(last, last, commit(100, 4000)))
+        .hasMessageContaining("is no longer in the source's WAL");
+  }
+
+  @Test
+  void aNewCommitBelowWhatIsResolvedIsFoundWhateverItsTime() throws Exception {
+    TimedLsn last = new TimedLsn(START, EPOCH_2000 + 5000);
+    checkAgainst(last, new TimedLsn(new Lsn(200), last.micros() + 1), commit(100, 10));
+    assertThatThrownBy(
+            () -> checkAgainst(last, new TimedLsn(new Lsn(200), last.micros()), commit(100, 10)))
+        .hasMessageContaining("was not there");
+  }
+
+  /** Rereads these messages for new queues, and a copy that has got so far. */
+  private static void checkAgainst(TimedLsn lastCommit, TimedLsn resolved, List<byte[]> messages)
+      throws Exception {
+    Iterator<byte[]> next = messages.iterator();
+    Source.Stream stream =
+        new Source.Stream() {
+          @Override
+          public byte[] next() {
+            return next.hasNext() ? next.next() : keepalive(resolved.lsn().bits());
+          }
+
+          @Override
+          public void release(Lsn released) {}
+        };
+    new WalRereader(stream, START)
+        .check(
+            new WalFingerprint(
+                Optional.empty(),
+                WalFingerprint.KnownCommit.at(START),
+                new TimedLsn(START, 0),
+                new WalFingerprint.Copies(
+                    START, lastCommit, resolved.lsn(), lastCommit.lsn(), resolved),
+                false));
+  }
+
+  /** A transaction that truncates one table. */
+  private static List<byte[]> commit(long lsn, long micros) {
+    return List.of(
+        data('B', 20).putLong(lsn - 1).putLong(micros).putInt(7).array(),
+        data('T', 9).putInt(1).put((byte) 0).putInt(16384).array(),
+        data('C', 25).put((byte) 0).putLong(lsn - 1).putLong(lsn).putLong(micros).array());
+  }
+
+  private static ByteBuffer data(char kind, int bytes) {
+    return ByteBuffer.allocate(26 + bytes).put((byte) 'w').position(25).put((byte) kind);
   }
 }

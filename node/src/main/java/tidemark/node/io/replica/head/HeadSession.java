@@ -163,7 +163,7 @@ public final class HeadSession {
    */
   public TimedLsn activate(long epoch) throws SQLException {
     gateToken = epoch;
-    session.execute("BEGIN");
+    beginForOwnQueues();
     TimedLsn consistent =
         update(
             "UPDATE tidemark.consistent SET epoch = ?, gate_token = ? WHERE gate_token < ?",
@@ -387,7 +387,18 @@ public final class HeadSession {
   }
 
   public void standBy(long activeEpoch) throws SQLException {
-    session.call("SELECT tidemark_data.stand_by(?)", activeEpoch);
+    beginForOwnQueues();
+    session.call("SELECT tidemark_data.stand_by(?); COMMIT", activeEpoch);
+  }
+
+  /** The epochs of other queues cannot be compared with ours. */
+  private void beginForOwnQueues() throws SQLException {
+    session.execute("BEGIN");
+    if (!session.queryBoolean(
+        "SELECT queues = ? FROM tidemark_data.head FOR SHARE", layout.queues())) {
+      session.execute("ROLLBACK");
+      throw new SQLException("the head now belongs to other queues", "40001");
+    }
   }
 
   /** The copies that new reads are sent to. */

@@ -41,6 +41,10 @@ public final class PublishSession {
           + " WHERE node = ANY (site_nodes) AND allows_publishing AND tidemark.holds_here(since, made_in))"
           + " FROM tidemark_data.shard)";
 
+  /** New queues begin the epochs again. The lock waits for a transaction that is doing so. */
+  private static final String SAME_QUEUES =
+      "EXISTS (SELECT FROM tidemark_data.setup WHERE queues = ? FOR SHARE)";
+
   private static final int PERMISSION_POLLS = 50;
   private static final String PUBLISH = statement("");
   private static final String CHECKPOINT =
@@ -248,21 +252,26 @@ public final class PublishSession {
     session.call(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
             + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')"
-            + " AND xact_start < now() - interval '500 ms' AND (SELECT fence FROM tidemark_data.shard) < ?",
-        epoch);
+            + " AND xact_start < now() - interval '500 ms' AND (SELECT fence FROM tidemark_data.shard) < ? AND "
+            + SAME_QUEUES,
+        epoch,
+        queues);
     boolean only = site.heads().size() == 1;
     return session
         .first(
             "UPDATE tidemark_data.shard SET fence = greatest(fence, ?), fenced_at_start = pg_postmaster_start_time(), fenced_in = tidemark.incarnation(),"
                 + " (only_head, reopens) = (SELECT CASE WHEN late THEN only_head ELSE ? END, CASE WHEN late THEN reopens ELSE ? END"
-                + " FROM (SELECT fence > ? OR (SELECT gate_term > ? FROM tidemark.consistent)) ours(late)) RETURNING fence",
+                + " FROM (SELECT fence > ? OR (SELECT gate_term > ? FROM tidemark.consistent)) ours(late)) WHERE "
+                + SAME_QUEUES
+                + " RETURNING fence",
             row -> row.getLong(1),
             epoch,
             only ? Json.write(EndlessLease.of(site.heads().get(0), site)) : null,
             only && hasOwnNodes ? site.heads().get(0).location() : null,
             epoch,
-            gateTerm)
-        .orElseThrow();
+            gateTerm,
+            queues)
+        .orElseThrow(() -> new SQLException("the copy now belongs to other queues", "40001"));
   }
 
   int unreservedConnections() throws SQLException {

@@ -1,10 +1,15 @@
 package tidemark.node.role.gate.term;
 
+import java.sql.SQLException;
+import java.util.Optional;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.SourceNotes;
 
 /** What the gate's threads work with during one term as its leader. */
 public record LeaderTerm(
@@ -13,4 +18,8 @@ public record LeaderTerm(
     ZooKeeperSession zooKeeper,
     LedgerClient ledgers,
     Leadership leadership,
-    ControllerDriver controller) {}
+    ControllerDriver controller) {
+  Optional<SourceNotes> sourceNotes(Scope scope) throws SQLException {
+    return Source.of(config).notes(scope, setup.slot());
+  }
+}

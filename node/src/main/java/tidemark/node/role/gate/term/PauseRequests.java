@@ -1,43 +1,51 @@
 package tidemark.node.role.gate.term;
 
+import java.sql.SQLException;
 import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.ProblemException;
 import tidemark.core.controller.Action;
 import tidemark.core.controller.Event;
-import tidemark.core.controller.Pause;
 import tidemark.core.log.Lsn;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Signal;
+import tidemark.node.bootstrap.setup.StoredPause;
 import tidemark.node.io.cluster.Message;
-import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.source.SourceNotes;
+import tidemark.node.io.source.SourceNotes.Note;
 
 /**
  * Answers {@code tidemark pause} and {@code resume}, and keeps the pause in ZooKeeper for later
- * terms.
+ * terms. The source has a note of it too, since ZooKeeper may be lost, or go back to a pause that
+ * has ended.
  */
 public final class PauseRequests {
   private static final Logger LOG = LoggerFactory.getLogger(PauseRequests.class);
-  private static final String PATH = "/pause";
-
-  /** Written as JSON, so the pause is null if there is none. */
-  private record Stored(Pause hold) {}
 
   private final LeaderTerm term;
 
-  /** Takes over the pause of an earlier term. That must happen before any apply limit is sent. */
-  public PauseRequests(LeaderTerm term) throws Exception {
-    this.term = term;
-    stored(term.zooKeeper()).map(Event.PauseRestored::new).ifPresent(term.controller()::post);
-  }
+  /** Raised while the source's notes have yet to be compared with the pause. */
+  private final Signal unnoted = new Signal();
 
-  public static boolean isStored(ZooKeeperSession zooKeeper) throws Exception {
-    return stored(zooKeeper).isPresent();
+  /** A pause that began in this term, and is known to cover all that was published. */
+  private volatile Lsn covering = Lsn.ZERO;
+
+  /** Takes over the pause of an earlier term. That must happen before any apply limit is sent. */
+  public PauseRequests(Scope scope, LeaderTerm term) throws Exception {
+    this.term = term;
+    StoredPause.read(term.zooKeeper())
+        .map(Event.PauseRestored::new)
+        .ifPresent(term.controller()::post);
+    scope.spawn("noting the pause on the source", this::keepNoting);
   }
 
   /** A gate that has been replaced fails instead, and so lets its successor answer. */
   public synchronized Message.PauseAnswer answer(Message.PauseRequest request) throws Exception {
     try {
-      return request.pause() ? pause() : resume();
+      return request.pause() ? pause() : resume(request.forPromotion());
     } catch (KeeperException e) {
       return Message.PauseAnswer.refused("ZooKeeper does not answer.");
     }
@@ -54,20 +62,75 @@ public final class PauseRequests {
     if (!(outcome instanceof Action.StorePause store)) {
       return Message.PauseAnswer.refused("The gate cannot learn where the queues end.");
     }
-    term.leadership().write(PATH, new Stored(store.pause()));
+    StoredPause.write(term.leadership(), Optional.of(store.pause()));
     LOG.info("paused at {}", store.pause().at());
+    if (store.coversPublished()) {
+      covering = store.pause().at().lsn();
+      tryNoting(Note.PAUSED_AT, covering);
+    }
     return new Message.PauseAnswer(store.pause().at().lsn(), "");
   }
 
-  private Message.PauseAnswer resume() throws Exception {
-    term.leadership().write(PATH, new Stored(null));
-    Optional<Pause> ended = term.controller().snapshot().watermarks().pause();
+  /**
+   * Where the queues can go back, the source must hear of it first: a disk from the time of the
+   * pause would otherwise be believed. A promotion may have no source.
+   */
+  private Message.PauseAnswer resume(boolean forPromotion) throws Exception {
+    Optional<Lsn> ended = inForce();
+    if (ended.isPresent()
+        && !tryNoting(Note.RESUMED_FROM, ended.get())
+        && term.config().canQueuesGoBack()
+        && !forPromotion) {
+      return Message.PauseAnswer.refused(
+          "The source has to note the end of the pause, and does not answer. If it is gone for good, \"tidemark promote --source-lost\" ends the pause.");
+    }
+    StoredPause.write(term.leadership(), Optional.empty());
     term.controller().post(new Event.Resumed());
-    ended.ifPresent(pause -> LOG.info("resumed from {}", pause.at()));
-    return new Message.PauseAnswer(ended.map(pause -> pause.at().lsn()).orElse(Lsn.ZERO), "");
+    unnoted.raise();
+    ended.ifPresent(lsn -> LOG.info("resumed from {}", lsn));
+    return new Message.PauseAnswer(ended.orElse(Lsn.ZERO), "");
   }
 
-  private static Optional<Pause> stored(ZooKeeperSession zooKeeper) throws Exception {
-    return zooKeeper.read(PATH, Stored.class).map(Stored::hold);
+  private boolean tryNoting(Note note, Lsn lsn) {
+    try (Scope scope = new Scope()) {
+      Optional<SourceNotes> notes = term.sourceNotes(scope);
+      if (notes.isPresent()) {
+        notes.get().raise(note, lsn);
+      }
+      return true;
+    } catch (SQLException | ProblemException e) {
+      LOG.warn("cannot note the pause on the source: {}", Retry.reason(e));
+      unnoted.raise();
+      return false;
+    }
+  }
+
+  private void keepNoting() throws InterruptedException {
+    Retry retry = new Retry("noting the pause on the source");
+    while (true) {
+      retry.run(this::compareNotes);
+      unnoted.await(Long.MAX_VALUE);
+    }
+  }
+
+  private void compareNotes(Scope scope) throws Exception {
+    Optional<SourceNotes> notes = term.sourceNotes(scope);
+    if (notes.isEmpty()) {
+      return;
+    }
+    if (inForce().equals(Optional.of(covering))) {
+      notes.get().raise(Note.PAUSED_AT, covering);
+    }
+    Optional<Lsn> noted = notes.get().pause();
+    if (noted.isPresent() && !noted.equals(inForce())) {
+      term.leadership().confirm(); // Otherwise it may be a successor's pause.
+      notes.get().raise(Note.RESUMED_FROM, noted.get());
+    } else if (noted.isPresent() && term.config().canQueuesGoBack()) {
+      term.controller().post(new Event.PauseConfirmed(noted.get()));
+    }
+  }
+
+  private Optional<Lsn> inForce() {
+    return term.controller().snapshot().watermarks().pause().map(pause -> pause.at().lsn());
   }
 }

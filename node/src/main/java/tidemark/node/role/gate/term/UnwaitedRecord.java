@@ -1,35 +1,45 @@
 package tidemark.node.role.gate.term;
 
+import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import tidemark.core.ProblemException;
 import tidemark.core.controller.Action;
 import tidemark.core.controller.Event;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.SourceNotes;
+import tidemark.node.io.source.SourceNotes.Note;
 
 /**
  * Keeps in ZooKeeper from which LSN on each site has waited for closed tables without a break. See
- * {@link Action.StoreUnwaited}.
+ * {@link Action.StoreUnwaited}. Where the queues can go back, so can this record. It then counts
+ * only once the source has shown that no site has ceased to wait since.
  */
 public final class UnwaitedRecord {
   private static final String PATH = "/unwaited";
 
-  /** It lacks the sites for which no such LSN is known. */
-  private record Stored(long queues, Map<String, Lsn> bySite) {}
+  /**
+   * @param bySite lacks the sites for which no such LSN is known
+   * @param noted the source's {@link Note#WAITED_UNTIL} when a site was last taken out of this
+   */
+  private record Stored(long queues, Map<String, Lsn> bySite, Lsn noted) {}
 
   private final LeaderTerm term;
   private final Map<String, Lsn> bySite = new TreeMap<>();
+  private Lsn noted;
 
   /** Forgets the sites that do not wait now. That must happen before anything is published. */
-  public UnwaitedRecord(LeaderTerm term) throws Exception {
+  public UnwaitedRecord(Scope scope, LeaderTerm term) throws Exception {
     this.term = term;
     Optional<Stored> found =
         term.zooKeeper()
             .read(PATH, Stored.class)
             .filter(it -> it.queues() == term.setup().queues());
+    noted = found.map(Stored::noted).orElse(Lsn.ZERO);
     for (Site site : term.config().sites()) {
       if (site.waitsForClosedTables() && found.isEmpty()) {
         bySite.put(site.name(), term.setup().madeAt());
@@ -37,10 +47,56 @@ public final class UnwaitedRecord {
         bySite.put(site.name(), found.get().bySite().get(site.name()));
       }
     }
+    boolean canGoBack = term.config().canQueuesGoBack();
     if (!found.map(Stored::bySite).equals(Optional.of(bySite))) {
+      if (canGoBack && found.isPresent()) {
+        noteEndOfWaiting();
+      }
       write();
     }
-    bySite.forEach((site, lsn) -> term.controller().post(new Event.UnwaitedRestored(site, lsn)));
+    Map<String, Lsn> kept = Map.copyOf(bySite);
+    if (canGoBack && !kept.isEmpty()) {
+      scope.spawnWithRetry(
+          new Retry("asking the source which sites have waited"),
+          asking -> restore(kept, waitedUntil(asking)));
+    } else {
+      restore(kept, Lsn.ZERO);
+    }
+  }
+
+  private void restore(Map<String, Lsn> kept, Lsn waitedUntil) {
+    kept.forEach(
+        (site, lsn) -> {
+          if (holds(lsn, waitedUntil)) {
+            term.controller().post(new Event.UnwaitedRestored(site, lsn));
+          }
+        });
+  }
+
+  /** Whether this record has seen every end of a wait since that LSN. */
+  private boolean holds(Lsn since, Lsn waitedUntil) {
+    return noted.covers(waitedUntil) || !waitedUntil.covers(since);
+  }
+
+  private Lsn waitedUntil(Scope scope) throws SQLException {
+    Optional<SourceNotes> notes = term.sourceNotes(scope);
+    return notes.isPresent() ? notes.get().read(Note.WAITED_UNTIL) : Lsn.ZERO;
+  }
+
+  private void noteEndOfWaiting() {
+    try (Scope scope = new Scope()) {
+      Optional<SourceNotes> notes = term.sourceNotes(scope);
+      if (notes.isPresent()) {
+        Lsn before = notes.get().read(Note.WAITED_UNTIL);
+        bySite.values().removeIf(since -> !holds(since, before));
+        noted = notes.get().raiseToEndOfWal(Note.WAITED_UNTIL);
+      }
+    } catch (SQLException e) {
+      throw new ProblemException(
+          "a site cannot cease to wait for closed tables until the source has noted that",
+          Retry.reason(e),
+          "Bring the source back, or set on-closed-table to \"wait\" again.");
+    }
   }
 
   public void start(Scope scope) {
@@ -58,6 +114,6 @@ public final class UnwaitedRecord {
   }
 
   private void write() throws Exception {
-    term.leadership().write(PATH, new Stored(term.setup().queues(), bySite));
+    term.leadership().write(PATH, new Stored(term.setup().queues(), bySite, noted));
   }
 }

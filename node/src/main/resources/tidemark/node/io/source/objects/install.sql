@@ -126,10 +126,27 @@ BEGIN
   END IF;
 END $body$;
 
--- Whether a transaction that had begun by $1 still waits for a synchronous standby. Tidemark's role may not see that.
-CREATE FUNCTION {name}.waits_for_standby(timestamptz) RETURNS boolean LANGUAGE sql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp
-  AS $body$ SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND xact_start <= $1) $body$;
+-- Notes ---------------------------------------------------------------------------------------------------------------
+
+-- What must outlast Tidemark's own disks; see SourceNotes. Each holds an LSN, which only rises. Unlike a table, a
+-- sequence is in no FOR ALL TABLES publication, and leaves no dead rows.
+CREATE SEQUENCE {name}.read_limit MINVALUE 0;
+CREATE SEQUENCE {name}.paused_at MINVALUE 0;
+CREATE SEQUENCE {name}.resumed_from MINVALUE 0;
+CREATE SEQUENCE {name}.waited_until MINVALUE 0;
+
+-- Returns the note $1 as it was. Raises it to $2 unless that is 0, or the note was below $3.
+CREATE FUNCTION {name}.raise_note(text, int8, int8) RETURNS int8
+  LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+  note regclass := format('{name}.%I', $1);
+  was int8 := coalesce(pg_sequence_last_value(note), 0);
+BEGIN
+  IF $2 > 0 AND was >= $3 THEN
+    PERFORM setval(note, greatest(was, $2));
+  END IF;
+  RETURN was;
+END $body$;
 
 -- The event triggers --------------------------------------------------------------------------------------------------
 

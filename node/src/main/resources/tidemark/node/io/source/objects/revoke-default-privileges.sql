@@ -10,7 +10,8 @@ BEGIN
     UNION ALL SELECT 'PUBLIC'
   LOOP
     EXECUTE format('REVOKE ALL ON ALL FUNCTIONS IN SCHEMA {name} FROM %1$s;
-      REVOKE ALL ON ALL TABLES IN SCHEMA {name} FROM %1$s; REVOKE ALL ON SCHEMA {name} FROM %1$s', role);
+      REVOKE ALL ON ALL TABLES IN SCHEMA {name} FROM %1$s; REVOKE ALL ON ALL SEQUENCES IN SCHEMA {name} FROM %1$s;
+      REVOKE ALL ON SCHEMA {name} FROM %1$s', role);
     FOR own_type IN SELECT reltype FROM pg_class WHERE relnamespace = '{name}'::regnamespace AND reltype <> 0 LOOP
       EXECUTE format('REVOKE ALL ON TYPE %s FROM %s', own_type, role);
     END LOOP;
