@@ -56,16 +56,16 @@ def killed_promotion_leaves_the_source_stopped(rig):
 
 @expected_to_fail("verify-does-not-read-indexes", fails_with="verify has found no difference")
 @case()
-def verify_misses_a_damaged_index(rig):
+def verify_misses_a_damaged_gin_index(rig):
     """An index of the replica is not kept up to date for one row."""
-    rig.follow("CREATE TABLE cards (id int PRIMARY KEY, holder text); CREATE INDEX ON cards (holder)")
+    rig.follow("CREATE TABLE cards (id int PRIMARY KEY, holder jsonb); CREATE INDEX ON cards USING gin (holder)")
     ready = "UPDATE pg_index SET indisready = %s WHERE pg_get_indexdef(indexrelid) ~ 'current_cards.*holder' RETURNING 1"
     deadline = time.monotonic() + 30
     while not rig.replica.sql(ready % "false"):
         assert time.monotonic() < deadline, "the replica has no such index"
         time.sleep(0.1)
-    rig.source.sql("INSERT INTO cards VALUES (1, 'a')")
+    rig.source.sql("INSERT INTO cards VALUES (1, '[7]')")
     rig.goes_on()
     rig.replica.sql(ready % "true")
-    assert not rig.replica.sql("SET enable_seqscan = off; SELECT * FROM cards WHERE holder = 'a'"), "the index is whole"
+    assert not rig.replica.sql("SET enable_seqscan = off; SELECT * FROM cards WHERE holder @> '[7]'"), "the index is whole"
     assert rig.command("verify")[0] == 1, "verify has found no difference"

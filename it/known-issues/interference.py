@@ -215,30 +215,13 @@ def owners_dump_of_the_source_no_longer_restores(rig):
     assert not (error := dump_and_restore("restored")), error
 
 
-@expected_to_fail("readers-function-sees-unpublished-rows", fails_with="saw row")
-@case()
-def reader_sees_an_unpublished_row(rig):
-    """A reader's temporary function with a low COST is called before the view's tests of the LSN."""
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)")
-    rig.replica.sql("CREATE ROLE reader LOGIN; GRANT SELECT ON a TO reader")
-    settle(rig, "a")
-    holder = stall(rig.replica, "b")
-    rig.source.sql("INSERT INTO a SELECT generate_series(1, 50); INSERT INTO b VALUES (1)")
-    reader = connect(rig.replica.uri.replace("postgres@", "reader@"))
-    attempt(reader, "CREATE FUNCTION pg_temp.peek(int) RETURNS bool COST 0.001 LANGUAGE plpgsql"
-                    " AS $$ BEGIN RAISE 'saw row %', $1; END $$")
-    until(lambda: "saw row" in str(attempt(reader, "SELECT FROM public.a WHERE pg_temp.peek(id)")), 15)
-    assert rig.replica.sql("TABLE a") == []
-    assert "saw row" not in str(answer := attempt(reader, "SELECT FROM public.a WHERE pg_temp.peek(id)")), answer
-    holder.close()
-
-
 @expected_to_fail("only-and-pg-dump-treat-a-table-as-a-view", fails_with=r"replica \[\(1,\)\]")
 @case()
-def only_shows_the_children(rig):
-    """FROM ONLY a parent returns its children's rows too, without an error."""
+def only_in_a_function_shows_the_children(rig):
+    """In an SQL function, FROM ONLY a parent returns its children's rows too, without an error."""
     rig.follow("CREATE TABLE ledger (id int PRIMARY KEY); CREATE TABLE old (PRIMARY KEY (id)) INHERITS (ledger); INSERT INTO old VALUES (2)")
-    answer = attempt(rig.replica, "SELECT count(*) FROM ONLY ledger")
+    rig.replica.sql("CREATE FUNCTION own_rows() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM ONLY ledger'")
+    answer = attempt(rig.replica, "SELECT count(*) FROM own_rows()")
     assert isinstance(answer, str) or answer == [(0,)], f"source [(0,)], replica {answer}"
 
 

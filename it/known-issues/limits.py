@@ -51,18 +51,6 @@ def physical_decoders_rows_are_published_unaudited(rig):
     assert audited, f"50,000 rows were published, and {audited} audited"
 
 
-@expected_to_fail("users-object-answers-for-a-new-table", fails_with=r"the replica has \[\(2,\)\]")
-@case()
-def users_object_answers_for_a_new_table(rig):
-    """A table of the replica's user has the name that a new table of the source takes."""
-    rig.follow()
-    rig.replica.sql("CREATE TABLE reports AS SELECT 2 AS id")
-    rig.source.sql("CREATE TABLE reports (id int PRIMARY KEY); INSERT INTO reports VALUES (1)")
-    rig.goes_on()
-    answer = attempt(rig.replica, "TABLE reports")
-    assert refused(answer) or answer == [(1,)], f"the source has [(1,)], and the replica has {answer}"
-
-
 @expected_to_fail("promoted-shards-are-not-one-database", fails_with="accounts have the same number")
 @case(shards=2)
 def promoted_shards_take_duplicates(rig):
@@ -210,17 +198,6 @@ def waiting_fails_for_good_after_a_promotion(rig):
     promote(rig)
     answer = attempt(rig.replica, "CALL tidemark.wait_for_lsn('0/1')")
     assert answer is None or refused(answer), f"wait_for_lsn gives {answer}"
-
-
-@expected_to_fail("resync-drops-a-users-index", fails_with="index is gone")
-@case(Cluster, **SINGLE)
-def resync_drops_a_users_index(rig):
-    rig.follow()
-    rig.replica.sql(f"CREATE INDEX mine ON {rig.storage(rig.replica, 'accounts')} (balance)")
-    assert rig.command("resync", "public.accounts")[0] == 0, "the resync failed"
-    rig.same("SELECT count(*) FROM accounts", seconds=60)
-    indexed = f"SELECT 1 FROM pg_index WHERE indrelid = '{rig.storage(rig.replica, 'accounts')}'::regclass AND pg_get_indexdef(indexrelid) ~ 'balance'"
-    assert not eventually(lambda: not rig.replica.sql(indexed), 20), "the user's index is gone"
 
 
 @expected_to_fail("update-from-a-replicated-table-fails-on-a-head", fails_with="the UPDATE gives (40001|42703)")

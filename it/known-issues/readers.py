@@ -30,13 +30,3 @@ def column_is_denied_before_its_drop_is_published(rig):
             answer = attempt(rig.replica, "SELECT note FROM notes")
             assert answer == [] or refused(answer), answer
             time.sleep(0.1)
-
-
-@expected_to_fail("restore-into-a-filled-database-doubles-rows", fails_with=r"replica \[\(2,\)\]")
-@case()
-def restore_into_a_filled_database_doubles_rows(rig):
-    """Tidemark has filled the database before the restore begins. Only one table's rows are restored here."""
-    rig.follow("CREATE TABLE keyless AS SELECT 1 AS v")
-    dump = subprocess.run([f"{PGBIN}/pg_dump", "--table=tidemark_data.current_keyless_*", rig.replica.uri], check=True, capture_output=True)
-    subprocess.run([f"{PGBIN}/psql", "--no-psqlrc", rig.replica.uri], input=dump.stdout, check=True, capture_output=True)
-    rig.same("SELECT count(*) FROM keyless", may_refuse=True)

@@ -8,21 +8,6 @@ def wait_for(condition, what):
         time.sleep(0.2)
 
 
-@expected_to_fail("renamed-range-type-stops-a-plain-roles-resync", fails_with="must be owner of function")
-@case()
-def renamed_range_type_stops_a_plain_roles_resync(rig):
-    """The replica's role is no superuser, and a range type was renamed before `resync --all`. The sync starts over for ever."""
-    rig.replica.sql("CREATE ROLE plain LOGIN IN ROLE pg_signal_backend; ALTER DATABASE postgres OWNER TO plain")
-    rig.config.write_text(rig.config.read_text().replace(rig.replica.uri, rig.replica.uri.replace("postgres@", "plain@")))
-    rig.follow("CREATE TYPE band AS RANGE (subtype = float8); CREATE TABLE rates (k int PRIMARY KEY, b band)")
-    rig.kill()
-    rig.source.sql("ALTER TYPE band RENAME TO span")
-    rig.replica.sql("UPDATE tidemark_data.full_resync SET requested = true")
-    rig.start()
-    wait_for(lambda: "must be owner" in rig.log() or rig.replica.sql("SELECT FROM tidemark_data.full_resync WHERE NOT requested"), "no end")
-    assert "must be owner" not in rig.log(), re.search("must be owner.*", rig.log())[0]
-
-
 @expected_to_fail("shards-keep-last-whole-rows-of-different-lsns", fails_with="half of a transaction")
 @case(shards=2, config='channels = 4\nplan."public.rates" = "0-3"')
 def shards_keep_last_whole_rows_of_different_lsns(rig):

@@ -12,13 +12,13 @@ def kept_as_text_sorts_as_text(rig):
     assert got == wanted, f"the source sorts {wanted}, and the replica {got}"
 
 
-@expected_to_fail("a-generated-column-outlives-what-proved-it", fails_with=r"the source has")
+@expected_to_fail("a-generated-column-outlives-what-proved-it", fails_with=r"the source has", race=True)
 @case()
-def text_search_altered_on_the_replica(rig):
-    """A superuser alters the replica's configuration after a generated column has been proven."""
+def text_search_changes_on_the_source_without_ddl(rig):
+    """The update stands for an upgrade of a library. A periodic comparison of the schemas may come first, and close the table."""
     rig.follow("""CREATE TABLE docs (id int PRIMARY KEY, body text,
                     words tsvector GENERATED ALWAYS AS (to_tsvector('english', body)) STORED)""")
-    rig.replica.sql("ALTER TEXT SEARCH CONFIGURATION english ALTER MAPPING FOR asciiword WITH simple")
+    rig.source.sql("UPDATE pg_ts_dict SET dictinitoption = $$language = 'turkish'$$ WHERE dictname = 'english_stem'")
     rig.source.sql("INSERT INTO docs VALUES (1, 'rivers')")
     assert rig.caught_up(60), rig.log()
     query = "SELECT words::text FROM public.docs"

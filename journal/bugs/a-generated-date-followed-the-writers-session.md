@@ -11,8 +11,8 @@ Fixed. Wrong answer.
 
 **Fix.** An SQL/JSON function may return only a type that no setting reads differently, and that type is passed on to the casts above it.
 The functions are listed by their arguments. The listed functions were then called with up to 250 sets of arguments each on 15 to 19, under two
-sets of settings, and in `LATIN1` beside `UTF8`; not those of text search, enums, `macaddr8`, padding and repeating. One difference remains,
-which minor releases correct: `right(t, -2147483648)`.
+sets of settings, and in `LATIN1` beside `UTF8`; not those of text search, enums, `macaddr8`, padding and repeating. One difference remained,
+which minor releases correct: [`right(t, -2147483648)`](right-differed-between-minor-releases.md).
 
 **Cost.** Those tables are closed. `age()` of `timestamp` needs the source's release, and `decode()` and a cast to `"char"` its encoding.
 No longer closed: `AT TIME ZONE 'Etc/UTC'`, `JSON_OBJECT` with constant keys, `interval + timestamp`, `time + date`, shifts of bits, and

@@ -10,6 +10,6 @@ server, and a table that had not had its turn was empty for readers. A promotion
 **Fix.** A copy has a materialized view, and `pg_dump` and `pg_restore` fill those last, also with `--jobs`. While it is not populated,
 `Installation.requireRestored` makes the copy count as unavailable, for the nodes and for `promote`.
 
-**Cost.** One more object on a copy, and one more query when a session opens. [What is left](restore-into-a-filled-database-doubles-rows.md).
+**Cost.** One more object on a copy, and one more query when a session opens. [What was left](restore-into-a-filled-database-doubles-rows.md).
 
 **Test.** `RestoredDatabaseTest.aGateDoesNotOpenADatabaseUntilItsRestoreHasFinished`

@@ -1,15 +1,20 @@
-# `FROM ONLY` shows the children's rows, and `pg_dump` of a table has no rows
+# `ONLY` in an SQL function shows the children's rows, and `pg_dump` of a table has no rows
 
 Open. Wrong answer.
 
-**How it showed.** `FROM ONLY parent` on the replica has its children's rows. `pg_dump -t` and `-n` of the replica exit with 0 and dump no
-rows.
+**How it showed.** `FROM ONLY parent` in the body of a `LANGUAGE sql` function on the replica has the children's rows. `pg_dump -t` and `-n` of the
+replica exit with 0 and dump no rows.
 
 **Cause.** Each table is a view. PostgreSQL ignores `ONLY` on a view, and dumps only a view's definition.
 
-**What was tried.** No fix is known within this layout. The view's query cannot see that `ONLY` was written, and `pg_dump` runs nothing of a
-view that could raise an error. Only a relation of another kind would do, and `pg_dump` skips the rows of a foreign table too.
+**What was tried.** [A check of the statement's text](only-showed-the-childrens-rows.md) refuses `ONLY` elsewhere. It was run on such a function too,
+and does not see it: the planner inlines the body, and leaves neither text nor a lock. Nor does it see a view of a user's that a change of columns has
+left on a former view.
 
-**How to avoid it.** Leave the children out by a condition. Export with `COPY (TABLE t) TO`.
+**Why no fix is possible** for `pg_dump`. It dumps rows only of ordinary tables, and reads those with `COPY`, which runs no query of ours. An ordinary
+table cannot show the consistent LSN while channels commit apart, since its replaced rows must be kept elsewhere and its two bounds would show in
+`SELECT *`. Of a view `pg_dump` runs nothing that could raise an error.
 
-**Test.** `only_shows_the_children`, `dump_of_the_replica_has_no_rows` in [it/known-issues](../../it/known-issues), expected to fail.
+**How to avoid it.** Write such a function in PL/pgSQL, or leave the children out by a condition. Export with `COPY (TABLE t) TO`.
+
+**Test.** `only_in_a_function_shows_the_children`, `dump_of_the_replica_has_no_rows` in [it/known-issues](../../it/known-issues), expected to fail.

@@ -1,14 +1,16 @@
-# A reader's own function can see unpublished rows
+# A reader's own function could see unpublished rows
 
-Open. Security.
+Fixed. Security.
 
-**How it showed.** A temporary function with a low `COST` in a `WHERE` is called for unpublished and replaced rows of a table that the
-reader may read.
+**How it showed.** A temporary function with a low `COST` in a `WHERE` was called for unpublished and replaced rows of a table that the reader may
+read.
 
-**Cause.** The views are not security barriers.
+**Cause.** PostgreSQL tests the cheapest condition first, and the views are not security barriers, which made a join 200 times slower.
 
-**What was tried.** `security_barrier` made a join 200 times slower.
+**Fix.** The views compare LSNs with `at_most()`, which has the lowest cost that a function can have. At equal cost a view's condition comes first.
+For a superuser it is PostgreSQL's own comparison under another name.
 
-**How to avoid it.** Revoke `TEMP` on the replica's database from `PUBLIC`, and give readers `CREATE` on no schema.
+**Cost.** Where Tidemark's role is no superuser, the function is in PL/pgSQL, and a scan of a single server is slower: with such conditions, counting
+a million rows took 0.87 s instead of 0.14 s (two runs, on a busy machine).
 
-**Test.** `reader_sees_an_unpublished_row` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `HiddenRowsTest`

@@ -1,14 +1,14 @@
-# A renamed range type stops `resync --all`, if the replica's role is no superuser
+# A renamed range type stopped `resync --all`, if the replica's role was no superuser
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** A range type was renamed on the source while Tidemark was down. Each attempt of the sync then failed with "must be owner of function", and
-readers were refused. Nothing is lost: the copy keeps its former state.
+**How it showed.** A range type was renamed on the source while Tidemark was down. Each attempt of the sync then failed with "must be owner of
+function", and readers were refused.
 
-**Cause.** A type that no longer fits is moved aside with its constructors. PostgreSQL gives those to the bootstrap superuser, whoever made the type.
+**Cause.** A type that no longer fits was moved aside with its constructors. PostgreSQL gives those to the bootstrap superuser, whoever made the type.
 
-**What was tried.** Nothing yet. The type cannot be dropped instead, since the former state uses it.
+**Fix.** Such a role leaves the constructors where they are. If they are in a new range's way, that is created under spare names and then renamed.
 
-**How to avoid it.** Make the replica's role a superuser until the sync is done.
+**Cost.** Its constructors then keep the spare names, so readers have to write `'[1,2)'::span` and not `span(1, 2)`.
 
-**Test.** `renamed_range_type_stops_a_plain_roles_resync` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `FullResyncTest.aRoleThatIsNoSuperuserFollowsRangeTypesThatTakeEachOthersNames`

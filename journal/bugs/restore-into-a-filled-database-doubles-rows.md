@@ -1,16 +1,19 @@
-# A restore into a database that Tidemark has filled doubles rows
+# A restore into a database that Tidemark had filled doubled rows
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**How it showed.** Rows from a dump were restored into a replica that already had its tables. The restore reported that they exist, and went on. A table without
-a key then showed each row twice. That happens if Tidemark finds the new, empty database before the restore has begun. A restore that fails to load a table and goes on
-leaves it empty in the same way.
+**How it showed.** Rows from a dump were restored into a replica that already had its tables. The restore reported that they exist, and went on. A
+table without a key then showed each row twice. A restore that failed to load a table and went on left it empty in the same way.
 
-**Cause.** Tidemark does not notice what a superuser writes into its storage, or leaves out of it.
+**Cause.** Tidemark did not notice what a restore writes into its storage, or leaves out of it.
 
-**What was tried.** A restore that begins first is [waited for](half-restored-database-was-opened.md). Nothing in an empty database says that one is to come. A
-trigger on every table of the storage could refuse other writers, but apply would fire it too, and it would not notice rows that are missing. It was not built.
+**Fix.** Every table of a copy has a statement trigger that refuses an insert from a session with the settings that all scripts of `pg_dump` and
+`pg_restore` begin with, unless the database is itself being restored. And the materialized view that a restore fills last now lists the tables that
+are empty at that moment. A `COPY` loads all of a table or nothing, so the gate quarantines just those before it opens the copy, and they are resynced
+(`RestoredCopy`).
 
-**How to avoid it.** Stop Tidemark before you create the database, and restore with `--exit-on-error`. `tidemark verify` finds the damage, and `resync` mends it.
+**Cost.** Two triggers for each table, whose condition apply evaluates once for each statement. After a restore, tables that really are empty are
+closed until they have been resynced. A restore that disables triggers, or a promotion of a restored copy that no gate has seen, is still trusted. The
+layout changed.
 
-**Test.** `restore_into_a_filled_database_doubles_rows` in `it/known-issues`.
+**Test.** `RestoredDatabaseTest.aRestoreAddsNoRowsToADatabaseThatIsFilled` and `aTableThatARestoreHasLeftEmptyIsResynced`

@@ -1,13 +1,14 @@
-# A resync drops a user's index on the storage
+# A resync dropped a user's index on the storage
 
-Open. Status.
+Fixed. Status.
 
-**How it showed.** The index is gone once the table has new storage.
+**How it showed.** The index was gone once the table had new storage.
 
-**Cause.** New storage gets only the source's indexes.
+**Cause.** New storage got only the source's indexes.
 
-**What was tried.** Nothing yet. The plan: make the user's indexes again, or name them in the status.
+**Fix.** It also gets those that users had made on the storage it replaces. None is made unique, since rows arrive in any order.
 
-**How to avoid it.** Create the index on the source.
+**Cost.** A resync maintains them while it loads. An index is still left out if it calls a function of the user's, whose name Tidemark would have to
+trust, or if the table was in quarantine, which the index may have caused.
 
-**Test.** `resync_drops_a_users_index` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `UsersObjectsTest.anIndexOnTheStorageOutlivesAResync`

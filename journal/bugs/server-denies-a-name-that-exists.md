@@ -12,8 +12,13 @@ Open. Wrong answer.
 **Cause.** PostgreSQL looks names up before any of Tidemark's SQL runs, and in its latest catalog, whatever the reader's snapshot.
 
 **What was tried.** Placeholders now cover [a table's name on a single server](table-was-denied-before-its-drop-was-published.md) and
-[a head that is emptied during a full resync](emptied-head-denied-tables-during-a-full-resync.md). Nothing can run in a database that Tidemark has
-not reached. A placeholder for a column would show in `SELECT *`, and one for an old snapshot would keep the name from the replica's users without limit.
+[a head that is emptied during a full resync](emptied-head-denied-tables-during-a-full-resync.md). For a column, a placeholder with the old columns was
+built, which the publishing transaction swaps for the new view (branch `attempt/server-denies-a-name-that-exists`). It gave 40001 in that moment. But whatever
+else uses the name then gets the placeholder too: a `REVOKE` was silently lost, and after a `CREATE VIEW` on it the table gave 42P01 although it had been
+published. That is worse than an error that comes a moment early, so it was not kept.
+
+**Why no fix is possible** for an empty or old disk: the error is raised by the parser of a database in which Tidemark has had no chance to create anything.
+Nor for an old snapshot: one name would have to be there for it, and be gone for a newer one, in a catalog that both read as of now.
 
 **How to avoid it.** Begin with `SELECT tidemark.consistent_lsn()`, which fails on a server that is empty, old or cut off. After a drop or rename on
 the source, take such an error for what it will be a moment later.

@@ -1,17 +1,16 @@
-# The owner of two schemas on the replica can swap their views
+# The owner of two schemas on the replica could swap their views
 
-Open. Security.
+Fixed. Security.
 
 **How it showed.** An ordinary role owned the replicated schemas `a` and `b` on the replica, and could read `a.t` but not `b.t`. It swapped the
-schemas' names. At the next `ALTER TABLE b.t`, the view that it may read was given the other table's rows. By reading, a schema's owner can also
-swap a view between two statements of Tidemark's, as between `verify`'s look at the view's owner and its read.
+schemas' names. At the next `ALTER TABLE b.t`, the view that it may read was given the other table's rows.
 
-**Cause.** Views are found by name. Only their owner is checked, and both views are Tidemark's.
+**Cause.** Views are found by name. Only their owner was checked, and both views are Tidemark's.
 
-**What was tried.** A view or type of the role's own is now refused. Refusing every schema that an ordinary role owns would close all tables
-wherever such a role owns the replica's database; that was not built.
+**Fix.** Each server records the name under which a schema got its first view, and makes no view in another role's schema that now has a different
+one: the table is closed, and the status says why. No lock prevents a rename, so the schemas' catalog rows are compared before and after the views
+change, in the same transaction (`names.sql`).
 
-**How to avoid it.** Let Tidemark's role or a superuser own the replica's database and its replicated schemas, and give no other role `CREATE`
-on the database.
+**Cost.** A `GRANT` on such a schema at the very moment of a schema change can close the table until it is resynced. The layout changed.
 
-**Test.** `schemas_swapped_on_the_replica` in `it/known-issues/replica_users.py`
+**Test.** `ReplicaUsersViewsTest.norDoSwappedSchemasGiveAViewAnotherTablesRows`

@@ -1,14 +1,15 @@
-# A user's object on the replica answers for a new table of that name
+# A user's object on the replica answered for a new table of that name
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**How it showed.** The source creates a table whose name a user's table or view has on the replica. Readers get that object. The status
-names the conflict.
+**How it showed.** The source created or renamed a table to a name that a user's table or view had on the replica. Readers got that object's rows.
 
-**Cause.** Tidemark does not move what is not its own.
+**Cause.** Tidemark closed the table, and left the name to the user's object.
 
-**What was tried.** Nothing yet. The plan: decide between renaming the user's object aside and holding the site before that commit.
+**Fix.** `claim_name()` renames such a relation to `displaced_OID_name`, in the transaction that creates the view. If Tidemark's role may not, the
+server stays below that commit, and the status names what to rename. A type or an index gives no rows, and still only closes the table.
 
-**How to avoid it.** Keep your own objects in schemas that the source does not have.
+**Cost.** A user's table can change its name, though it keeps its rows, grants and dependents. Where Tidemark's role is no superuser, a role that may
+create in a replicated schema can hold the site up by taking a name early.
 
-**Test.** `users_object_answers_for_a_new_table` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `UsersObjectsTest.aTableGivesWayToOneOfTheSource` and `oneThatTidemarkMayNotRenameHoldsTheReplicaBeforeThatCommit`

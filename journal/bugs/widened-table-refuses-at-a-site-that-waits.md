@@ -1,14 +1,14 @@
-# A table whose column was widened refuses readers for as long as its site waits
+# A table whose column was widened refused readers for as long as its site waited
 
-Open. Stall.
+Fixed. Stall.
 
-**How it showed.** In a random timetable of `it/promise-check`, a site with `on-closed-table = "wait"` stood at its last whole LSN. Tables in which a `varchar` had been
-widened since then raised 40001 for minutes, and the status did not name them. [monitoring.md](../../docs/monitoring.md#a-site-that-waits) lists other such tables.
+**How it showed.** A site with `on-closed-table = "wait"` stood at its last whole LSN. Tables in which a `varchar` had been widened since then raised
+40001 for minutes.
 
-**Cause.** A site that waits applies later schema changes without publishing them. The old view cannot be kept over a column whose type changes.
+**Cause.** A site that waits applies later schema changes without publishing them, and PostgreSQL changes no type of a column that a view uses.
 
-**What was tried.** Nothing yet.
+**Fix.** `retype()` takes the views off the column, changes it, and makes them again with a cast to the old type, all in one transaction.
 
-**How to avoid it.** Change no column's type or collation while a table is closed.
+**Cost.** Until the site goes on, a condition on that column may not use an index.
 
-**Test.** `widened_table_refuses_at_a_site_that_waits` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ClosedTablesTest.oneSiteGoesOnAndNamesTheTableWhileOthersWait`

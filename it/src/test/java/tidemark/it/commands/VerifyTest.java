@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -253,6 +254,32 @@ class VerifyTest {
       eventually(() -> assertThat(replica.value(collected)).isEqualTo("t"));
       assertThatThrownBy(() -> new PastSnapshot(new Session(second)).takeAt(lsn, TIMEOUT))
           .hasMessageContaining("no longer has its rows");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anIndexThatLacksARowIsADifference() {
+    try (Replication replication =
+        Replication.of(
+            """
+            CREATE TABLE cards (id int PRIMARY KEY, holder text, kind int);
+            CREATE INDEX ON cards (lower(holder) COLLATE "C" DESC, kind) WHERE id > 0;
+            CREATE INDEX ON cards USING hash (holder);
+            INSERT INTO cards SELECT n, 'a', nullif(n % 2, 0) FROM generate_series(-5, 5) n
+            """)) {
+      replication.catchUp();
+      verify(replication, 0);
+      Database replica = replication.replica();
+      String indexes = "pg_get_indexdef(indexrelid) ~ 'current_cards.*holder'";
+      replica.execute("UPDATE pg_index SET indisready = false WHERE " + indexes);
+      replication.assertSameAfter("INSERT INTO cards VALUES (6, 'a', NULL)");
+      replica.execute("UPDATE pg_index SET indisready = true WHERE " + indexes);
+
+      List<String> damaged =
+          replica.rows("SELECT indexrelid::regclass FROM pg_index WHERE " + indexes);
+      assertThat(damaged).hasSize(2);
+      assertThat(verify(replication, 1).toString()).contains(damaged);
     }
   }
 

@@ -5,10 +5,13 @@ import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidemark.core.schema.Table;
 import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -16,6 +19,9 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.layout.GeneratedColumnCheck;
 
 /** The replica computes a generated column only if the result is proven to be the source's. */
 class GeneratedColumnsTest {
@@ -166,6 +172,47 @@ class GeneratedColumnsTest {
               "g0 of public.loans uses numeric_power",
               "g1 of public.loans uses the cast from double precision")
           .doesNotContain("public.fine");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aChangeOnTheReplicaClosesOnlyTheTablesThatDependOnIt() {
+    try (Replication replication = between(Postgres.Version.V15, Postgres.Version.V15)) {
+      assertComputed(replication, "any", ON_ANY_RELEASE, "STORED");
+      assertComputed(replication, "same", ON_THE_SAME_RELEASE, "STORED");
+
+      replication
+          .replica()
+          .execute(
+              "ALTER TEXT SEARCH CONFIGURATION english ALTER MAPPING FOR asciiword WITH simple");
+      replication.source().execute("UPDATE same SET t = t || ' rivers'; UPDATE \"any\" SET n = 2");
+      replication.catchUp();
+
+      assertThat(refusal(replication.replica(), "TABLE same")).isEqualTo("40001");
+      assertReason(replication, "same", "uses text search");
+      assertThat(refusal(replication.replica(), "TABLE \"any\"")).isEmpty();
+    }
+  }
+
+  /** Minor releases differ in that, so the source's answer is replaced here. */
+  @SideBySide
+  @Test
+  void rightOfALengthThatARowGivesNeedsTheSameAnswerForTheLowest() throws SQLException {
+    try (Replication replication = between(Postgres.Version.V15, Postgres.Version.V15);
+        Connection connection = replication.replica().connect()) {
+      List<String> columns =
+          List.of("text: right(t, 4) || right(t, -2)", "text: right(left(t, 4), k)");
+      assertComputed(replication, "ends", columns, "STORED");
+      Table table = new CatalogVersions(new Session(connection)).latest().catalog().tables().get(0);
+
+      assertThat(table.computed())
+          .map(new GeneratedColumnCheck(table)::of)
+          .map(check -> check.replaceAll("\"right\": \"a?\"", "\"right\": \"other\""))
+          .map(
+              check ->
+                  refusal(replication.replica(), "SET search_path = pg_catalog, pg_temp; " + check))
+          .containsExactly("", "0A000");
     }
   }
 

@@ -6,6 +6,7 @@ import static tidemark.it.ddl.AuditedTransfers.SCHEMA;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Commands.json;
 import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -147,6 +148,33 @@ class FullResyncTest {
         Copies.awaitFollowing(replication.cluster());
         assertRecovered(replication);
       }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aRoleThatIsNoSuperuserFollowsRangeTypesThatTakeEachOthersNames() {
+    try (Replication replication =
+        Replication.withoutSuperuser(
+            "CREATE TYPE band AS RANGE (subtype = float8); CREATE TABLE rates (k int PRIMARY KEY, b band)",
+            "INSERT INTO rates VALUES (1, '[1,2)')")) {
+      replication.catchUp();
+      replication.run().kill();
+      replication.source().execute("ALTER TYPE band RENAME TO span");
+      replication.replica().execute("UPDATE tidemark_data.full_resync SET requested = true");
+      replication.run().restart();
+      eventually(
+          () ->
+              assertThat(
+                      refusal(replication.replica(), "SELECT FROM rates WHERE b = '[1,2)'::span"))
+                  .isEmpty());
+      replication.assertSame();
+
+      replication
+          .source()
+          .execute("ALTER TYPE span RENAME TO band", "INSERT INTO rates VALUES (2, '[2,3)')");
+      replication.awaitOpen();
+      replication.assertSame();
     }
   }
 

@@ -112,6 +112,7 @@ class ObstaclesTest {
       assertThat(replication.replica().rows("TABLE witness")).hasSize(1);
       assertThat(refusal(replication.replica(), "TABLE t")).isEqualTo("40001");
       assertThat(refusal(replication.replica(), "TABLE parted")).isEqualTo("40001");
+      assertThat(replica.rows("SELECT channel FROM tidemark.progress")).isNotEmpty();
       assertThat(replication.run().log()).contains(named);
       eventually(
           () ->

@@ -269,7 +269,7 @@ class QuarantineTest {
     private void whatCannotBeCreated() {
       Database readerEndpoint = replication.replica();
       // On shards the name is taken on the head, and the type's name on the copies.
-      readerEndpoint.execute("CREATE VIEW taken AS SELECT 7 AS k");
+      readerEndpoint.execute("CREATE TYPE taken AS (k int)");
       onCopies(copy -> "CREATE TYPE colour AS ENUM ('red', 'blue')");
       replication
           .source()
@@ -287,7 +287,9 @@ class QuarantineTest {
       assertClosed("no generated columns here", "generated");
       assertClosed("\"colour\" already exists", "all_colours", "colours WHERE k = 1");
       awaitLogged("closed public.taken");
-      assertThat(readerEndpoint.rows("TABLE taken")).as("the user's own view").containsExactly("7");
+      assertThat(readerEndpoint.rows("SELECT '(7)'::taken"))
+          .as("the user's own type")
+          .containsExactly("(7)");
       assertThat(readerEndpoint.rows("TABLE innocent")).hasSize(1);
 
       replication
@@ -298,7 +300,7 @@ class QuarantineTest {
           .as("no copy is made while the table cannot be created")
           .doesNotContain("resyncing table public.generated");
 
-      readerEndpoint.execute("DROP VIEW taken");
+      readerEndpoint.execute("DROP TYPE taken");
       onCopies(copy -> "DROP EVENT TRIGGER forbid");
       onCopies(copy -> "DROP TYPE IF EXISTS colour");
       awaitViewOf("taken");

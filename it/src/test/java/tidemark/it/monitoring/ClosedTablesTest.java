@@ -45,7 +45,7 @@ class ClosedTablesTest {
     "CREATE TABLE holds (id int PRIMARY KEY, paper text)",
     "INSERT INTO holds SELECT generate_series(1, 3000), repeat('x', 1000)",
     "CREATE TABLE rates (id int PRIMARY KEY); INSERT INTO rates SELECT generate_series(1, 10)",
-    "CREATE TABLE ticks (id serial PRIMARY KEY); CREATE TABLE closings (ticks int8 PRIMARY KEY)"
+    "CREATE TABLE ticks (id serial PRIMARY KEY, label varchar(10)); CREATE TABLE closings (ticks int8 PRIMARY KEY)"
   };
 
   /** A waiting site must go on giving each name to the table that had it at the site's LSN. */
@@ -103,6 +103,7 @@ class ClosedTablesTest {
           finish(cluster.command("resync", "rates"), 0);
           source.execute(
               "ALTER TABLE closings DROP note; ALTER TABLE closings RENAME TO closings_later",
+              "ALTER TABLE ticks ALTER label TYPE varchar(20)",
               "TRUNCATE rates");
           assertHeldAndReadable(second, standby, head, relenting);
           cluster.set("sites.relenting.on-closed-table", "continue");

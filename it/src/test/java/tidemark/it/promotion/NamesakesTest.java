@@ -2,11 +2,13 @@ package tidemark.it.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.promotion.Promotions.onOneServer;
 import static tidemark.it.promotion.Promotions.promote;
 import static tidemark.it.promotion.Promotions.whatIsLeftOut;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -171,23 +173,36 @@ class NamesakesTest {
         "CREATE TABLE accounts (id int PRIMARY KEY)",
         replication -> {
           Database replica = replication.replica();
-          replica.execute(
-              MALLORY
-                  + """
-                  SET ROLE mallory; CREATE VIEW salaries AS SELECT 0 AS id;
-                  CREATE VIEW bonuses AS SELECT 0 AS id WHERE tidemark.guard(); GRANT SELECT ON salaries, bonuses TO PUBLIC
-                  """);
           replication
               .source()
               .execute(
                   "CREATE TABLE salaries AS SELECT 42 AS id; CREATE TABLE bonuses AS TABLE salaries");
           replication.catchUp();
+          replica.execute(
+              "DROP VIEW salaries, bonuses",
+              MALLORY
+                  + """
+                  SET ROLE mallory; CREATE VIEW salaries AS SELECT 0 AS id;
+                  CREATE VIEW bonuses AS SELECT 0 AS id WHERE tidemark.guard(); GRANT SELECT ON salaries, bonuses TO PUBLIC
+                  """);
 
           finish(replication.cluster().command("resync", "--all", "--yes"), 0);
           replication.catchUp();
 
-          assertThat(replica.rows("TABLE salaries UNION ALL TABLE bonuses"))
-              .containsExactly("0", "0");
+          for (String name : List.of("salaries", "bonuses")) {
+            eventually(
+                () ->
+                    assertThat(refusal(replica, "SET ROLE mallory; TABLE " + name))
+                        .isEqualTo("42501"));
+            eventually(() -> assertThat(refusal(replica, "TABLE " + name)).isEmpty());
+            assertThat(replica.rows("TABLE " + name)).containsExactly("42");
+            String own =
+                replica.value(
+                    "SELECT viewname FROM pg_views WHERE viewowner = 'mallory' AND viewname ~ '_"
+                        + name
+                        + "$'");
+            assertThat(replica.rows("TABLE " + own)).containsExactly("0");
+          }
         });
   }
 

@@ -24,13 +24,13 @@ class UsersOwnDataTest {
   private static final String SCHEMA =
       """
       CREATE TABLE counter (id int PRIMARY KEY, days int); INSERT INTO counter VALUES (1, 0);
-      CREATE TABLE plain (id int PRIMARY KEY); CREATE TABLE closed (id int PRIMARY KEY)
+      CREATE TABLE plain (id int PRIMARY KEY); CREATE TABLE closed (id int PRIMARY KEY); CREATE TABLE namesake (id int)
       """;
 
   private static final String USERS_OWN =
       """
       CREATE TABLE row_types (id int, p plain, c closed); INSERT INTO row_types VALUES (1, ROW(2), ROW(3));
-      CREATE VIEW on_closed AS SELECT id FROM closed; CREATE VIEW namesake AS SELECT 'mine';
+      CREATE VIEW on_closed AS SELECT id FROM closed;
       CREATE MATERIALIZED VIEW channels AS SELECT count(*) > 0 FROM tidemark.progress
       """;
 
@@ -54,8 +54,10 @@ class UsersOwnDataTest {
       assertADropSparesWhatIsCommittedWhileItWaits(replica, "VIEW late AS");
       assertADropSparesWhatIsCommittedWhileItWaits(replica, "FUNCTION late() RETURNS int8 RETURN");
       replica.execute(USERS_OWN);
-      source.execute("ALTER TABLE closed ADD _tm_from int; CREATE TABLE namesake (id int)");
-      eventually(() -> assertThat(refusal(replica, "TABLE closed")).isEqualTo("40001"));
+      source.execute("ALTER TABLE closed ADD _tm_from int; ALTER TABLE namesake ADD _tm_from int");
+      replication.catchUp();
+      assertThat(refusal(replica, "TABLE closed")).isEqualTo("40001");
+      replica.execute("DROP VIEW namesake; CREATE VIEW namesake AS SELECT 'mine'");
       PromotionReport report;
       try (Connection blocker = holdCounter(replica)) {
         source.execute(TAKEN_BACK);

@@ -160,6 +160,62 @@ class RestoredDatabaseTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aRestoreAddsNoRowsToADatabaseThatIsFilled(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String dump = "--file=" + folder.resolve("dump");
+    Database source = Servers.newDatabase();
+    source.execute("CREATE TABLE keyless AS SELECT 1 AS v");
+    try (Replication replication =
+        Replication.between(source, Servers.newDatabase(Postgres.Version.V15))) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      run(folder, Tools.require("pg_dump").toString(), dump, replica.uri());
+      run(folder, Tools.require("psql").toString(), "--no-psqlrc", dump, replica.uri());
+
+      assertThat(replica.rows("TABLE keyless")).hasSize(1);
+      assertThat(replica.rows("TABLE tidemark.consistent")).hasSize(1);
+      replication.assertSameAfter("INSERT INTO keyless VALUES (2)");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatARestoreHasLeftEmptyIsResynced(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String dump = "--file=" + folder.resolve("dump");
+    String without = "--exclude-table-data=tidemark_data.current_items_*";
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, () -> Servers.small(Postgres.Version.V15));
+        Replication replication = stopped(site)) {
+      Database replica = replication.replica();
+      run(folder, Tools.require("pg_dump").toString(), dump, without, replica.uri());
+      replica.execute("DROP SCHEMA tidemark, tidemark_data, tidemark_retired_views CASCADE");
+      run(folder, Tools.require("psql").toString(), "--no-psqlrc", dump, replica.uri());
+
+      replication.run().restart();
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aUsersRefreshOfAllMaterializedViewsIsNoRestore() {
+    try (Replication replication = Replication.of(ITEMS)) {
+      replication.catchUp();
+      String view = "tidemark_data.restore_has_finished";
+      replication
+          .replica()
+          .execute(
+              "REFRESH MATERIALIZED VIEW CONCURRENTLY " + view,
+              "REFRESH MATERIALIZED VIEW " + view + " WITH NO DATA");
+      replication.run().kill();
+      replication.run().restart();
+      replication.assertSameAfter("UPDATE items SET v = 1");
+    }
+  }
+
   private static void assertRefusesUntilAGateIsBack(Replication replication) {
     assertThat(refusal(replication.replica(), "TABLE items")).isEqualTo("40001");
     assertThat(refusal(replication.replica(), "SELECT tidemark.consistent_lsn()"))

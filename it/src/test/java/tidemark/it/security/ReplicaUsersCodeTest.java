@@ -189,6 +189,31 @@ class ReplicaUsersCodeTest {
     assertThat(refusal(head, install)).isEqualTo("42710");
   }
 
+  @SideBySide
+  @Test
+  void butAFullStopInACommentNamesNothing() {
+    String function = "CREATE FUNCTION %s(v int) RETURNS int IMMUTABLE LANGUAGE sql AS $$%s$$";
+    String functions =
+        function.formatted("twice", "-- Doubles it. It's cheap.\nSELECT v * 2 /* No more. */")
+            + "; "
+            + function.formatted("masked", "SELECT length('--') + public.twice(v)");
+    try (Replication replication = Replication.of(functions, "CREATE TABLE t (v int)")) {
+      replication.catchUp();
+      replication.replica().execute(functions);
+      replication.source().execute("CREATE INDEX ON t (masked(v)); CREATE INDEX ON t (twice(v))");
+      replication.catchUp();
+      eventually(
+          () ->
+              assertThat(
+                      replication
+                          .replica()
+                          .rows("SELECT indexdef FROM pg_indexes WHERE tablename ~ '^current_t_'"))
+                  .as(replication.cluster()::logTails)
+                  .anyMatch(index -> index.contains("twice"))
+                  .noneMatch(index -> index.contains("masked")));
+    }
+  }
+
   private static void assertNotSprung(Database replica) {
     assertThat(replica.rows("SELECT slot_name FROM pg_replication_slots"))
         .doesNotContain(replica.name() + "_sprung");

@@ -5,6 +5,8 @@ import static tidemark.it.fixture.Replication.refusal;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -86,6 +88,67 @@ class ReplicaUsersViewsTest {
         replication.assertSameAfter(
             "ALTER TABLE salaries ADD note text; UPDATE salaries SET pay = 1");
       }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void norDoSwappedSchemasGiveAViewAnotherTablesRows() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE SCHEMA a; CREATE SCHEMA b",
+        SALARIES.formatted("b.t"),
+        "CREATE TABLE a.t (LIKE b.t)");
+    Database replica = Servers.newDatabase();
+    replica.execute(
+        "CREATE SCHEMA a AUTHORIZATION pg_checkpoint; CREATE SCHEMA b AUTHORIZATION pg_checkpoint");
+    String swap =
+        "ALTER SCHEMA a RENAME TO c; ALTER SCHEMA b RENAME TO a; ALTER SCHEMA c RENAME TO b";
+    try (Replication replication = Replication.between(source, replica)) {
+      replication.catchUp();
+      replica.execute("GRANT SELECT ON a.t TO pg_checkpoint", swap);
+
+      source.execute("ALTER TABLE b.t ADD note text");
+      replication.catchUp();
+
+      assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT note FROM b.t"))
+          .isIn("42501", "42P01");
+      assertThat(replication.run().log()).contains("had the name a on the replica");
+    }
+  }
+
+  /** No right on an object is needed for a constant that names it by its OID. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "OLD_TO_NEW_SHARDS"})
+  void andOneThatDependsOnTidemarksObjectsStopsNothing(Pairing pairing) {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(SALARIES.formatted("salaries"), "CREATE TABLE tally (v varchar(5))");
+    try (Pairing.Running running = pairing.start(source)) {
+      Replication replication = running.replication();
+      replication.catchUp();
+      List<Database> servers =
+          Stream.concat(running.copies().stream(), Stream.of(replication.replica()))
+              .distinct()
+              .toList();
+      for (Database server : servers) {
+        server.execute(
+            server.value(
+                """
+                SELECT 'CREATE VIEW pin AS SELECT '
+                  || string_agg(format('%L::%s AS %I', oid, type, type || oid), ', ')
+                FROM (
+                  SELECT oid, 'regproc', proname, pronamespace FROM pg_proc
+                  UNION ALL SELECT oid, 'regtype', typname, typnamespace FROM pg_type
+                  UNION ALL SELECT oid, 'regclass', relname, relnamespace FROM pg_class) objects(oid, type, name, schema)
+                WHERE schema::regnamespace::text ~ '^tidemark_' AND name ~ '_[0-9]+$'
+                """));
+      }
+
+      replication.assertSameAfter(
+          "ALTER TABLE salaries ADD note text; UPDATE salaries SET pay = 1",
+          "ALTER TABLE tally ADD w int; INSERT INTO tally VALUES ('a', 1)");
+      servers.forEach(server -> assertThat(server.rows("TABLE pin")).hasSize(1));
     }
   }
 }

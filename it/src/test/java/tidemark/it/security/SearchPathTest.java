@@ -41,7 +41,7 @@ class SearchPathTest {
       """
       SELECT proname FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
       WHERE nspname ~ '^tidemark' AND proname !~ '_[0-9]+$' AND (prosqlbody IS NULL OR prosecdef)
-        AND ('search_path=pg_catalog, pg_temp' = ANY (proconfig)) IS NOT TRUE
+        AND prosrc <> 'int8le' AND ('search_path=pg_catalog, pg_temp' = ANY (proconfig)) IS NOT TRUE
       """;
 
   @SideBySide

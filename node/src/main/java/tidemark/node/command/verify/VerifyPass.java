@@ -218,16 +218,27 @@ final class VerifyPass {
       differences.addAll(found.differences());
       more |= found.more();
     }
-    List<String> misplaced = misplaced(table, copies);
+    List<String> mismatches = new ArrayList<>(misplaced(table, copies));
+    mismatches.addAll(damagedIndexes(table, copies));
     return new Outcome(
         table.qualifiedName(),
-        differences.isEmpty() && misplaced.isEmpty() ? unlessDifferent() : Verdict.DIFFERENT,
+        differences.isEmpty() && mismatches.isEmpty() ? unlessDifferent() : Verdict.DIFFERENT,
         snapshots.lsn().toString(),
         source.total().rows(),
         List.copyOf(differences),
-        misplaced,
+        mismatches,
         more,
         absences);
+  }
+
+  private static List<String> damagedIndexes(Table table, Map<Frozen, TableScan> copies)
+      throws Exception {
+    Map<TableScan, IndexCheck> checks = new LinkedHashMap<>();
+    copies.forEach((each, scan) -> checks.put(scan, new IndexCheck(each.side())));
+    List<TableScan> scans = List.copyOf(checks.keySet());
+    Map<TableScan, List<String>> found =
+        TableComparison.sideBySide(scans, scan -> checks.get(scan).damage(table));
+    return scans.stream().flatMap(scan -> found.get(scan).stream()).toList();
   }
 
   /** The shards' sums are added up, so they are right wherever a row lies. A look-up is not. */

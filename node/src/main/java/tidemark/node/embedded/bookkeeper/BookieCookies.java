@@ -2,6 +2,7 @@ package tidemark.node.embedded.bookkeeper;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,7 +19,11 @@ import tidemark.node.base.config.ConfigException;
  */
 public final class BookieCookies {
   private static final String NAME = "VERSION";
-  private static final Pattern FOLDER = Pattern.compile("journalDir: \"([^\\\\]*)/journal\"");
+  private static final Pattern FOLDER =
+      Pattern.compile("journalDir: \"((?:[^\\\\]|\\\\[^a-z])*)/journal\"");
+
+  /** A cookie is in protobuf's text format, which escapes quotes and all bytes beyond ASCII. */
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(?:([0-7]{3})|([\"'\\\\]))");
 
   private BookieCookies() {}
 
@@ -55,12 +60,25 @@ public final class BookieCookies {
   public static void checkNotMoved(Path folder) throws IOException {
     Path cookie = folder.resolve("journal").resolve("current").resolve(NAME);
     Matcher made = FOLDER.matcher(Files.exists(cookie) ? Files.readString(cookie) : "");
-    if (made.find() && !made.group(1).equals(folder.toString())) {
+    if (made.find() && !unescaped(made.group(1)).equals(folder.toString())) {
       throw new ConfigException(
           "the data directory has been moved",
           "The bookie's storage was created in %s, and is now in %s."
-              .formatted(made.group(1), folder),
+              .formatted(unescaped(made.group(1)), folder),
           "Move it back. The data directory of \"tidemark run\" may instead be removed, and is then rebuilt.");
     }
+  }
+
+  private static String unescaped(String text) {
+    String bytes =
+        ESCAPE
+            .matcher(text)
+            .replaceAll(
+                escape ->
+                    Matcher.quoteReplacement(
+                        escape.group(1) == null
+                            ? escape.group(2)
+                            : Character.toString(Integer.parseInt(escape.group(1), 8))));
+    return new String(bytes.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
   }
 }

@@ -19,6 +19,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.ddl.FormerState;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.layout.RowArray;
+import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderSchema;
 
@@ -79,12 +80,16 @@ public final class Installation {
     }
   }
 
-  /** A copy that is being restored from a dump has its LSN before it has all its rows. */
+  /**
+   * A copy that is being restored from a dump has its LSN before it has all its rows. A view that a
+   * user's {@code REFRESH} has emptied has a new file.
+   */
   public static void requireRestored(Session session) throws SQLException {
     Optional<String> unfinished =
         session.first(
             "SELECT current_database() FROM pg_class"
-                + " WHERE oid = to_regclass('tidemark_data.restore_has_finished') AND NOT relispopulated",
+                + " WHERE oid = to_regclass('tidemark_data.restore_has_finished') AND NOT relispopulated"
+                + " AND relfilenode = oid",
             row -> row.getString(1));
     if (unfinished.isPresent()) {
       throw new SQLException(
@@ -316,6 +321,10 @@ public final class Installation {
             Integer.toString(VersionedFormat.LAYOUT.written()),
             "text_format",
             Database.TEXT_FORMAT_CLAUSES,
+            "storage",
+            TableLayout.installScript(),
+            "restore",
+            Sql.load(Installation.class, "restore.sql"),
             "freed_names",
             FreedNames.installScript(),
             "readable",

@@ -14,6 +14,7 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.ddl.RestoredCopy;
 
 /**
  * Vouches for a site's single server while this apply node has no gate.
@@ -124,7 +125,7 @@ public final class ServerReopener {
       queriedNanos = System.nanoTime();
       if (linked) {
         allow(session, allowing);
-      } else if (remembered.isPresent()) {
+      } else if (remembered.isPresent() && new RestoredCopy(session).emptyTables().isEmpty()) {
         vouch(session, remembered.get());
       } else if (allowing || session.queryBoolean("SELECT " + SERVING)) {
         withdraw(session);

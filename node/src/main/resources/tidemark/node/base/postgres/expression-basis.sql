@@ -2,6 +2,8 @@
 -- may depend on in this database. check-generated.sql decides which of that has to be the same on a replica.
 SELECT jsonb_build_object(
   'release', release, 'encoding', current_setting('server_encoding'), 'locale', locale,
+  -- Minor releases differ in this.
+  'right', CASE WHEN strpos(expression, '"right"(') > 0 THEN right('a', -2147483648) END,
   'collations', (
     SELECT jsonb_object_agg(id::regcollation::text, ({collation}))
     FROM (

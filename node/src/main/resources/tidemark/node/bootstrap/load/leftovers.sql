@@ -3,14 +3,15 @@
 -- the schemas that it retired, whose names the same schema changes would give again. No other role can foresee
 -- the new names, and take them first.
 SELECT format(
-    'DROP TYPE IF EXISTS tidemark_data.write_%1$s; '
-    'DROP FUNCTION IF EXISTS tidemark_data.apply_%1$s, tidemark_data.bulk_%1$s; ',
+    'SELECT tidemark_data.discard(''TYPE'', ''tidemark_data.write_%1$s''), '
+    'tidemark_data.discard(''FUNCTION'', ''tidemark_data.apply_%1$s''), '
+    'tidemark_data.discard(''FUNCTION'', ''tidemark_data.bulk_%1$s''); ',
     substr(relname, length('versions_') + 1))
   || CASE WHEN c.oid NOT IN (
       SELECT object FROM tidemark_data.former_object UNION ALL SELECT storage FROM tidemark_data.last_whole)
     THEN format('SELECT tidemark.safe_drop(''TABLE'', ''tidemark_data.%s'')', relname)
     ELSE concat(
-      (SELECT string_agg(DISTINCT format('SELECT tidemark.safe_drop(''VIEW'', %L); ', v.oid::regclass), '')
+      (SELECT string_agg(DISTINCT format('SELECT tidemark_data.discard(''VIEW'', %L); ', v.oid::regclass), '')
        FROM pg_depend JOIN pg_rewrite r ON classid = 'pg_rewrite'::regclass AND r.oid = objid
        JOIN pg_class v ON v.oid = ev_class AND v.relnamespace = c.relnamespace
        WHERE refclassid = 'pg_class'::regclass AND refobjid = c.oid),

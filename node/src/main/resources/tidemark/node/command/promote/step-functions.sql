@@ -204,6 +204,9 @@ BEGIN
   LOOP
     EXECUTE 'DROP INDEX ' || change;
   END LOOP;
+  FOR change IN SELECT tgname FROM pg_trigger WHERE tgrelid = storage AND tgname IN ('_tm_restore', '_tm_proven') LOOP
+    EXECUTE format('DROP TRIGGER %I ON %s', change, storage);
+  END LOOP;
   FOR change IN
   SELECT 'NO INHERIT ' || inhparent::regclass FROM pg_inherits WHERE inhrelid = storage
   UNION ALL SELECT format('DROP COLUMN %I', attname) FROM pg_attribute WHERE attrelid = storage AND attname ~ '^_tm_'

@@ -6,9 +6,6 @@ COMMENT ON SCHEMA tidemark_data IS 'Tidemark''s storage. Its tables hold unpubli
 CREATE TABLE tidemark_data.setup (
   id text NOT NULL, attempt int NOT NULL, place text, queues int8, setup text, format int NOT NULL DEFAULT {format});
 
--- A restore fills materialized views last, also a parallel one. Until then, other tables may lack their rows.
-CREATE MATERIALIZED VIEW tidemark_data.restore_has_finished AS SELECT true AS finished;
-
 -- One row, for "resync --all" (see FullResyncRequest).
 CREATE TABLE tidemark_data.full_resync AS
   SELECT false AS requested, 0::int8 AS floor, NULL::text AS previous, 0::int8 AS previous_queues;
@@ -398,7 +395,9 @@ BEGIN
   RAISE '% of the rows that the source changed are missing from table %', missing, name USING ERRCODE = 'TM002';
 END $$;
 
+{storage}
 {status}
+{restore}
 {make_private}
 GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress TO PUBLIC;

@@ -252,7 +252,7 @@ public final class CopyMigrator {
     boolean freesName = !behindHead && ReaderViews.holdsNameOfNewType(session, diff);
     boolean defers = !freesName && request.step().advanced() == 0 && deferral.isPossible();
     if (defers) {
-      deferral.beginOrContinue(diff, commit);
+      deferral.beginOrContinue();
     } else {
       deferral.end(present, commit);
     }

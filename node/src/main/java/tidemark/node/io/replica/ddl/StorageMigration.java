@@ -193,7 +193,8 @@ final class StorageMigration {
       }
     }
     boolean reindex = after.isKeyless() && !digestedTypes(old).equals(digestedTypes(layout));
-    String dropDigest = "DROP INDEX " + layout.object("digest");
+    String dropDigest =
+        "SELECT tidemark_data.discard_index(%s)".formatted(Sql.literal(layout.object("digest")));
     if (reindex) {
       Table renamed = after.with(before.columns(), List.of(), 0);
       steps.add(dropDigest, new TableLayout(renamed).indexes().key());
@@ -239,7 +240,10 @@ final class StorageMigration {
       }
     }
     if (!casts.isEmpty()) {
-      steps.add(alter + String.join(", ", casts), "");
+      steps.add(
+          "SELECT tidemark_data.retype(%s, %s)"
+              .formatted(Sql.literal(layout.versions()), Sql.literal(String.join(", ", casts))),
+          "");
     }
   }
 

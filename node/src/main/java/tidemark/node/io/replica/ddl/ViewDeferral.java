@@ -2,9 +2,7 @@ package tidemark.node.io.replica.ddl;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.log.Lsn;
@@ -67,38 +65,9 @@ final class ViewDeferral {
         VIEWS_PER_TABLE_OF_BUDGET * LockBudget.tablesOnCopy(session));
   }
 
-  /**
-   * Comes before a change of the storage that leaves the views alone. PostgreSQL changes no type of
-   * a column that a view uses, so the views of such a table have to refuse all the same.
-   */
-  void beginOrContinue(CatalogDiff diff, Lsn commit) throws SQLException {
+  /** Comes before a change of the storage that leaves the views alone. */
+  void beginOrContinue() throws SQLException {
     session.execute("INSERT INTO tidemark_data.view_deferral VALUES (true) ON CONFLICT DO NOTHING");
-    Set<Integer> retyped = retypedInPlace(diff);
-    if (!retyped.isEmpty()) {
-      Catalog shown = catalogVersions.shown().catalog();
-      Set<Integer> views = new CatalogDiff(shown, shown, retyped).views();
-      refuseReaders(shown, behindHead ? retyped : views, commit);
-    }
-  }
-
-  private static Set<Integer> retypedInPlace(CatalogDiff diff) {
-    Set<Integer> retyped = new HashSet<>();
-    Map<Integer, Table> after = diff.after().tablesById();
-    for (Table before : diff.before().tables()) {
-      int id = before.id();
-      if (diff.tables().contains(id) && after.containsKey(id) && !diff.renewed().contains(id)) {
-        for (Table.Column column : before.columns()) {
-          if (after
-              .get(id)
-              .column(column.number())
-              .filter(now -> !now.type().equals(column.type()))
-              .isPresent()) {
-            retyped.add(id);
-          }
-        }
-      }
-    }
-    return retyped;
   }
 
   /**

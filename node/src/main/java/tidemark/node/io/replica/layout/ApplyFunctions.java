@@ -36,12 +36,16 @@ public record ApplyFunctions(TableLayout layout) {
         .formatted(
             writeType(),
             Sql.list(layout.carriedDefinitions(), "_tm_from int8, _tm_to int8, _tm_kept int2[]"),
-            functions(parked));
+            functions(parked) + new GeneratedColumnCheck(layout.table()).createTriggers());
   }
 
   public String drop() {
-    return "DROP FUNCTION IF EXISTS %s, %s; DROP TYPE IF EXISTS %s"
-        .formatted(apply(), applyInBulk(), writeType());
+    return new GeneratedColumnCheck(layout.table()).dropTriggers()
+        + String.join(
+            "; ",
+            SafeDrop.orRetire("FUNCTION", apply()),
+            SafeDrop.orRetire("FUNCTION", applyInBulk()),
+            SafeDrop.orRetire("TYPE", writeType()));
   }
 
   /** Creates or replaces them. */

@@ -18,6 +18,30 @@ public record GeneratedColumnCheck(Table table) {
     return table.computed().stream().map(each -> of(each) + ";\n").collect(Collectors.joining());
   }
 
+  /**
+   * A library may be upgraded later, or a text search configuration altered. These triggers then
+   * repeat the check, after each statement that has computed values and before it commits.
+   */
+  String createTriggers() {
+    TableLayout layout = new TableLayout(table);
+    return !hasStored()
+        ? ""
+        : "SELECT tidemark_data.keep_proven(%s, '%s', '%s');\n"
+            .formatted(Sql.literal(ofAll()), layout.current(), layout.undo());
+  }
+
+  String dropTriggers() {
+    TableLayout layout = new TableLayout(table);
+    return !hasStored()
+        ? ""
+        : "DROP TRIGGER IF EXISTS _tm_proven ON %s; DROP TRIGGER IF EXISTS _tm_proven ON %s; "
+            .formatted(layout.current(), layout.undo());
+  }
+
+  private boolean hasStored() {
+    return table.computed().stream().anyMatch(Table.Computed::stored);
+  }
+
   public String of(Table.Computed computed) {
     String create =
         "CREATE TABLE pg_temp.trial (%s)"

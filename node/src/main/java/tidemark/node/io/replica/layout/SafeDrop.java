@@ -16,6 +16,14 @@ public final class SafeDrop {
     return "SELECT tidemark.safe_drop(%s, %s)".formatted(Sql.literal(kind), Sql.literal(name));
   }
 
+  /**
+   * For a {@code FUNCTION}, {@code TYPE} or {@code VIEW} that a schema change makes anew. It never
+   * fails for a user's object, and retires what that depends on.
+   */
+  public static String orRetire(String kind, String name) {
+    return "SELECT tidemark_data.discard(%s, %s)".formatted(Sql.literal(kind), Sql.literal(name));
+  }
+
   /** {@code column} is not quoted. */
   public static String ofColumn(String table, String column) {
     return "SELECT tidemark.safe_drop('TABLE', %s, %s)"

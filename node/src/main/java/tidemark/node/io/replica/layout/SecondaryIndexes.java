@@ -74,7 +74,7 @@ public final class SecondaryIndexes {
           if (!check.isCurrent()) {
             return false;
           }
-          session.execute("DROP INDEX CONCURRENTLY IF EXISTS tidemark_data." + index.name());
+          complete &= dropConcurrently(index);
         }
       }
       for (String definition : missing) {
@@ -89,6 +89,19 @@ public final class SecondaryIndexes {
       }
     }
     return complete;
+  }
+
+  /** Returns false while a user's view depends on it, by a constant of {@code regclass}. */
+  private boolean dropConcurrently(Built index) throws SQLException {
+    try {
+      session.execute("DROP INDEX CONCURRENTLY IF EXISTS tidemark_data." + index.name());
+      return true;
+    } catch (SQLException e) {
+      if (!"2BP01".equals(e.getSQLState())) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** Writes some rows, and returns the error with which the server rejects them. */

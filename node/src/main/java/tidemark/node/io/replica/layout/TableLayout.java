@@ -11,10 +11,15 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
+import tidemark.node.base.postgres.ExpressionBasis;
 import tidemark.node.base.postgres.Sql;
 
 /** The names of one source table's objects on the replica, and the SQL for its storage. */
 public record TableLayout(Table table) {
+
+  public static String installScript() {
+    return Sql.template(TableLayout.class, "storage.sql", Map.of("basis", ExpressionBasis.QUERY));
+  }
 
   public String versions() {
     return object("versions");
@@ -63,6 +68,7 @@ public record TableLayout(Table table) {
   /** The tables, without their indexes and routines. */
   public String createStorage() {
     Map<String, String> values = objects();
+    values.put("id", Integer.toString(table.id()));
     values.put(
         "storage", Sql.list(stored(TableLayout::generated), "CHECK (_tm_to < 0) NO INHERIT"));
     return TrustedNames.inTypesOf(table.columns())

@@ -48,7 +48,14 @@ record ParentView(ParentTable parent, Catalog catalog) {
                 "versions",
                 "(" + (union.isEmpty() ? neverCurrent() : union) + ") versions",
                 "shard_guard",
-                readable + (union.isEmpty() ? "" : shardGuard)));
+                readable + notOnly() + (union.isEmpty() ? "" : shardGuard)));
+  }
+
+  private String notOnly() {
+    return parent.members().stream().allMatch(member -> member == parent.id())
+        ? ""
+        : "AND tidemark_data.not_only(%s, %s)\n"
+            .formatted(Sql.literal(parent.schema()), Sql.literal(parent.name()));
   }
 
   /** Stands in for the members of a parent that has none, so that the view's guard still runs. */

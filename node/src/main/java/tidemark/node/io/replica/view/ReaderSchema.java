@@ -9,14 +9,19 @@ public final class ReaderSchema {
   private ReaderSchema() {}
 
   /**
-   * The functions by which a view refuses to answer, those of former views, {@code safe-drop.sql}
-   * and {@code fan-out.sql}.
+   * The functions by which a view refuses to answer, those by which views are changed, and {@code
+   * fan-out.sql}.
    */
   public static String functions(boolean onHead) {
     return QuarantineTable.installScript()
         + Sql.load(ReaderSchema.class, "readable.sql")
         + Sql.load(ReaderSchema.class, "former-install.sql")
         + Sql.load(ReaderSchema.class, "safe-drop.sql")
+        + Sql.load(ReaderSchema.class, "names.sql")
+        + Sql.load(ReaderSchema.class, "make-way.sql")
+        + Sql.load(ReaderSchema.class, "only.sql")
+        + Sql.template(
+            ReaderSchema.class, "at-most.sql", Map.of("on_head", Boolean.toString(onHead)))
         + Sql.template(
             ReaderSchema.class, "fan-out.sql", Map.of("operator_cost", onHead ? "1" : "0.0025"));
   }

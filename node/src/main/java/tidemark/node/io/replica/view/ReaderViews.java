@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,6 +15,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
@@ -58,6 +60,25 @@ public final class ReaderViews {
       String schema, String name, List<Shown> columns, BinaryOperator<String> create) {
     String qualified() {
       return Sql.name(schema) + "." + Sql.name(name);
+    }
+  }
+
+  /** Views are changed between its two statements, in one transaction; see {@code names.sql}. */
+  private record Schemas(String argument) {
+    static Schemas of(Stream<View> views) {
+      return new Schemas(
+          views
+              .map(view -> Sql.literal(view.schema()))
+              .distinct()
+              .collect(Collectors.joining(", ", "(ARRAY[", "]::name[])")));
+    }
+
+    String hold() {
+      return "SELECT tidemark_data.hold_schemas" + argument;
+    }
+
+    String requireSame() {
+      return "SELECT tidemark_data.require_same_schemas" + argument;
     }
   }
 
@@ -196,9 +217,10 @@ public final class ReaderViews {
                     IN_PLACE_OR_ANEW.formatted(
                         Sql.literal(create), Sql.literal(String.join(";\n", anew))));
       } else {
-        create = requireFree(view) + ";\n" + create;
+        create = claimName(view) + ";\n" + create;
       }
-      scripts.put(each.getKey(), create);
+      Schemas schemas = Schemas.of(Stream.of(view));
+      scripts.put(each.getKey(), String.join(";\n", schemas.hold(), create, schemas.requireSame()));
     }
     return scripts;
   }
@@ -254,6 +276,7 @@ public final class ReaderViews {
 
   /** Frees the old names, and the columns that are about to change. */
   public void freeNames(Session session) throws SQLException {
+    session.execute(schemas().hold());
     Set<Integer> broken = diff.brokenTypes();
     List<String> aside = new ArrayList<>();
     List<String> inPlace = new ArrayList<>();
@@ -273,7 +296,10 @@ public final class ReaderViews {
     after.forEach(
         (id, view) -> {
           if (!before.containsKey(id) || !before.get(id).qualified().equals(view.qualified())) {
-            claimingNames.add(requireFree(view));
+            claimingNames.add(claimName(view));
+          } else {
+            // The schema's owner may have put something else in the view's place.
+            aside.add(0, "SELECT tidemark_data.displace(" + Sql.literal(view.qualified()) + ")");
           }
         });
     claimingNames.addAll(inPlace);
@@ -281,14 +307,23 @@ public final class ReaderViews {
   }
 
   /** Or else a user's own view of that name would be replaced, and keep its grants. */
-  private static String requireFree(View view) {
-    return "SELECT tidemark_data.require_free(" + Sql.literal(view.qualified()) + ")";
+  private static String claimName(View view) {
+    return "SELECT tidemark_data.claim_name(" + Sql.literal(view.qualified()) + ")";
+  }
+
+  /** Those that the new views are in, or come from. */
+  private Schemas schemas() {
+    return Schemas.of(
+        Stream.concat(
+            after.values().stream(),
+            after.keySet().stream().map(before::get).filter(Objects::nonNull)));
   }
 
   /** Follows {@link #create}: leads users' own views from the views set aside to the new ones. */
   public void reattachDependents(Session session) throws SQLException {
     if (!changed.isEmpty()) {
       new FormerViews(session).reattach(changed, successors());
+      session.execute(schemas().requireSame());
     }
   }
 

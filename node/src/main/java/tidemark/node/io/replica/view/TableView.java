@@ -33,7 +33,7 @@ public record TableView(TableLayout layout) {
   }
 
   public String dropPortion(String remote) {
-    return SafeDrop.of("VIEW", PORTIONS + "." + layout.name(remote));
+    return SafeDrop.orRetire("VIEW", PORTIONS + "." + layout.name(remote));
   }
 
   private String view(String schema, String name, String versions, String shardGuard) {

@@ -127,6 +127,7 @@ public final class CopyConnection {
           term.config().applyNodesOf(site).stream().map(NodeConfig::name).toList());
       session.renewMark();
     }
+    session.closeTablesThatARestoreLeftEmpty(term.setup().plan(), copy.shard());
     session.showDeferredViews(
         new ReaderEviction(Database.replica(copy.uri()), term.config().apply().evictAfter()));
     session.watchQuarantine(

@@ -13,6 +13,8 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.publish.PublishProposal;
 import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.routing.RoutingPlan;
+import tidemark.core.routing.Shard;
 import tidemark.node.Json;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Session;
@@ -24,6 +26,7 @@ import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.CopyMigrator;
 import tidemark.node.io.replica.ddl.ReaderEviction;
+import tidemark.node.io.replica.ddl.RestoredCopy;
 import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
@@ -90,6 +93,12 @@ public final class PublishSession {
     session.execute(
         "UPDATE tidemark.consistent SET writer = pg_current_xact_id() WHERE writer > pg_snapshot_xmax(pg_current_snapshot())");
     session.call("DELETE FROM tidemark_data.shard_is_current WHERE copies <> ?", copiesOfShard);
+  }
+
+  /** Comes before the copy is opened; see {@link RestoredCopy}. */
+  void closeTablesThatARestoreLeftEmpty(RoutingPlan plan, Shard shard) throws SQLException {
+    new RestoredCopy(session)
+        .closeEmptyTables(table -> plan.slicesOf(table).stream().anyMatch(shard::holds));
   }
 
   /**

@@ -22,6 +22,8 @@ DECLARE
   readable oid[] := printable || ARRAY[17, 600, 700, 701]::oid[];
   -- The constants UTC, utc and Etc/UTC.
   utc text := ':consttype 25 .* \[ (28 0 0 0 (85 84 67|117 116 99)|44 0 0 0 69 116 99 47 85 84 67) \]';
+  -- A constant of type integer, other than the lowest.
+  ordinary text := '^.CONST :consttype 23 (?!.* \[ 0 0 0 -?128 )';
   fix text := 'Make it an ordinary column that a trigger fills, or exclude the table.';
 BEGIN
   BEGIN
@@ -79,7 +81,8 @@ BEGIN
     tree := replace(
       tree, node,
       concat(
-        '<', CASE WHEN kind = 'JSONRETURNING' THEN 'RETURNING ' END, result, CASE WHEN node ~ utc THEN ' UTC' END, '>'));
+        '<', CASE WHEN kind = 'JSONRETURNING' THEN 'RETURNING ' END, result, CASE WHEN node ~ utc THEN ' UTC' END,
+        CASE WHEN node ~ ordinary THEN ' ORDINARY' END, '>'));
     -- These only pass values on.
     CONTINUE WHEN kind ~ ('^(VAR|CONST|NULLTEST|BOOLEANTEST|COERCETODOMAIN|FIELDSELECT|JSON(FORMAT|RETURNING|BEHAVIOR)'
       '|(BOOL|COLLATE|CASE|CASETEST|ARRAY|ARRAYCOERCE|ROW|COALESCE|NAMEDARG)(EXPR)?|(CASE)?WHEN)$');
@@ -142,6 +145,10 @@ BEGIN
       RAISE 'generated column % uses %, which is not proven to give the same result on PostgreSQL % as on %', {name},
           subject, own -> 'release', source -> 'release'
         USING ERRCODE = '0A000', HINT = 'Give the replica the source''s release. Or: ' || fix;
+    END IF;
+    IF subject = 'right(text, integer)' AND node !~ ' ORDINARY>[^<]*$' AND own -> 'right' <> source -> 'right' THEN
+      RAISE 'generated column % uses right(), which the replica computes differently for the length -2147483648', {name}
+        USING ERRCODE = '0A000', HINT = 'Give both servers their latest minor release. Or: ' || fix;
     END IF;
     SELECT name INTO differing FROM unnest(collations) id, LATERAL (SELECT id::regcollation::text) named(name)
     WHERE needs ~ 'locale|text search' AND own -> 'collations' -> name IS DISTINCT FROM source -> 'collations' -> name;

@@ -58,7 +58,12 @@ BEGIN
           WHERE class = 'pg_proc'::regclass AND p.oid = id AND lanname NOT IN ('c', 'internal')
             AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, id, 'e'))
             AND (
-              replace(prosrc, 'pg_catalog.', '') ~* '[[:alpha:]_"][0-9]*[[:space:]]*[.]|search_path'
+              replace(
+                -- Comments do not count, where they can be told from strings.
+                CASE WHEN lanname IN ('sql', 'plpgsql') AND prosrc !~ '[\\]|[$][[:alnum:]_]*[$]|/[*]([^*]|[*][^/])*/[*]'
+                  THEN regexp_replace(prosrc, $re$('[^']*'|"[^"]*")|--[^\n\r]*|/\*(?:[^*]|\*+[^*/])*\*+/$re$, '\1 ', 'g')
+                  ELSE prosrc END,
+                'pg_catalog.', '') ~* '[[:alpha:]_"][0-9]*[[:space:]]*[.]|search_path'
                 OR EXISTS (
                   SELECT FROM unnest(proconfig) setting
                   WHERE setting ~ '^search_path=(?!(""|pg_catalog(, pg_temp)?)$)')))) body(is_opaque)

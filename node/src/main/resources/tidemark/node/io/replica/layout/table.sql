@@ -9,3 +9,5 @@ REVOKE UPDATE ON {versions} FROM CURRENT_USER;
 CREATE TABLE {current} () INHERITS ({versions}) WITH (fillfactor = 85, vacuum_truncate = off);
 CREATE TABLE {undo} () INHERITS ({versions}) WITH (vacuum_truncate = off);
 SELECT tidemark.make_private('{versions}', '{current}', '{undo}');
+SELECT tidemark_data.refuse_restores('{current}', '{undo}');
+SELECT tidemark_data.copy_users_indexes('{current}', '{id}'), tidemark_data.copy_users_indexes('{undo}', '{id}');

@@ -24,18 +24,3 @@ BEGIN
   RETURN true;
 END $$;
 GRANT EXECUTE ON FUNCTION tidemark.not_quarantined TO PUBLIC;
-
-CREATE FUNCTION tidemark_data.require_free(name text) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  IF to_regclass(name) IS NOT NULL THEN
-    RAISE 'the name % is taken on the replica; rename or drop what has it', name USING ERRCODE = '42P07';
-  END IF;
-END $$;
-
--- Follows CREATE OR REPLACE VIEW, which keeps the owner and the grants of a view that a user has put there meanwhile.
-CREATE FUNCTION tidemark_data.require_own_view(name text) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  IF tidemark.has_trusted_owner(to_regclass(name)) IS NOT TRUE THEN
-    RAISE 'the name % is taken on the replica; rename or drop what has it', name USING ERRCODE = '42P07';
-  END IF;
-END $$;

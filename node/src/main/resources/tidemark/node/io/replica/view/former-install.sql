@@ -5,7 +5,7 @@ CREATE FUNCTION tidemark_data.set_view_aside(view text, former name, origin text
 DECLARE
   old regclass := to_regclass(view);
 BEGIN
-  IF (SELECT relkind = 'v' FROM pg_class WHERE oid = old) THEN
+  IF (SELECT relkind = 'v' FROM pg_class WHERE oid = old) AND tidemark.has_trusted_owner(old) THEN
     EXECUTE format('ALTER VIEW %s RENAME TO %I', old, former);
     EXECUTE format('ALTER VIEW %s SET SCHEMA tidemark_retired_views', old);
     EXECUTE format('COMMENT ON VIEW %s IS %L', old, origin);

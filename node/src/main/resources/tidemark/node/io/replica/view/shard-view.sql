@@ -1,7 +1,7 @@
 -- What a head reads. The head sends along a condition on the added columns (shard-guard.sql), with its LSN and epoch as
 -- parameters of a DECLARE CURSOR, which are constants to the planner. So the planner decides that condition before
 -- there is a plan or a row: either it is true, or _tm_refuse is evaluated and raises.
-DROP VIEW IF EXISTS {shard};
+SELECT tidemark_data.discard('VIEW', '{shard}');
 CREATE VIEW {shard} AS
 SELECT {columns},
        tidemark_data.lowest_planning({since}) AS _tm_lowest,

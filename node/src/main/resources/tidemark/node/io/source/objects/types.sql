@@ -128,13 +128,24 @@ entries AS (SELECT oid, max(depth) AS depth FROM used GROUP BY oid), types AS MA
         WHEN typtype = 'd' THEN format('CREATE DOMAIN %s AS %s', name, fields)
         WHEN typtype = 'c' THEN format('CREATE TYPE %s AS (%s)', name, fields)
         WHEN typtype = 'r' THEN (
+          -- A role that is no superuser cannot move the constructors of an earlier range out of the way. The new
+          -- ones then get names of their own.
           SELECT format(
-            'CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s%s%s)', name, rngsubtype::regtype,
-            CASE WHEN apart THEN format('%s.%s', typnamespace::regnamespace, provisional)
-                 ELSE rngmultitypid::regtype::text END,
-            ', COLLATION = ' || nullif(rngcollation, 0)::regcollation,
-            (SELECT format(', SUBTYPE_OPCLASS = %s.%I', opcnamespace::regnamespace, opcname)
-             FROM pg_opclass WHERE pg_opclass.oid = rngsubopc AND NOT opcdefault LIMIT 1))
+            'DO %L',
+            format(
+              'DECLARE spare text := ''tidemark_'' || md5(random()::text); BEGIN '
+              'CREATE TYPE %1$s AS RANGE (%2$s, MULTIRANGE_TYPE_NAME = %3$s.%4$I); '
+              'EXCEPTION WHEN duplicate_function THEN IF current_setting(''is_superuser'')::bool THEN RAISE; END IF; '
+              'EXECUTE format(''CREATE TYPE %%1$s.%%2$s AS RANGE (%%3$s, MULTIRANGE_TYPE_NAME = %%1$s.%%2$s_multi); '
+              'ALTER TYPE %%1$s.%%2$s_multi RENAME TO %%4$I; ALTER TYPE %%1$s.%%2$s RENAME TO %%5$I'', '
+              '%3$L, spare, %2$L, %4$L, %5$L); END',
+              name,
+              concat(
+                'SUBTYPE = ', rngsubtype::regtype, ', COLLATION = ' || nullif(rngcollation, 0)::regcollation,
+                (SELECT format(', SUBTYPE_OPCLASS = %s.%I', opcnamespace::regnamespace, opcname)
+                 FROM pg_opclass WHERE pg_opclass.oid = rngsubopc AND NOT opcdefault LIMIT 1)),
+              typnamespace::regnamespace, CASE WHEN apart THEN provisional ELSE multi_name END,
+              (SELECT typname FROM pg_type own WHERE own.oid = y.oid LIMIT 1)))
             -- A multirange's constructors are created in its range's schema, where another's may have their name.
             || CASE WHEN apart THEN format('; CREATE SCHEMA IF NOT EXISTS %s', multi_schema) || (
                  SELECT string_agg(format(

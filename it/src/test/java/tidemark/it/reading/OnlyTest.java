@@ -1,0 +1,56 @@
+package tidemark.it.reading;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.it.fixture.Pairing;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+
+/** PostgreSQL ignores {@code ONLY} on a view, so a parent's view refuses it. */
+class OnlyTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE ledger (id int PRIMARY KEY); CREATE TABLE past (PRIMARY KEY (id)) INHERITS (ledger);
+      CREATE SCHEMA s; CREATE TABLE s.ledger (id int); INSERT INTO past VALUES (2);
+      CREATE TABLE "By Day" (id int) PARTITION BY RANGE (id); CREATE TABLE today PARTITION OF "By Day" DEFAULT
+      """;
+
+  private static final List<String> REFUSED =
+      List.of(
+          "SELECT count(*) FROM ONLY ledger",
+          "table only(public . LEDGER)",
+          "SELECT FROM past, ONLY /* it's */ \"ledger\" l WHERE false",
+          "SELECT FROM past LEFT JOIN ONLY\"By Day\" USING (id)",
+          "DO 'BEGIN PERFORM count(*) FROM ONLY ledger; END'",
+          "TABLE over_own_rows",
+          "BEGIN; DECLARE c CURSOR FOR TABLE ONLY ledger");
+
+  private static final List<String> ANSWERED =
+      List.of(
+          "TABLE all_rows",
+          "SELECT FROM ledger, ONLY past, ONLY s.ledger FETCH FIRST ROW ONLY",
+          "SELECT 'FROM ONLY ledger' FROM ledger -- FROM ONLY ledger");
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "OLD_TO_NEW_SHARDS"})
+  void onAParentAndNowhereElse(Pairing pairing) {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(SCHEMA);
+    try (Pairing.Running running = pairing.start(source)) {
+      running.replication().catchUp();
+      Database replica = running.replication().replica();
+      replica.execute(
+          "CREATE VIEW own_rows AS TABLE ONLY ledger; CREATE VIEW over_own_rows AS TABLE own_rows",
+          "CREATE VIEW all_rows AS SELECT FROM ledger, ONLY past");
+      REFUSED.forEach(query -> assertThat(refusal(replica, query)).as(query).isEqualTo("0A000"));
+      ANSWERED.forEach(query -> assertThat(refusal(replica, query)).as(query).isEmpty());
+      assertThat(refusal(replica, "PREPARE p AS TABLE ONLY ledger; EXECUTE p")).isEqualTo("0A000");
+    }
+  }
+}

@@ -1,0 +1,13 @@
+# A data directory that was moved from a path beyond ASCII got BookKeeper's own error
+
+Fixed. Status.
+
+**How it showed.** The node failed with an invalid cookie, and did not say that the directory had been moved.
+
+**Cause.** The cookie escapes such bytes and quotes, and a path with an escape was not compared.
+
+**Fix.** `BookieCookies` undoes the escapes.
+
+**Cost.** None.
+
+**Test.** `BookieCookiesTest`

@@ -1,0 +1,52 @@
+-- How a copy gets through being restored from a dump. This comes after all its tables.
+
+-- For each table whose current rows the restore has not loaded, or that had none, its id. That is asked only in a view
+-- that has never been refreshed, which has the file that it was created with.
+CREATE FUNCTION tidemark_data.empty_after_restore() RETURNS SETOF int4 LANGUAGE plpgsql AS $$
+DECLARE
+  storage regclass;
+  is_empty bool;
+BEGIN
+  FOR storage IN
+    SELECT oid FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r' AND relname ~ '^current_'
+      AND (SELECT relfilenode = oid FROM pg_class WHERE oid = to_regclass('tidemark_data.restore_has_finished'))
+  LOOP
+    EXECUTE format('SELECT NOT EXISTS (SELECT FROM %s)', storage) INTO is_empty;
+    IF is_empty THEN
+      RETURN NEXT substring(storage::text FROM '_(\d+)"?$')::oid::int4;
+    END IF;
+  END LOOP;
+END $$;
+
+-- A restore fills materialized views last, also a parallel one. Until then, other tables may lack their rows. And a
+-- restore that fails to load a table goes on, so those that it has left empty are resynced (see RestoredCopy).
+CREATE MATERIALIZED VIEW tidemark_data.restore_has_finished AS
+SELECT true AS finished, ARRAY(SELECT tidemark_data.empty_after_restore()) AS empty WITH NO DATA;
+CREATE UNIQUE INDEX ON tidemark_data.restore_has_finished (finished);
+REFRESH MATERIALIZED VIEW tidemark_data.restore_has_finished;
+
+-- A restore into a database that has its tables already would add each row once more.
+CREATE FUNCTION tidemark_data.refuse_restore() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF (SELECT relispopulated FROM pg_class WHERE oid = to_regclass('tidemark_data.restore_has_finished')) THEN
+    RAISE 'a dump cannot be restored into a database that Tidemark has filled' USING ERRCODE = '55000',
+      HINT = 'Stop Tidemark, and restore into a new, empty database.';
+  END IF;
+  RETURN NULL;
+END $$;
+
+-- Every script of pg_dump and pg_restore begins with these two settings.
+CREATE FUNCTION tidemark_data.refuse_restores(VARIADIC tables regclass[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  target regclass;
+BEGIN
+  FOREACH target IN ARRAY tables LOOP
+    EXECUTE format(
+      'CREATE TRIGGER _tm_restore BEFORE INSERT ON %1$s '
+      'WHEN (current_setting(''check_function_bodies'') = ''off'' AND length(current_setting(''search_path'')) = 0) '
+      'EXECUTE FUNCTION tidemark_data.refuse_restore(); ALTER TABLE %1$s ENABLE ALWAYS TRIGGER _tm_restore',
+      target);
+  END LOOP;
+END $$;
+SELECT tidemark_data.refuse_restores(VARIADIC array_agg(oid::regclass)) FROM pg_class
+WHERE relnamespace IN ('tidemark'::regnamespace, 'tidemark_data'::regnamespace) AND relkind = 'r';

@@ -1,0 +1,85 @@
+-- How Tidemark gets and keeps the names of its views, in schemas where the replica's users create things too.
+
+-- A user's relation of that name would answer for the table, so it is renamed. If our role may not do that, the error
+-- is not one that closes the table: the server stays below this change until the name is free.
+CREATE FUNCTION tidemark_data.displace(name text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  holder record;
+BEGIN
+  SELECT c.oid, relname, relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AS answers,
+    c.oid < 16384 OR nspname ~ '^tidemark(_data|_portions|_retired_.*)?$' AS is_needed INTO holder
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass(name);
+  IF NOT FOUND OR NOT holder.answers OR holder.is_needed OR tidemark.is_replicated_view(holder.oid) THEN
+    RETURN;
+  END IF;
+  BEGIN
+    EXECUTE format('ALTER TABLE %s RENAME TO %I', name, format('displaced_%s_%s', holder.oid, holder.relname));
+  EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
+    RAISE 'the name % is taken on the replica; rename or drop what has it', name
+      USING ERRCODE = '57000', DETAIL = SQLERRM;
+  END;
+END $$;
+
+CREATE FUNCTION tidemark_data.claim_name(name text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM tidemark_data.displace(name);
+  IF to_regclass(name) IS NOT NULL THEN
+    RAISE 'the name % is taken on the replica; rename or drop what has it', name USING ERRCODE = '42P07';
+  END IF;
+END $$;
+
+-- Follows CREATE OR REPLACE VIEW, which keeps the owner and the grants of a view that a user has put there meanwhile.
+CREATE FUNCTION tidemark_data.require_own_view(name text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF tidemark.has_trusted_owner(to_regclass(name)) IS NOT TRUE THEN
+    RAISE 'the name % is taken on the replica; rename or drop what has it', name USING ERRCODE = '42P07';
+  END IF;
+END $$;
+
+-- The name that each schema had when it got its first view.
+CREATE TABLE tidemark_data.view_schema (schema regnamespace NOT NULL, name name NOT NULL);
+
+-- Views are found by name, and the owner of two schemas can swap them: a view that it may read would get another
+-- table's rows. No lock keeps a schema from being renamed. So this is called before views are changed, and gives the
+-- versions of those of the schemas that another role owns, for require_same_schemas() afterwards.
+CREATE FUNCTION tidemark_data.schema_versions(names name[]) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  seen record;
+  versions text := '';
+BEGIN
+  FOR seen IN
+    SELECT given, n.oid, n.xmin, pg_has_role(nspowner, current_user, 'USAGE') OR nspowner = 'pg_database_owner'::regrole
+        AND pg_has_role((SELECT datdba FROM pg_database WHERE datname = current_database()), current_user, 'USAGE') AS is_ours
+    FROM unnest(names) given JOIN pg_namespace n ON nspname = given ORDER BY 1
+  LOOP
+    IF seen.is_ours THEN
+      DELETE FROM tidemark_data.view_schema WHERE schema = seen.oid AND name <> seen.given;
+    ELSIF EXISTS (SELECT FROM tidemark_data.view_schema WHERE schema = seen.oid AND name <> seen.given) THEN
+      RAISE 'the schema % had the name % on the replica; give it that name again', quote_ident(seen.given),
+          (SELECT quote_ident(min(name::text)) FROM tidemark_data.view_schema WHERE schema = seen.oid)
+        USING ERRCODE = '42P06';
+    END IF;
+    INSERT INTO tidemark_data.view_schema SELECT seen.oid, seen.given
+    WHERE NOT EXISTS (SELECT FROM tidemark_data.view_schema WHERE schema = seen.oid);
+    versions := concat(versions, ' ', seen.oid, CASE WHEN NOT seen.is_ours THEN '.' || seen.xmin END);
+  END LOOP;
+  RETURN versions;
+END $$;
+
+CREATE FUNCTION tidemark_data.hold_schemas(names name[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  missing name;
+BEGIN
+  FOR missing IN SELECT unnest(names) EXCEPT SELECT nspname FROM pg_namespace LOOP
+    EXECUTE format('CREATE SCHEMA IF NOT EXISTS %I', missing);
+  END LOOP;
+  PERFORM set_config('tidemark.schema_versions', tidemark_data.schema_versions(names), true);
+END $$;
+
+CREATE FUNCTION tidemark_data.require_same_schemas(names name[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF tidemark_data.schema_versions(names) <> current_setting('tidemark.schema_versions') THEN
+    RAISE 'one of the schemas % was altered on the replica while its views were being changed', names
+      USING ERRCODE = '42P06';
+  END IF;
+END $$;
