@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -132,10 +133,11 @@ class NewQueuesTest {
   /** Both sites are down, so only the queues have the resync's rows. */
   @SideBySide
   @Test
-  void aResyncWaitsForNoSiteAndIsRepeatedIfTheBookieAloneLosesItsRows() {
-    try (Postgres server = Site.smallServer();
+  void aResyncWaitsForNoSiteAndIsRepeatedIfTheBookieAloneLosesItsRows() throws SQLException {
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer();
         Site other = Site.start("other", Site.Layout.ONE_SERVER, Site::smallServer)) {
-      Database source = Servers.newDatabase();
+      Database source = sourceServer.createDatabase("source");
       source.execute(TABLE, ROWS.formatted(1, 10));
       Postgres lost = other.servers().get(0).postgres();
       Database far = other.servers().get(0).database();
@@ -157,7 +159,13 @@ class NewQueuesTest {
         bookie.restoreImage();
         server.restart();
         lost.restart();
-        replication.run().restart();
+        // Otherwise a second resync may happen to hide the loss.
+        try (OpenTransaction unused =
+            OpenTransaction.on(source, "BEGIN; " + ROWS.formatted(0, 0))) {
+          replication.run().restart();
+          replication.catchUp();
+          assertThat(refusal(replication.replica(), COUNT)).isEqualTo("40001");
+        }
         replication.awaitOpen();
         replication.assertSame();
         awaitCount(replication, far, "10");

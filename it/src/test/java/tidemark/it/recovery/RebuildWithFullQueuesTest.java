@@ -103,6 +103,9 @@ class RebuildWithFullQueuesTest {
         eventually(
             () ->
                 assertThat(replication.run().log()).containsAnyOf(" is built", "raise queue.cap"));
+        if (oneOutlastsIt) {
+          assertThat(replication.run().log()).contains("raise queue.cap");
+        }
         first.execute("COMMIT");
 
         replication.assertSame();
