@@ -97,7 +97,7 @@ final class HeadMigrator {
     quarantine.removeAllBut(made.reductions().keySet());
     quarantine.addReductions(made, catalogNumber.since());
     session.call(
-        "UPDATE tidemark_data.head SET since = ?, catalog = ?, source = ?",
+        "UPDATE tidemark_data.head SET since = ?, catalog = ?, source = ?, lags = false",
         (last ? catalogNumber.since() : stored.since()).bits(),
         Json.write(made.held()),
         made.source().equals(made.held()) ? "" : Json.write(made.source()));

@@ -193,7 +193,6 @@ BEGIN
       EXECUTE format('ALTER VIEW %s RENAME TO %I', hidden.view, hidden.name);
     END IF;
   END LOOP;
-  UPDATE tidemark_data.head SET lags = false WHERE lags;
 END $$;
 
 CREATE FUNCTION tidemark_data.limit_readers(sessions int) RETURNS void LANGUAGE plpgsql AS $$
