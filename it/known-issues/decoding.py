@@ -27,44 +27,6 @@ def await_slot(rig):
         time.sleep(0.1)
 
 
-def long_batch(rig, first="SELECT"):
-    """Leaves a batch open that has 20,000 savepoints, and 500 WAL files of other work after them. With files of 16 MB,
-    that is six minutes of the bank's load."""
-    job = left_open(rig, f"""BEGIN; {first}; DO $$ BEGIN FOR i IN 1..20000 LOOP
-                               BEGIN INSERT INTO interest VALUES (i, repeat('x', 1000));
-                               EXCEPTION WHEN unique_violation THEN NULL; END; END LOOP; END $$""")
-    with contextlib.closing(session(rig.source)) as others:
-        for _ in range(500):
-            ask(others, "INSERT INTO bystander DEFAULT VALUES; SELECT pg_switch_wal()")
-    rig.same("SELECT count(*) FROM bystander", 60)
-    return job
-
-
-def gets_through(rig):
-    """Slowness is allowed. Giving up on the source's work and asking for it again, and again, is not."""
-    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
-    walsenders, deadline = set(), time.monotonic() + 400
-    while not rig.caught_up(2):
-        walsenders.update(rig.source.sql(
-            "SELECT pid FROM pg_stat_replication WHERE application_name = 'tidemark capture' AND sent_lsn IS NOT NULL"))
-        assert len(walsenders) < 3, f"a third walsender begins the same WAL again: {rig.command('status')[1][:200]!r}"
-        assert time.monotonic() < deadline, "the replica stands still"
-    rig.same("SELECT count(*) FROM interest")
-
-
-@expected_to_fail("many-savepoints-make-capture-start-over", fails_with="a third walsender", race=True)
-@case(source=on_18(initdb=SMALL_SEGMENTS))
-def restart_after_a_batch_with_savepoints(rig):
-    """The same endless loop with the default decoder, if capture restarts before restart_lsn has passed the batch."""
-    rig.follow("CREATE TABLE interest (id int PRIMARY KEY, memo text)")
-    job = long_batch(rig)
-    ask(job, "COMMIT")
-    await_slot(rig)
-    rig.kill()
-    rig.start()
-    gets_through(rig)
-
-
 LAST_CHANNEL = PHYSICAL + '\nplan."public.postings" = 3'
 POSTINGS = "INSERT INTO postings (memo) SELECT repeat('x', 1000) FROM generate_series(1, %d)"
 

@@ -48,15 +48,3 @@ def index_is_built_soon(rig, session_exists):
         failure = attempt(user, "CREATE INDEX CONCURRENTLY ON bystander (id)")
     holders = rig.source.sql("SELECT DISTINCT application_name FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND application_name ~ '^tidemark'")
     assert not failure, f"CREATE INDEX CONCURRENTLY has waited 15 s for {holders}"
-
-
-@expected_to_fail("index-build-waits-for-a-throttled-decoder", fails_with="has waited 15 s", race=True)
-@case(config='channels = 4\nqueue.cap = "4MB"')
-def index_build_waits_for_a_throttled_decoder(rig):
-    """Capture works off a backlog with its extra decoders, and is throttled. Each stays in its COPY, with a snapshot and no watchdog."""
-    rig.follow("CREATE TABLE bulk (pad text)")
-    assert rig.command("pause")[0] == 0
-    rig.kill()
-    rig.source.sql("DO $$ BEGIN FOR i IN 1..2000 LOOP INSERT INTO bulk SELECT repeat('x', 1000) FROM generate_series(1, 100); COMMIT; END LOOP; END $$")
-    rig.start()
-    index_is_built_soon(rig, "application_name = 'tidemark decoder' AND wait_event = 'ClientWrite'")

@@ -73,22 +73,6 @@ def password_on_the_command_line_shows_for_a_moment():
             assert b"secret" not in Path(f"/proc/{process.pid}/cmdline").read_bytes(), "the password is in the process list"
 
 
-@expected_to_fail("captures-with-different-heaps-judge-a-row-differently", fails_with="closes the table")
-@case()
-def captures_with_different_heaps_judge_a_row_differently(rig):
-    """What capture emits for a large row follows its heap, and not the WAL alone. A smaller heap should be refused."""
-    insert = "INSERT INTO documents VALUES (%d, repeat('x', 80000000))"
-    rig.follow("CREATE TABLE documents (id int PRIMARY KEY, body text)")
-    rig.source.sql(insert % 1)
-    rig.same("SELECT id FROM documents", seconds=90)
-    rig.kill()
-    os.environ["TIDEMARK_OPTS"] = "-Xmx160m"
-    rig.start()
-    rig.source.sql(insert % 2)
-    rig.caught_up(90)
-    assert not refused(attempt(rig.replica, "SELECT id FROM documents")), "with a smaller heap, the same row closes the table"
-
-
 @expected_to_fail("rebuild-starts-over-at-the-cap", fails_with="has started over")
 @case(Cluster, **SINGLE, config='channels = 4\nqueue.cap = "4MB"\napply.give-up = "5s"')
 def rebuild_starts_over_at_the_cap(rig):

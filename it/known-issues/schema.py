@@ -18,20 +18,6 @@ def succeeds(where, statement):
     assert not isinstance(answer, str), f"{statement}: {answer}"
 
 
-@expected_to_fail("large-migration-exhausts-the-heap", fails_with="the node has exited", race=True)
-@case()
-def migration_exhausts_the_heap(rig):
-    """Capture keeps every description of an open transaction in memory. One transaction that alters a wide table often,
-    or a table of 1,000 partitions 40 times, ends the node with an OutOfMemoryError, and again at each restart."""
-    rig.follow(f"CREATE TABLE w (id int PRIMARY KEY, {', '.join(f'column_number_{n} numeric(12,2)' for n in range(1000))})")
-    rig.source.sql("""DO $$ BEGIN FOR i IN 1..2000 LOOP ALTER TABLE w DISABLE TRIGGER USER; ALTER TABLE w ENABLE TRIGGER USER;
-                      END LOOP; END $$""")
-    done = until(lambda: rig.process.poll() is not None or rig.caught_up(2), 240)
-    assert rig.process.poll() is None, "the node has exited: " + rig.log().splitlines()[-1]
-    assert done, "the replica stands still"
-    rig.goes_on()
-
-
 @expected_to_fail("unrelated-enums-void-a-resync", fails_with="still closed", race=True)
 @case()
 def resync_beside_unrelated_enums(rig):

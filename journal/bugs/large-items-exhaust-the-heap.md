@@ -1,14 +1,19 @@
-# Bulk loads during a pause, or very wide rows, exhaust the heap at every start
+# Bulk loads during a pause, or very wide rows, exhausted the heap at every start
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** After a pause in which 40 tables each got 6.5 MB, or one transaction of 40 rows of 15 MB, the node ends with
-`OutOfMemoryError` at every start.
+**How it showed.** After a pause in which 40 tables each got 6.5 MB, or one transaction of 40 rows of 15 MB, the node ended with `OutOfMemoryError` at
+every start.
 
-**Cause.** A part of up to 8 MB, or a row of up to 16 MB, is one item, and every channel holds one at the same time.
+**Cause.** A part of up to 8 MB, or a row of up to 16 MB, was one item, and every channel held one at the same time. Nothing counted the frames that a
+worker kept.
 
-**What was tried.** Nothing yet. The plan: let capture bound every item.
+**Fix.** Capture sends a transaction in chunks once it has 512 kB for one channel, and flushes before a channel's frame is full. So only a wide row
+spans frames. A copy's connections take such an item one at a time (`LargeItemPermit`), from the queue and from the stage. The frames that workers
+keep between batches have one bound for each copy, 48 MB. A worker that would exceed it forgets its frames, and reads them again when it can go on, so
+none waits for room at a barrier or the gate.
 
-**How to avoid it.** Start the node with a larger heap, by `TIDEMARK_OPTS=-Xmx4g`.
+**Cost.** A transaction with between 512 kB and 8 MB for one channel is now staged. Rows above 1 MB without large values are applied one at a time.
+Not measured.
 
-**Test.** `backlog_of_bulk_loads` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `LargePartTest.wideRowsOnEveryChannelAtOnceFitInTheHeap`, `CaptureTest.aBulkLoadIsSent…`, `WorkerTest.forgottenFrames…`

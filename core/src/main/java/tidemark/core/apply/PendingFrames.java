@@ -21,6 +21,7 @@ final class PendingFrames {
   private final int channel;
   private final Deque<Body> bodies = new ArrayDeque<>();
   private final List<Frame> unfinished = new ArrayList<>();
+  private long heldBytes;
   private QueueOffset received;
   private QueueOffset frame;
   private int item;
@@ -43,9 +44,12 @@ final class PendingFrames {
     next.checkFollows(channel, received);
     received = next.end();
     if (!unfinished.isEmpty() && unfinished.get(0).attempt() != next.attempt()) {
-      unfinished.clear(); // Capture died halfway; its successor sends those items again.
+      // Capture died halfway; its successor sends those items again.
+      heldBytes -= next.start().bytes() - unfinished.get(0).start().bytes();
+      unfinished.clear();
     }
     unfinished.add(next);
+    heldBytes += next.sizeBytes();
     if (!next.continues()) {
       ByteReader items = new ByteReader("a frame of channel " + channel, joined());
       bodies.add(new Body(unfinished.get(0).start(), next.end(), next.attempt(), items));
@@ -102,8 +106,37 @@ final class PendingFrames {
   }
 
   void finishFrame() {
-    frame = bodies.removeFirst().end();
+    Body finished = bodies.removeFirst();
+    heldBytes -= finished.end().bytes() - finished.start().bytes();
+    frame = finished.end();
     item = 0;
+  }
+
+  /** Frees all that it holds. The frames from the cursor on must be received again. */
+  void forget() {
+    bodies.clear();
+    unfinished.clear();
+    heldBytes = 0;
+    head = Optional.empty();
+    received = frame;
+    toSkip = item;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Whether the last frame's body goes on in one that has not been received. */
+  boolean isAmidBody() {
+    return !unfinished.isEmpty();
+  }
+
+  /** Whether it has a body that spans frames, or has nothing but the beginning of one. */
+  boolean hasLargeBody() {
+    return bodies.isEmpty()
+        ? isAmidBody()
+        : heldBytes > Frame.MAX_BODY_BYTES
+            && bodies.stream().anyMatch(body -> body.end().frames() - body.start().frames() > 1);
   }
 
   boolean isEmpty() {

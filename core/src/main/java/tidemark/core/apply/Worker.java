@@ -74,6 +74,8 @@ public final class Worker {
   private List<StagedChanges.Barrier> arrivedAt = List.of();
 
   private Optional<AwaitedRow> awaited = Optional.empty();
+  /** The commit of the next part, while that part is {@linkplain #forgetFrames forgotten}. */
+  private Optional<TimedLsn> forgottenPart = Optional.empty();
 
   public Worker(int channel, ChannelProgress recovered) {
     this.channel = channel;
@@ -111,15 +113,36 @@ public final class Worker {
 
   public void receive(Frame frame) {
     pendingFrames.receive(frame);
+    if (!pendingFrames.isEmpty()) {
+      forgottenPart = Optional.empty();
+    }
+  }
+
+  /** The size of the frames that it keeps in memory. */
+  public long heldBytes() {
+    return pendingFrames.heldBytes();
+  }
+
+  /** Whether the last frame's body goes on in one that has not been received. */
+  public boolean isAmidBody() {
+    return pendingFrames.isAmidBody();
+  }
+
+  /** Whether its next work may be an item that is larger than a frame. */
+  public boolean hasLargeBody() {
+    return pendingFrames.hasLargeBody();
+  }
+
+  /** Frees its frames, and asks for them again once it can go on. */
+  public void forgetFrames() {
+    forgottenPart = nextCommit();
+    pendingFrames.forget();
   }
 
   /** Whether reading frames or {@link #fill} could get any further under this apply limit. */
   public boolean hasWork(ApplyLimit applyLimit) {
-
-    if (pendingFrames.isEmpty()) {
-      return received().frames() < applyLimit.tail().frames();
-    }
-    return nextPart().map(part -> mayPass(part, applyLimit)).orElse(true);
+    return (!pendingFrames.isEmpty() || received().frames() < applyLimit.tail().frames())
+        && nextCommit().map(commit -> mayPass(commit, applyLimit)).orElse(true);
   }
 
   /**
@@ -184,23 +207,22 @@ public final class Worker {
       return applyLimit.gate();
     }
     TimedLsn known =
-        nextPart()
-            .map(part -> part.commit().justBefore())
-            .orElse(pendingFrames.frame().watermark());
+        nextCommit().map(TimedLsn::justBefore).orElse(pendingFrames.frame().watermark());
     return known.max(applied).min(applyLimit.gate());
   }
 
-  private Optional<FrameItem.Part> nextPart() {
+  /** The next item's commit, if that is known to be a part. */
+  private Optional<TimedLsn> nextCommit() {
     return pendingFrames.isEmpty()
-        ? Optional.empty()
+        ? forgottenPart
         : pendingFrames
             .peek()
             .filter(FrameItem.Part.class::isInstance)
-            .map(FrameItem.Part.class::cast);
+            .map(item -> ((FrameItem.Part) item).commit());
   }
 
-  private boolean mayPass(FrameItem.Part part, ApplyLimit applyLimit) {
-    return applied.covers(part.commit()) || applyLimit.allows(part.commit());
+  private boolean mayPass(TimedLsn commit, ApplyLimit applyLimit) {
+    return applied.covers(commit) || applyLimit.allows(commit);
   }
 
   private boolean step(Batch batch, StagedChanges staged) {
@@ -214,7 +236,7 @@ public final class Worker {
       return true;
     }
     if (next.get() instanceof FrameItem.Part part) {
-      if (!mayPass(part, currentLimit) || !applyPart(part, batch, staged)) {
+      if (!mayPass(part.commit(), currentLimit) || !applyPart(part, batch, staged)) {
         return false;
       }
     } else if (next.get() instanceof FrameItem.Chunk chunk) {

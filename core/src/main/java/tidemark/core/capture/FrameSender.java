@@ -36,6 +36,11 @@ final class FrameSender {
     return open.size() - before;
   }
 
+  /** Whether a further part might no longer fit into the same frame. */
+  boolean isFilling() {
+    return open.size() >= Frame.MAX_BODY_BYTES / 4;
+  }
+
   boolean hasItems() {
     return open.size() > 0;
   }

@@ -24,6 +24,7 @@ final class FrameSenders {
   private final BitSet listedChannels = new BitSet();
 
   private long openBytes;
+  private boolean isOneFilling;
 
   /** {@code ends} has an offset for each channel, and then one for the manifests. */
   FrameSenders(
@@ -56,7 +57,11 @@ final class FrameSenders {
   }
 
   void add(int channel, FrameItem item) {
-    openBytes += partition.holds(channel) ? of(channel).add(item) : 0;
+    if (partition.holds(channel)) {
+      FrameSender sender = of(channel);
+      openBytes += sender.add(item);
+      isOneFilling |= sender.isFilling();
+    }
   }
 
   /**
@@ -72,6 +77,7 @@ final class FrameSenders {
       }
     }
     openBytes = 0;
+    isOneFilling = false;
   }
 
   void flushManifest(TimedLsn read, Consumer<Frame> queues) {
@@ -88,6 +94,11 @@ final class FrameSenders {
 
   FrameSender of(int queue) {
     return queue == partition.manifests() ? manifests : channels.get(partition.indexOf(queue));
+  }
+
+  /** See {@link FrameSender#isFilling}. */
+  boolean isOneFilling() {
+    return isOneFilling;
   }
 
   long openBytes() {

@@ -247,6 +247,30 @@ class WorkerTest {
     return new Change(kind, TABLE, 0, 0, row(columns));
   }
 
+  @Test
+  void forgottenFramesAreAskedForOnlyOnceTheirPartMayBeApplied() {
+    receive(10, change(INSERT, "1", "a", "x"));
+    QueueOffset second = worker.received();
+    receive(30, change(INSERT, "2", "b", "y"));
+    QueueOffset end = worker.received();
+    DurableWatermark tail = new DurableWatermark(end.frames(), end.bytes(), end.watermark());
+    fill(20);
+
+    worker.forgetFrames();
+
+    assertThat(worker.heldBytes()).isZero();
+    assertThat(worker.received()).isEqualTo(second);
+    ApplyLimit below = new ApplyLimit(at(25), TimedLsn.MAX, tail);
+    assertThat(worker.hasWork(below)).isFalse();
+    assertThat(worker.advanceWithoutWriting(below).timedLsn()).isEqualTo(at(25));
+    assertThat(worker.hasWork(new ApplyLimit(at(30), TimedLsn.MAX, tail))).isTrue();
+
+    receive(30, change(INSERT, "2", "b", "y"));
+    fill(30);
+    assertThat(writes())
+        .containsExactlyInAnyOrder("inserted [1, a, x] from 10", "inserted [2, b, y] from 30");
+  }
+
   private void receive(long commit, Change... changes) {
     ByteWriter body = new ByteWriter(0);
     new FrameItem.Part(at(commit), (int) commit, FrameItem.NO_STREAM, List.of(changes))

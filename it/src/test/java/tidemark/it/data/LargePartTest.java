@@ -12,10 +12,12 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
 
 /**
  * A large part moves replaced row versions to the undo table by a different path than a small part
@@ -62,6 +64,42 @@ class LargePartTest {
         assertThat(contents(replica, source)).isEqualTo(before);
       }
       replication.assertSame();
+    }
+  }
+
+  /** All channels find such a row next, first in their queues and then among their chunks. */
+  @SideBySide
+  @Test
+  void wideRowsOnEveryChannelAtOnceFitInTheHeap() {
+    try (Postgres server = Postgres.start(Map.of("fsync", "off"));
+        Postgres replica = Postgres.start(Map.of("fsync", "off"))) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TABLE scans (id int PRIMARY KEY, a text, b text, c text)");
+      try (Replication replication =
+          Replication.between(
+              source,
+              replica.createDatabase("replica"),
+              cluster ->
+                  cluster
+                      .jvmOption("-Xmx256m")
+                      .channels(32)
+                      .set("apply.connections", "24")
+                      .plan(Map.of("public.scans", "0-31")))) {
+        replication.catchUp();
+        replica.stop();
+        source.execute(
+            "INSERT INTO scans SELECT id, v, v, v FROM generate_series(1, 48) id, repeat('x', 1900000) v");
+        Lsn loaded = Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()"));
+        eventually(
+            () ->
+                assertThat(Lsn.parse(replication.cluster().status().path("gate_lsn").asText()))
+                    .isGreaterThanOrEqualTo(loaded));
+        replica.restart();
+
+        replication.catchUp();
+        String sum = "SELECT count(*), sum(octet_length(a) + octet_length(c)) FROM scans";
+        assertThat(replication.replica().rows(sum)).isEqualTo(source.rows(sum));
+      }
     }
   }
 }

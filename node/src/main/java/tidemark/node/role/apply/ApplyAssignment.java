@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import org.slf4j.LoggerFactory;
 import tidemark.core.controller.Assignment;
 import tidemark.core.controller.AssignmentLimit;
@@ -24,6 +25,7 @@ import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 import tidemark.node.role.apply.write.ApplySession;
+import tidemark.node.role.apply.write.LargeItemPermit;
 import tidemark.node.role.apply.write.MovedRowFetcher;
 import tidemark.node.role.apply.write.ReplicaBackends;
 
@@ -112,10 +114,12 @@ final class ApplyAssignment implements AutoCloseable {
     new FramePushLinks(resources.setup().queues(), channels).keep(run, resources.config());
     List<ApplyConnection> connections = new CopyOnWriteArrayList<>();
     RateLimitedLog problemLog = new RateLimitedLog(LoggerFactory.getLogger(ApplyConnection.class));
+    Semaphore largeItems = LargeItemPermit.newShared();
     for (int i = 0; i < placement.connections(); i++) {
       run.spawn(
           "lane-" + i,
           () -> {
+            LargeItemPermit largeItem = new LargeItemPermit(largeItems);
             ApplyConnection applyConnection =
                 new ApplyConnection(
                     new ApplySession(
@@ -123,8 +127,10 @@ final class ApplyAssignment implements AutoCloseable {
                         replica,
                         barriers,
                         movedRows,
+                        largeItem,
                         placement.epoch(),
                         placement.connections()),
+                    largeItem,
                     problemLog);
             connections.add(applyConnection);
             applyConnection.run(fresh);

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.ChannelProgress;
+import tidemark.core.apply.Worker;
 import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.Frame;
 import tidemark.core.log.QueueEnd;
@@ -24,6 +25,7 @@ import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.SchemaChangeException;
 import tidemark.node.role.apply.write.ApplySession;
+import tidemark.node.role.apply.write.LargeItemPermit;
 import tidemark.node.role.apply.write.ReplicaBackends;
 
 /** A thread and a connection: takes some channels, reads their frames, and commits one batch. */
@@ -35,11 +37,12 @@ final class ApplyConnection {
   private record Activity(List<AssignedChannel> channels, long sinceNanos, boolean reading) {}
 
   private final ApplySession session;
-
+  private final LargeItemPermit largeItem;
   private final RateLimitedLog problemLog;
   private volatile Optional<Activity> activity = Optional.empty();
 
-  ApplyConnection(ApplySession session, RateLimitedLog problemLog) {
+  ApplyConnection(ApplySession session, LargeItemPermit largeItem, RateLimitedLog problemLog) {
+    this.largeItem = largeItem;
     this.session = session;
     this.problemLog = problemLog;
   }
@@ -54,6 +57,9 @@ final class ApplyConnection {
         throw e;
       } catch (Exception e) {
         failed(work, e);
+      } finally {
+        scheduler.boundFrames(work);
+        largeItem.release();
       }
       if (inFlight.isPresent()) {
         scheduler.passOn(work);
@@ -90,6 +96,9 @@ final class ApplyConnection {
         channels.stream().map(channel -> channel.limitAndEnd).toList();
     activity = Optional.of(new Activity(channels, System.nanoTime(), true));
     boolean hasRead = read(work, grants);
+    for (int i = 0; i < channels.size(); i++) {
+      hasRead |= readLargeBody(channels.get(i), grants.get(i).end());
+    }
     activity = Optional.of(new Activity(channels, System.nanoTime(), false));
 
     Batch batch =
@@ -205,6 +214,7 @@ final class ApplyConnection {
       QueueOffset received = channel.worker().received();
       long buffered = received.bytes() - channel.position().progress().cursor().frame().bytes();
       if (received.frames() < end.tail().frames()
+          && !channel.worker().isAmidBody()
           && (buffered < work.batchBytes() / 2 || channel.worker().needsFrames())) {
         List<Frame> fed =
             channel.frameCache.take(received.frames(), end.tail().frames(), fedByNanos);
@@ -221,6 +231,22 @@ final class ApplyConnection {
       read.getValue().get().forEach(read.getKey().worker()::receive);
     }
     return !reads.isEmpty();
+  }
+
+  /**
+   * Waits for the permit if a body that spans frames is next, and reads the rest of it. Returns
+   * whether any frames came.
+   */
+  private boolean readLargeBody(AssignedChannel channel, QueueEnd end) throws Exception {
+    Worker worker = channel.worker();
+    long before = worker.received().frames();
+    if (worker.hasLargeBody()) {
+      largeItem.acquire();
+      while (worker.needsFrames() && worker.received().frames() < end.tail().frames()) {
+        channel.queue.read(worker.received().frames(), end, 1).get().forEach(worker::receive);
+      }
+    }
+    return worker.received().frames() > before;
   }
 
   private void failed(ChannelScheduler.WorkUnit work, Exception failure) throws SQLException {

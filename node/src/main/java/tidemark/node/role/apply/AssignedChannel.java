@@ -75,6 +75,13 @@ final class AssignedChannel {
   private int backoffs;
   private long waitsSinceNanos;
   private long inquiryDueNanos;
+
+  /** The size of its worker's frames after its last turn. */
+  long heldBytes;
+
+  /** Its frames took too much room, and will again. */
+  private boolean hasForgotten;
+
   private Optional<Claim> claim = Optional.empty();
 
   AssignedChannel(int id, QueueReader queue, FrameCache frameCache) {
@@ -120,6 +127,19 @@ final class AssignedChannel {
   void advanceWithoutWriting() {
     if (!onConnection && claim.isPresent() && pipeline().isEmpty()) {
       resolved = worker().advanceWithoutWriting(limitAndEnd.applyLimit());
+    }
+  }
+
+  /** Counts its worker's frames, after freeing them if they take more than this. */
+  void keepFramesWithin(long bytes) {
+    heldBytes = claim.isEmpty() ? 0 : worker().heldBytes();
+    hasForgotten = heldBytes > bytes;
+    if (hasForgotten) {
+      if (worker().isAtBarrier() || worker().needsFrames()) {
+        backOffUntilNanos = System.nanoTime() + LONGEST_BARRIER_REST * HANDOVER_BACKOFF_NANOS;
+      }
+      worker().forgetFrames();
+      heldBytes = 0;
     }
   }
 
@@ -224,6 +244,9 @@ final class AssignedChannel {
    * An estimate of the waiting work; see {@link Batch#effort}. A staged part can be of any size.
    */
   long backlog() {
+    if (claim.isPresent() && (hasForgotten || worker().hasLargeBody())) {
+      return Integer.MAX_VALUE; // A batch must not have several of them.
+    }
     if (claim.isEmpty() || worker().isAtBarrier()) {
       return 0;
     }

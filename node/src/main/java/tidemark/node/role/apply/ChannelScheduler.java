@@ -61,6 +61,9 @@ final class ChannelScheduler {
   private long unitEffort = MIN_UNIT_EFFORT;
   private int longLockWaits;
 
+  /** The size of the frames that all channels kept after their last turns. */
+  private long heldBytes;
+
   /**
    * Starts at an arbitrary value, so that the gate sees a change when a new scheduler replaces an
    * old one.
@@ -134,6 +137,23 @@ final class ChannelScheduler {
               group, longLockWait, staged ? FrameItem.Chunk.FULL_BYTES : batchBytes);
         }
         idle.await(untilBackoffEnds(now));
+      }
+    } finally {
+      idle.unlock();
+    }
+  }
+
+  /**
+   * Ends a turn. A channel keeps more than its share of the frames only while all together are
+   * within the bound. Otherwise it reads them again, so none ever waits for room.
+   */
+  void boundFrames(WorkUnit work) {
+    lock.lock();
+    try {
+      for (AssignedChannel channel : work.channels()) {
+        heldBytes -= channel.heldBytes;
+        channel.keepFramesWithin(Math.max(batchBytes, READ_AHEAD_BYTES - heldBytes));
+        heldBytes += channel.heldBytes;
       }
     } finally {
       idle.unlock();

@@ -15,6 +15,7 @@ import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.StagedChanges;
+import tidemark.core.log.Frame;
 import tidemark.core.log.Tuple;
 import tidemark.core.quarantine.TableFailureException;
 import tidemark.node.base.postgres.Database;
@@ -48,6 +49,7 @@ public final class ApplySession implements StagedChanges {
   private final long epoch;
   private final SchemaChangeBarriers barriers;
   private final BatchLimit limit;
+  private final LargeItemPermit largeItem;
   private long plannedFor;
 
   /** Caches the state of barriers, so that all channels of a batch see the same. */
@@ -63,11 +65,13 @@ public final class ApplySession implements StagedChanges {
       Replica replica,
       SchemaChangeBarriers barriers,
       MovedRowFetcher movedRows,
+      LargeItemPermit largeItem,
       long epoch,
       int connections)
       throws SQLException, CopyNotBuiltException {
     this.barriers = barriers;
     this.movedRows = movedRows;
+    this.largeItem = largeItem;
     this.replica = replica;
     this.epoch = epoch;
     session = replica.openForKeys(scope, "apply " + epoch);
@@ -180,14 +184,27 @@ public final class ApplySession implements StagedChanges {
   @Override
   public Optional<Staged> nextChunk(int channel, long stream, long after) {
     return unchecked(
-        () ->
-            session.first(
-                "SELECT number, rolled_back, changes FROM tidemark_data.stage"
-                    + " WHERE channel = ? AND stream = ? AND number > ? ORDER BY number LIMIT 1",
-                row -> new Staged(row.getLong(1), row.getInt(2), row.getBytes(3)),
-                channel,
-                stream,
-                after));
+        () -> {
+          Optional<Staged> chunk = readChunk(channel, stream, after);
+          if (chunk.isEmpty() || chunk.get().encoded().length > 0) {
+            return chunk;
+          }
+          largeItem.acquire();
+          return readChunk(channel, stream, after);
+        });
+  }
+
+  /** Without the permit, a large chunk comes without its changes. */
+  private Optional<Staged> readChunk(int channel, long stream, long after) throws SQLException {
+    return session.first(
+        "SELECT number, rolled_back, CASE WHEN octet_length(changes) <= ? THEN changes ELSE '' END"
+            + " FROM tidemark_data.stage"
+            + " WHERE channel = ? AND stream = ? AND number > ? ORDER BY number LIMIT 1",
+        row -> new Staged(row.getLong(1), row.getInt(2), row.getBytes(3)),
+        largeItem.isHeld() ? Integer.MAX_VALUE : Frame.MAX_BODY_BYTES,
+        channel,
+        stream,
+        after);
   }
 
   @Override
