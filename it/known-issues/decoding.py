@@ -2,7 +2,6 @@
 from runner import *
 
 PHYSICAL = 'channels = 4\ndecoding = "physical"'
-SMALL_SEGMENTS = ("-E", "UTF8", "--locale=C.utf8", "--wal-segsize=1")
 
 
 def on_18(**options):

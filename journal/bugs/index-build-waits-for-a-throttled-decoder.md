@@ -1,13 +1,14 @@
-# `CREATE INDEX CONCURRENTLY` on the source waits for a throttled backlog
+# `CREATE INDEX CONCURRENTLY` on the source waited for a throttled backlog
 
-Open. Harm to the source.
+Fixed. Harm to the source.
 
-**How it showed.** It waits up to 30 s.
+**How it showed.** It waited up to 30 s.
 
-**Cause.** Each extra decoder stays in its `COPY` with a snapshot.
+**Cause.** Each extra decoder stayed in its `COPY`, with a snapshot, until capture had taken its stretch.
 
-**What was tried.** Nothing yet. The plan: end those sessions after 3 s.
+**Fix.** While there are decoders, a loop on the source ends one that waits for capture while another session waits for it (`decoder-watchdog.sql`).
+It needs nothing from capture, so it also acts if that is frozen. The walsender then takes over the stretch.
 
-**How to avoid it.** Build the index when the replica has caught up.
+**Cost.** One more connection to the source during a backlog. Without it, no decoders are used.
 
-**Test.** `index_build_waits_for_a_throttled_decoder` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `BacklogTest.anIndexBuildEndsADecoderThatWaitsForCapture`

@@ -1,14 +1,16 @@
-# A transaction with very many savepoints makes capture start over for ever
+# A transaction with very many savepoints made capture start over for ever
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** A new walsender rereads such a transaction in silence. Capture ends it and starts another. With the physical decoder a
-handover is enough.
+**How it showed.** A new walsender reread such a transaction in silence. Capture ended it and started another. With the physical decoder a handover
+was enough.
 
-**Cause.** The stream has a read timeout, and capture reports only between messages.
+**Cause.** The stream had a read timeout of 30 s. And capture reported only between messages, so the source ended a walsender that came back.
 
-**What was tried.** Nothing yet. The plan: report from a thread of its own, and watch the walsender's pid in place of the timeout.
+**Fix.** The stream has no timeout. A thread of its own sends a status every second, and asks for an answer while the reader waits. After 30 s without
+one it asks the source what the walsender is doing. Only one that is gone, or has nothing to do, is given up. The rereading is as slow as before; that
+is PostgreSQL's.
 
-**How to avoid it.** Commit a loop with an `EXCEPTION` block in pieces.
+**Cost.** One thread, and a message each second.
 
-**Test.** `restart_after_a_batch_with_savepoints` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `SourceFaultsTest.aWalsenderThatIsSilentWhileItWorksIsKept`, `….aWalsenderThatIsSilentWithoutWorkIsGivenUp`

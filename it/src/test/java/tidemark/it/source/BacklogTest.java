@@ -183,4 +183,37 @@ class BacklogTest {
       source.execute(WRITES, "SELECT pg_switch_wal()");
     }
   }
+
+  @SideBySide
+  @Test
+  void anIndexBuildEndsADecoderThatWaitsForCapture() {
+    try (Postgres server = Postgres.start();
+        Postgres replica = Postgres.start();
+        Replication replication =
+            Replication.between(
+                create(server),
+                replica.createDatabase("replica"),
+                usual -> usual.set("queue.cap", "1MB"))) {
+      Database source = replication.source();
+      replication.catchUp();
+      replication.run().kill();
+      replica.stop();
+      source.execute(WRITES.replace("VALUES (i)", "VALUES (repeat('x', 150000))"));
+      writeSegments(source, 8);
+      replication.run().restart();
+      String stuck =
+          "SELECT pid FROM pg_stat_activity WHERE application_name = 'tidemark decoder' AND wait_event = 'ClientWrite'";
+      eventually(() -> assertThat(replication.run().log()).contains("capture is throttled"));
+      eventually(() -> assertThat(source.rows(stuck)).isNotEmpty());
+
+      source.execute("CREATE INDEX CONCURRENTLY ON n (v)");
+
+      // Not by the timeout for a client that does not read.
+      assertThat(server.log())
+          .contains("terminating connection due to administrator command")
+          .doesNotContain("Connection timed out");
+      replica.restart();
+      replication.assertSameAfter(WRITES);
+    }
+  }
 }

@@ -18,8 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.it.fixture.Transfers;
 import tidemark.lab.rig.Database;
@@ -123,5 +125,71 @@ class SourceFaultsTest {
 
   private static Lsn released(Database source) {
     return Lsn.parse(source.value("SELECT confirmed_flush_lsn" + OURS));
+  }
+
+  /** A lock stands in for WAL that takes long to decode, as that of very many savepoints does. */
+  @SideBySide
+  @Test
+  void aWalsenderThatIsSilentWhileItWorksIsKept() throws SQLException {
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Replication.between(
+                createSource(
+                    server,
+                    "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t (k int PRIMARY KEY, v mood)"),
+                Servers.newDatabase())) {
+      Database source = replication.source();
+      replication.catchUp();
+      String walsender = awaitWalsender(replication);
+      try (OpenTransaction writer =
+              OpenTransaction.on(source, "BEGIN; INSERT INTO t VALUES (1, 'calm')");
+          OpenTransaction blocker = OpenTransaction.on(source, "BEGIN; LOCK pg_enum")) {
+        writer.execute("COMMIT");
+        String waits = "SELECT wait_event_type FROM pg_stat_get_activity(" + walsender + ")";
+        eventually(() -> assertThat(source.value(waits)).isEqualTo("Lock"));
+        Wait.sleep(Duration.ofSeconds(35));
+        blocker.execute("COMMIT");
+      }
+
+      replication.assertSame();
+      assertThat(source.value("SELECT active_pid" + OURS)).isEqualTo(walsender);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aWalsenderThatIsSilentWithoutWorkIsGivenUp() throws Exception {
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Replication.between(
+                createSource(server, "CREATE TABLE t (k int PRIMARY KEY)"),
+                Servers.newDatabase())) {
+      Database source = replication.source();
+      replication.catchUp();
+      String walsender = awaitWalsender(replication);
+      String waits = "SELECT wait_event_type FROM pg_stat_get_activity(" + walsender + ")";
+      try {
+        eventually(
+            () -> {
+              signal("CONT", walsender);
+              signal("STOP", walsender);
+              assertThat(source.value(waits)).isEqualTo("Client");
+            });
+        eventually(() -> assertThat(replication.run().log()).contains("walsender does not answer"));
+      } finally {
+        signal("CONT", walsender);
+      }
+      replication.assertSameAfter("INSERT INTO t VALUES (1)");
+    }
+  }
+
+  /** The initial sync may be all that a replica has needed to catch up. */
+  private static String awaitWalsender(Replication replication) {
+    replication.assertSameAfter("INSERT INTO t VALUES (0)");
+    return replication.source().value("SELECT active_pid" + OURS);
+  }
+
+  private static void signal(String name, String pid) throws IOException, InterruptedException {
+    new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor();
   }
 }

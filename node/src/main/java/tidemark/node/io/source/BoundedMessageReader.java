@@ -37,25 +37,21 @@ final class BoundedMessageReader {
   /** Decoding a logical message makes several copies of it. */
   private static final long MAX_LOGICAL_MESSAGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-  /** Called between the pieces of a large message, which may take longer than the source waits. */
-  @FunctionalInterface
-  interface Heartbeat {
-    void beat() throws SQLException;
-  }
-
   private final CopyDataReader in;
   private final MessageSignature signature;
-  private final Heartbeat heartbeat;
+
+  /** Called after each piece of a large message. */
+  private final Runnable progressed;
 
   /** The transaction that is being sent, and whether it is streamed before its commit. */
   private int xid;
 
   private boolean streamed;
 
-  BoundedMessageReader(CopyDataReader in, MessageSignature signature, Heartbeat heartbeat) {
+  BoundedMessageReader(CopyDataReader in, MessageSignature signature, Runnable progressed) {
     this.in = in;
     this.signature = signature;
-    this.heartbeat = heartbeat;
+    this.progressed = progressed;
   }
 
   /** Empty when the source has ended the stream or sent an error. */
@@ -127,7 +123,7 @@ final class BoundedMessageReader {
     byte[] message = Arrays.copyOf(head, length);
     for (int at = HEAD_BYTES; at < length; at += PIECE_BYTES) {
       in.read(message, at, Math.min(PIECE_BYTES, length - at));
-      heartbeat.beat();
+      progressed.run();
     }
     return message;
   }
@@ -139,7 +135,7 @@ final class BoundedMessageReader {
       int count = Math.min(PIECE_BYTES, length - at);
       in.read(piece, 0, count);
       hasher.ifPresent(hash -> hash.putBytes(piece, 0, count));
-      heartbeat.beat();
+      progressed.run();
     }
   }
 }

@@ -235,13 +235,21 @@ final class PostgresWal implements Source.Wal {
       throws SQLException {
     return new SilentRollbackDetector(
         owner,
-        Walsender.start(database, path, sender, slot.name(), from),
+        Walsender.start(owner, database, path, sender, slot.name(), from),
         asking -> openSame(asking, "savepoints"));
   }
 
   /** The source may have fewer connections or slots to spare than it seemed. */
   private List<SqlDecoder> decoders(Scope owner, BacklogPlanner.Division plan) {
     List<SqlDecoder> decoders = new ArrayList<>();
+    Scope watching = owner.own(new Scope());
+    Session watchdog;
+    try {
+      watchdog = openSame(watching, "decoder watchdog");
+    } catch (SQLException e) {
+      LOG.info("going on without decoders: {}", e.getMessage());
+      return decoders;
+    }
     while (decoders.size() < plan.decoders()) {
       Scope own = owner.own(new Scope());
       try {
@@ -257,6 +265,7 @@ final class PostgresWal implements Source.Wal {
         break;
       }
     }
+    watching.spawn("decoder watchdog", () -> SqlDecoder.watch(watchdog, slot.name()));
     return decoders;
   }
 

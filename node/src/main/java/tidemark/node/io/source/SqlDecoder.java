@@ -1,10 +1,12 @@
 package tidemark.node.io.source;
 
 import java.nio.ByteBuffer;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -13,6 +15,7 @@ import org.postgresql.copy.CopyOut;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.postgres.UnconvertedText;
 import tidemark.node.io.source.objects.SourceObjects;
 
@@ -40,6 +43,9 @@ final class SqlDecoder {
                                                     'messages', 'true', 'publication_names', '%s'))
       TO STDOUT (FORMAT binary)""";
 
+  /** Follows the slot's name in those of its temporary copies. */
+  private static final String COPIES = "_decoder_";
+
   private static final int COPY_HEADER_BYTES = 19;
   private static final int BATCH_BYTES = 128 << 10;
   private static final int BATCHES = 8;
@@ -61,12 +67,23 @@ final class SqlDecoder {
   SqlDecoder(Session session, String slot) throws SQLException {
     this.session = session;
     this.slot = slot;
-    copy = slot + "_decoder_" + session.backendPid();
+    copy = slot + COPIES + session.backendPid();
     session.execute(SETTINGS);
     UnconvertedText.request(session);
     session.call("SELECT pg_copy_logical_replication_slot(?::name, ?::name, true)", slot, copy);
     session.withNetworkTimeout(
         Duration.ZERO); // A stretch is silent until all of it has been decoded.
+  }
+
+  /** Keeps the decoders out of the way of the source's own statements, on a session of its own. */
+  static void watch(Session session, String slot) {
+    try (Connection connection = session.connection()) {
+      session.withNetworkTimeout(Duration.ZERO);
+      session.execute(
+          Sql.template(SqlDecoder.class, "decoder-watchdog.sql", Map.of("prefix", slot + COPIES)));
+    } catch (SQLException e) {
+      // The source still ends a decoder that nobody has read from for a while.
+    }
   }
 
   /** Decodes each as soon as the one before has been taken, and then gives the slot back. */
