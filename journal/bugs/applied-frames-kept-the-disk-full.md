@@ -8,7 +8,7 @@ Fixed. Stop.
 ledgers can hold 1.3 GB.
 
 **Fix.** If its last ledger has frames, a queue gets one more, on full bookies if need be; that writes only to ZooKeeper. It gets no second one, so a full disk
-causes no stream of ledgers, and the status still names it. A ledger that ends in a frame above the gate stays until that is applied.
+causes no stream of ledgers, and the status still names it. A ledger that ends in a frame above the gate stays until [that is applied](frames-above-the-gate-keep-the-disk-full.md).
 
 **Cost.** None.
 

@@ -1,13 +1,14 @@
-# A damaged frame in the only queue stops its channel, and no remedy is named
+# A damaged frame in the only queue stopped its channel, and no remedy was named
 
-Open. Status.
+Fixed. Status.
 
-**How it showed.** The status says only "Entry digest does not match", though the source still has the WAL.
+**How it showed.** The status said only "Entry digest does not match", though the source still had the WAL.
 
-**Cause.** The error has no hint.
+**Cause.** The error had no hint.
 
-**What was tried.** Nothing yet. The plan: name the remedy, or make new queues unasked.
+**Fix.** A frame that fails its checksum on every bookie is reported as damaged, by a worker and by a capture that takes the queue over. The hint is
+to remove the data directories if the queues are not replicated, and else `tidemark resync --all`.
 
-**How to avoid it.** With `queue.copies = 1`, stop Tidemark and remove its data directory.
+**Cost.** None.
 
-**Test.** `flipped_bit_in_the_only_queue` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `QueueWriterTest.aFrameThatIsDamagedOnTheOnlyBookieNamesTheRemedy`

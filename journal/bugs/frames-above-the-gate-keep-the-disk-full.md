@@ -1,15 +1,16 @@
-# Frames above the gate keep the bookie's disk full
+# Frames above the gate kept the bookie's disk full
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** The disk comes down to its reserve while one channel is behind the others. One small frame of that channel would let everything be applied
-and trimmed, but the bookie does not take it. Nothing is lost, and the status names the disk.
+**How it showed.** The disk came down to its reserve while one channel was behind the others. One small frame of that channel would have let
+everything be applied and trimmed, but the bookie did not take it.
 
-**Cause.** A full bookie refuses every frame. A ledger that ends above the gate cannot be trimmed, even if most of it is applied.
+**Cause.** A full bookie refused every frame. A ledger that ends above the gate cannot be trimmed, even if most of it is applied.
 
-**What was tried.** [Ledgers that are all applied](applied-frames-kept-the-disk-full.md) are now trimmed on a full disk. For the rest, the channels that hold the
-gate would have to write in the reserve. A full bookie takes only the writes of a ledger's recovery, so that needs a change to BookKeeper, which was not made.
+**Fix.** A queue that is behind the highest watermark writes in the reserve until it has reached that (`QueueWriter`). Its entries are sent with the
+priority of a recovery, which a full bookie takes. What is written there does not raise the mark, so the queues cannot go on overtaking one another.
+The bookie takes no such entry once half of the reserve is gone, and the queue tries again every 10 s.
 
-**How to avoid it.** Keep `queue.cap` well below the room on the disk. Once it has happened, free some space, or lower `queue.reserve` and restart the node.
+**Cost.** Up to half of `queue.reserve` is now used for frames.
 
-**Test.** `frames_above_the_gate_keep_the_disk_full` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `QueueWriterTest.aQueueThatIsBehindTheOthersCatchesUpInTheReserveAndGoesNoFurther`

@@ -1,10 +1,16 @@
 package tidemark.node.embedded.bookkeeper;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.bookkeeper.bookie.Bookie;
+import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.BookieResources;
 import org.apache.bookkeeper.bookie.Journal;
@@ -14,13 +20,18 @@ import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.discover.RegistrationManager;
+import org.apache.bookkeeper.discover.ZKRegistrationManager;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.meta.MetadataBookieDriver;
+import org.apache.bookkeeper.meta.exceptions.MetadataException;
+import org.apache.bookkeeper.meta.zk.ZKMetadataBookieDriver;
 import org.apache.bookkeeper.proto.BookieServer;
+import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.apache.bookkeeper.server.Main;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.stats.StatsLogger;
 import tidemark.node.base.task.Scope;
+import tidemark.node.embedded.zookeeper.LedgerMetadataZooKeeper;
 
 /**
  * A bookie that ends with its scope, however far its startup got, and opens its port only when it
@@ -38,14 +49,27 @@ public final class EmbeddedBookie {
   private final BookieImpl bookie;
   private volatile boolean closing;
 
-  /** Opens the storage. */
-  public EmbeddedBookie(Scope scope, ServerConfiguration settings) throws Exception {
+  /**
+   * Opens the storage.
+   *
+   * @param wasThisBookie whether storage that has another id may be taken for this bookie's
+   */
+  public EmbeddedBookie(Scope scope, ServerConfiguration settings, Predicate<String> wasThisBookie)
+      throws Exception {
+    this(scope, settings, connect(scope, settings), wasThisBookie);
+  }
+
+  EmbeddedBookie(
+      Scope scope,
+      ServerConfiguration settings,
+      MetadataBookieDriver driver,
+      Predicate<String> wasThisBookie)
+      throws Exception {
     this.scope = scope;
     this.settings = settings;
-    MetadataBookieDriver driver =
-        scope.own(BookieResources.createMetadataDriver(settings, NO_STATISTICS));
     RegistrationManager register = scope.own(driver.createRegistrationManager());
     LedgerManager records = scope.own(driver.getLedgerManagerFactory().newLedgerManager());
+    BookieRename.ifNeeded(settings, register, records, wasThisBookie);
     new LegacyCookieValidation(settings, register)
         .checkCookies(Main.storageDirectoriesFromConf(settings));
     allocator = BookieResources.createAllocator(settings);
@@ -57,6 +81,30 @@ public final class EmbeddedBookie {
     scope.own(storage::close);
     bookie = new OwnedBookie(register);
     scope.own(this::close);
+  }
+
+  /** BookKeeper's own driver would make a ZooKeeper client that leaks sessions. */
+  public static MetadataBookieDriver connect(Scope scope, ServerConfiguration settings)
+      throws Exception {
+    String servers = URI.create(settings.getMetadataServiceUri()).getAuthority().replace(';', ',');
+    LedgerMetadataZooKeeper zooKeeper =
+        scope.own(new LedgerMetadataZooKeeper(servers, settings.getZkTimeout()));
+    zooKeeper.connect();
+    MetadataBookieDriver driver =
+        new ZKMetadataBookieDriver() {
+          @Override
+          public synchronized MetadataBookieDriver initialize(
+              ServerConfiguration same, StatsLogger statistics) throws MetadataException {
+            initialize(same, statistics, null, Optional.of(zooKeeper));
+            return this;
+          }
+
+          @Override
+          public synchronized RegistrationManager createRegistrationManager() {
+            return new ZKRegistrationManager(settings, zooKeeper);
+          }
+        };
+    return scope.own(driver).initialize(settings, NO_STATISTICS);
   }
 
   public Bookie bookie() {
@@ -122,6 +170,21 @@ public final class EmbeddedBookie {
           NO_STATISTICS,
           EmbeddedBookie.this.allocator,
           EmbeddedBookie.this::address);
+    }
+
+    /** Half of the reserve is for recoveries and ZooKeeper alone. */
+    @Override
+    public void addEntry(
+        ByteBuf entry, boolean ackBeforeSync, WriteCallback callback, Object context, byte[] key)
+        throws IOException, BookieException, InterruptedException {
+      if (isReadOnly()) {
+        File folder = settings.getLedgerDirs()[0];
+        double reserve = folder.getTotalSpace() * (1.0 - settings.getDiskUsageThreshold());
+        if (folder.getUsableSpace() < reserve / 2) {
+          throw new IOException("the disk is full at " + folder);
+        }
+      }
+      super.addEntry(entry, ackBeforeSync, callback, context, key);
     }
 
     /** Idempotent, because {@code BookieServer} starts the bookie a second time. */

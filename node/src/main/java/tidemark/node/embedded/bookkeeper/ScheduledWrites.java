@@ -1,5 +1,6 @@
 package tidemark.node.embedded.bookkeeper;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCounted;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
@@ -9,6 +10,8 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntConsumer;
@@ -19,6 +22,7 @@ import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClient;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
+import org.apache.bookkeeper.util.ByteBufList;
 
 /**
  * Puts a {@link WriteScheduler} between a client's ledgers and its connections to the bookies.
@@ -28,6 +32,7 @@ public final class ScheduledWrites {
   private final BookKeeper client;
   private final BookieClient bookies;
   private final WriteScheduler scheduler;
+  private final Set<Long> inReserve = ConcurrentHashMap.newKeySet();
 
   /** Must be called before the client writes. */
   public ScheduledWrites(BookKeeper client, int ackQuorum, Duration timeout)
@@ -48,12 +53,29 @@ public final class ScheduledWrites {
     return scheduler.dropped();
   }
 
+  /**
+   * The ledgers whose entries a bookie takes although its disk is down to the reserve. They are
+   * sent with high priority, which BookKeeper's client gives only to a recovery.
+   */
+  public Set<Long> inReserve() {
+    return inReserve;
+  }
+
+  /** The request has been encoded by now: its length, its version, its kind, and then the flags. */
+  private static void raisePriority(ReferenceCounted request) {
+    ByteBuf start = request instanceof ByteBufList list ? list.getBuffer(0) : (ByteBuf) request;
+    start.setShort(start.readerIndex() + Integer.BYTES + 2, BookieProtocol.FLAG_HIGH_PRIORITY);
+  }
+
   private Object call(Object proxy, Method method, Object[] arguments) throws Throwable {
     if (method.isDefault()) {
       return InvocationHandler.invokeDefault(proxy, method, arguments);
     } else if (method.getName().equals("addEntry")) {
       AddEntry add = new AddEntry(arguments);
       if (add.options == BookieProtocol.FLAG_NONE) {
+        if (inReserve.contains(add.ledger)) {
+          raisePriority(add.data);
+        }
         add.data.retain();
         scheduler.submit(add.bookie, new WriteScheduler.EntryId(add.ledger, add.entry), add);
         return null;

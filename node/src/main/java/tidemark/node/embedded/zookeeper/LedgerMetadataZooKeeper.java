@@ -15,8 +15,9 @@ import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.HostProvider;
 
 /**
- * The ZooKeeper client for BookKeeper's client. BookKeeper's default waits a whole session timeout
- * before it retries a request, and cannot be given a {@link PromptHostProvider}.
+ * The ZooKeeper client for BookKeeper's client, and for a bookie. BookKeeper's default waits a
+ * whole session timeout before it retries a request, and cannot be given a {@link
+ * PromptHostProvider}.
  */
 public final class LedgerMetadataZooKeeper extends ZooKeeperClient {
   private final String servers;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
+import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Frame;
@@ -57,6 +58,8 @@ final class ClaimedLedgerChain {
             "queue " + queue, "The queue's last frame is not at the expected position.");
       }
       return Optional.of(frame.end());
+    } catch (BKException.BKDigestMatchException e) {
+      throw ledgers.damaged(queue, e);
     }
   }
 

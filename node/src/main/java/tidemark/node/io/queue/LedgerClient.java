@@ -27,6 +27,7 @@ import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClient;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.versioning.Versioned;
+import tidemark.core.ProblemException;
 import tidemark.core.routing.CapturePartition;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ExternalServices;
@@ -259,6 +260,27 @@ public final class LedgerClient implements AutoCloseable {
   /** How many writes have been left out so far, because their bookie lagged behind the others. */
   long droppedWrites() throws Exception {
     return connection().droppedWrites();
+  }
+
+  /** Lets a ledger write in the reserve of bookies that are full, or no longer. */
+  void setInReserve(long ledger, boolean allowed) {
+    Set<Long> ledgers = connected.orElseThrow().inReserve();
+    if (allowed) {
+      ledgers.add(ledger);
+    } else {
+      ledgers.remove(ledger);
+    }
+  }
+
+  /** For a frame that fails its checksum on every bookie that has it. */
+  ProblemException damaged(int queue, Exception cause) {
+    return new ProblemException(
+        "a frame in queue %d is damaged on the disk".formatted(queue),
+        Retry.reason(cause) + ". Nothing was skipped.",
+        config.queue().replicationFactor() == 1 && config.existing().isEmpty()
+            ? "Stop all nodes and remove their data directories. The queues are then rebuilt from"
+                + " the source, and the replica is kept."
+            : "Run \"tidemark resync --all\".");
   }
 
   ClientContext context() throws Exception {

@@ -25,6 +25,15 @@ final class LedgerRead {
   /** At least the first entry, and more within both bounds. */
   record Range(long ledger, DigestManager digest, long first, int entries, long bytes) {}
 
+  /** Every bookie has answered with a wrong checksum. */
+  static final class DamagedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DamagedException(String message) {
+      super(message);
+    }
+  }
+
   record Answer(BookieId node, List<byte[]> entries) {}
 
   private final ClientContext client;
@@ -33,6 +42,7 @@ final class LedgerRead {
   private final CompletableFuture<Answer> answer = new CompletableFuture<>();
   private final List<String> failures = new ArrayList<>();
   private int asked;
+  private int damaged;
   private long timeoutMillis = FIRST_TIMEOUT_MILLIS;
   private Future<?> timer = CompletableFuture.completedFuture(null);
 
@@ -96,12 +106,13 @@ final class LedgerRead {
       answer.complete(new Answer(node, payloads));
     } catch (BKException e) {
       failures.add(node + ": " + e.getMessage());
+      damaged += e instanceof BKException.BKDigestMatchException ? 1 : 0;
       if (failures.size() == nodes.size()) {
+        String message =
+            "no queue node returns entry %d of ledger %d %s"
+                .formatted(range.first(), range.ledger(), failures.stream().sorted().toList());
         answer.completeExceptionally(
-            new IOException(
-                "no queue node returns entry %d of ledger %d %s"
-                    .formatted(
-                        range.first(), range.ledger(), failures.stream().sorted().toList())));
+            damaged == nodes.size() ? new DamagedException(message) : new IOException(message));
       }
     }
     askNext();

@@ -17,10 +17,13 @@ final class LedgerWriter {
   private final LedgerHandle ledger;
   private final QueueOffset start;
   private final long startNanos = System.nanoTime();
+  private final boolean inReserve;
   private QueueOffset written;
   private boolean stopped;
 
-  LedgerWriter(Object lock, Listener listener, LedgerHandle ledger, QueueOffset start) {
+  LedgerWriter(
+      Object lock, Listener listener, LedgerHandle ledger, QueueOffset start, boolean inReserve) {
+    this.inReserve = inReserve;
     this.lock = lock;
     this.listener = listener;
     this.ledger = ledger;
@@ -47,6 +50,11 @@ final class LedgerWriter {
 
   long ageNanos() {
     return System.nanoTime() - startNanos;
+  }
+
+  /** Whether it was made to write in the reserve of bookies that are full. */
+  boolean isInReserve() {
+    return inReserve;
   }
 
   boolean isStopped() {

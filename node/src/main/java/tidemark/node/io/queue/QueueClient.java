@@ -7,6 +7,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.conf.ClientConfiguration;
@@ -89,6 +90,10 @@ public final class QueueClient implements AutoCloseable {
 
   long droppedWrites() {
     return writes.dropped();
+  }
+
+  Set<Long> inReserve() {
+    return writes.inReserve();
   }
 
   BookKeeper bookKeeper() {

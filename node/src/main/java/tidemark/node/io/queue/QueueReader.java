@@ -12,6 +12,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Frame;
 import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
+import tidemark.node.base.task.Retry;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /**
@@ -67,6 +68,7 @@ public final class QueueReader {
     return LedgerRead.start(ledgers.context(), range, nodesToAsk(ledger))
         .orTimeout(GIVE_UP_SECONDS, TimeUnit.SECONDS)
         .whenComplete(this::recordAnswer)
+        .exceptionallyCompose(this::explain)
         .thenApply(answer -> answer.entries().stream().map(Frame::decode).toList());
   }
 
@@ -101,6 +103,13 @@ public final class QueueReader {
     int first = lastToAnswer.map(nodes::indexOf).orElse(-1);
     Collections.rotate(nodes, first < 0 ? queue : -first);
     return nodes;
+  }
+
+  private CompletableFuture<LedgerRead.Answer> explain(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        Retry.unwrap(failure) instanceof LedgerRead.DamagedException damage
+            ? ledgers.damaged(queue, damage)
+            : failure);
   }
 
   private void recordAnswer(LedgerRead.Answer answer, Throwable failure) {

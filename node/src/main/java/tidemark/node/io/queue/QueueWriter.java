@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.bookkeeper.client.BKException;
@@ -26,6 +27,9 @@ import tidemark.node.io.cluster.LeadershipLostException;
  *
  * <p>While the next ledger is being added to the chain, frames go to both, and are durable once
  * both have them. Either may then be the last in the chain, so no frame waits for ZooKeeper.
+ *
+ * <p>Frames above the gate cannot be applied, and so not trimmed. If they fill the disk, a queue
+ * that is behind them writes in the bookies' reserve until it has caught up.
  */
 public final class QueueWriter implements AutoCloseable {
   private static final long RETRY_NANOS = Duration.ofMillis(250).toNanos();
@@ -33,6 +37,9 @@ public final class QueueWriter implements AutoCloseable {
 
   /** A ledger that is no longer tiny is left after this time, so that it can be trimmed. */
   private static final long AGE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** A bookie refuses even the reserve when half of it is gone. */
+  private static final long RESERVE_RETRY_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final long TINY_BYTES = 64 << 10;
 
@@ -49,6 +56,7 @@ public final class QueueWriter implements AutoCloseable {
    * @param acknowledged receives each durable frame, in its queue's order; it must not block
    * @param ended is told why a writer cannot go on, as when another attempt has taken the queues
    * @param windowBytes what each writer may have in flight. BookKeeper makes two copies of that
+   * @param furthest the highest watermark that any queue has reached without the reserve
    */
   public record Shared(
       LedgerClient ledgers,
@@ -58,7 +66,8 @@ public final class QueueWriter implements AutoCloseable {
       Consumer<Frame> acknowledged,
       Consumer<Exception> ended,
       long windowBytes,
-      SpillArea spillArea) {}
+      SpillArea spillArea,
+      AtomicReference<TimedLsn> furthest) {}
 
   private final Shared shared;
   private final ClaimedLedgerChain chain;
@@ -78,6 +87,7 @@ public final class QueueWriter implements AutoCloseable {
   private Optional<LedgerWriter> next = Optional.empty();
   private volatile QueueEnd.Segment segment;
   private long nodeChangesSeen;
+  private long mayUseReserveNanos = System.nanoTime();
   private boolean rolling;
   private boolean closed;
 
@@ -88,6 +98,7 @@ public final class QueueWriter implements AutoCloseable {
     this.rolloverBytes = rolloverBytes;
     chain = new ClaimedLedgerChain(shared.ledgers(), queue, shared.attempt());
     durable = chain.fence(queue).orElse(QueueOffset.start(start));
+    shared.furthest().accumulateAndGet(durable.watermark(), TimedLsn::max);
     unsent = new UnsentFrames(shared.spillArea());
     segment = chain.chain().last().map(LedgerChain.Segment::summary).orElse(QueueEnd.Segment.NONE);
     synchronized (this) {
@@ -224,6 +235,7 @@ public final class QueueWriter implements AutoCloseable {
         Math.min(
             writer.written().frames(),
             next.map(other -> other.written().frames()).orElse(Long.MAX_VALUE));
+    boolean advances = durable.frames() < written;
     while (durable.frames() < written) {
       Frame frame = unacknowledged.removeFirst();
       durable = frame.end();
@@ -231,12 +243,24 @@ public final class QueueWriter implements AutoCloseable {
       failure = "";
       shared.acknowledged().accept(frame);
     }
+    if (!writer.isInReserve() && advances) {
+      shared.furthest().accumulateAndGet(durable.watermark(), TimedLsn::max);
+    } else if (writer.isInReserve() && (!isBehind() || writer.isStopped())) {
+      shared.ledgers().setInReserve(writer.ledger(), false);
+      if (writer.isStopped() && writer.sizeBytes() == 0) {
+        mayUseReserveNanos = System.nanoTime() + RESERVE_RETRY_NANOS;
+      }
+    }
     sendMore();
     if (writer.isStopped()) {
       rollOver(writer.sizeBytes() == 0 ? RETRY_NANOS - writer.ageNanos() : 0);
     } else if (writer.sizeBytes() >= rolloverBytes) {
       rollOver(0);
     }
+  }
+
+  private boolean isBehind() {
+    return !durable.watermark().covers(shared.furthest().get());
   }
 
   private void rollOver(long delayNanos) {
@@ -264,18 +288,23 @@ public final class QueueWriter implements AutoCloseable {
   }
 
   private LedgerWriter nextWriter() throws Exception {
+    boolean mayUseReserve;
     synchronized (this) {
       if (next.isPresent()) {
         return next.get();
       }
+      mayUseReserve = isBehind() && System.nanoTime() - mayUseReserveNanos >= 0;
     }
     // Only a ledger that has a successor can be trimmed, and a full disk may be waiting for that.
     long written = end().frames();
     boolean lastHasFrames =
         chain.chain().last().filter(last -> last.start().frames() < written).isPresent();
-    LedgerHandle ledger = shared.ledgers().create(shared.attempt(), lastHasFrames);
+    LedgerHandle ledger = shared.ledgers().create(shared.attempt(), lastHasFrames || mayUseReserve);
+    boolean inReserve =
+        mayUseReserve && ledger.getCustomMetadata().containsKey(LedgerPlacementPolicy.EVEN_IF_FULL);
+    shared.ledgers().setInReserve(ledger.getId(), inReserve);
     synchronized (this) {
-      LedgerWriter writer = new LedgerWriter(this, this::answered, ledger, durable);
+      LedgerWriter writer = new LedgerWriter(this, this::answered, ledger, durable, inReserve);
       next = Optional.of(writer);
       unacknowledged.forEach(writer::write);
       return writer;
@@ -287,6 +316,7 @@ public final class QueueWriter implements AutoCloseable {
       LedgerWriter writer, LedgerChain.Segment stored) {
     Optional<LedgerWriter> old = current;
     old.ifPresent(LedgerWriter::stop);
+    old.ifPresent(left -> shared.ledgers().setInReserve(left.ledger(), false));
     segment = stored.summary();
     current = Optional.of(writer);
     next = Optional.empty();

@@ -66,7 +66,15 @@ public final class QueueServer {
       BookKeeperAdmin.initNewCluster(settings);
     }
     checkFolder(folder, "/ledgers/cookies/" + settings.getBookieId());
-    EmbeddedBookie server = new EmbeddedBookie(scope, settings);
+    // Its id changes between its name and its address when the cluster grows from one node, or
+    // shrinks to it.
+    EmbeddedBookie server =
+        new EmbeddedBookie(
+            scope,
+            settings,
+            earlier ->
+                earlier.equals(self.name())
+                    || (config.isAlone() && earlier.equals(self.queueAddress())));
     UnpackedLibraries.remove();
     BookieCookies.sync(folder);
     if (config.queue().replicationFactor() > 1) {
@@ -127,8 +135,6 @@ public final class QueueServer {
     ServerConfiguration settings = new ServerConfiguration();
     settings.setMetadataServiceUri(QueueClient.metadataUri(config));
     settings.setZkTimeout(ZooKeeperSession.SINGLE_NODE_MILLIS);
-    // The default backoff is a whole session timeout, so a node that is back would stay unused.
-    settings.setZkRetryBackoffStartMs(100).setZkRetryBackoffMaxMs(500);
     settings.setBookieId(QueueClient.bookieId(config, self));
     settings
         .setAdvertisedAddress(self.host())

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.BookieResources;
 import org.apache.bookkeeper.bookie.Journal;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
@@ -28,6 +29,7 @@ import org.apache.bookkeeper.discover.RegistrationManager;
 import org.apache.bookkeeper.meta.MetadataDrivers;
 import org.apache.bookkeeper.meta.NullMetadataBookieDriver;
 import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.versioning.LongVersion;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.junit.jupiter.api.BeforeEach;
@@ -163,7 +165,11 @@ class EmbeddedBookieTest {
     settings.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
     settings.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 2);
     settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 2);
-    return new EmbeddedBookie(scope, settings);
+    return new EmbeddedBookie(
+        scope,
+        settings,
+        scope.own(BookieResources.createMetadataDriver(settings, NullStatsLogger.INSTANCE)),
+        earlier -> false);
   }
 
   /** Stands in for coordination, of which a node on its own needs only its cookie back. */

@@ -9,13 +9,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.task.Scope;
+import tidemark.node.embedded.bookkeeper.EmbeddedBookie;
 import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.queue.QueueClient;
 import tidemark.node.role.PortBlock;
 
 @Timeout(120)
@@ -45,6 +48,28 @@ class LedgerMetadataZooKeeperTest {
       EmbeddedZooKeeper.start(scope, config, config.member("a"));
 
       assertThat(client.exists("/", false)).isNotNull();
+      while (sessions(config).size() > 1) {
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  @Test
+  void norDoesABookies(@TempDir Path folder) throws Exception {
+    try (Scope scope = new Scope()) {
+      Config config = config(folder, scope.own(PortBlock.claim()).first());
+      Scope server = scope.own(new Scope());
+      EmbeddedZooKeeper.start(server, config, config.member("a"));
+      ServerConfiguration settings = new ServerConfiguration();
+      settings.setMetadataServiceUri(QueueClient.metadataUri(config)).setZkTimeout(2000);
+      EmbeddedBookie.connect(scope, settings);
+
+      server.close();
+      for (Set<Thread> tried = new HashSet<>(); tried.size() < 4; Thread.sleep(20)) {
+        tried.addAll(sessions(config));
+      }
+      EmbeddedZooKeeper.start(scope, config, config.member("a"));
+
       while (sessions(config).size() > 1) {
         Thread.sleep(20);
       }

@@ -1,24 +1,32 @@
 package tidemark.node.io.queue;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.apache.commons.io.file.PathUtils;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
 import tidemark.node.io.cluster.ZooKeeperSession;
@@ -45,6 +53,7 @@ class QueueWriterTest {
   private final Scope scope = new Scope();
   private final String cluster = CLUSTER.formatted(ports(), ports());
   @TempDir private Path folder;
+  private final AtomicReference<TimedLsn> furthest = new AtomicReference<>(TimedLsn.ZERO);
   private long attempt;
 
   @AfterEach
@@ -98,6 +107,79 @@ class QueueWriterTest {
     Files.move(image, coordination);
 
     assertThat(writeOneFrame(config)).isNotEqualTo(lost);
+  void aQueueThatIsBehindTheOthersCatchesUpInTheReserveAndGoesNoFurther() throws Exception {
+    writeOneFrame();
+    long reserve = folder.toFile().getUsableSpace() / 2 * 3;
+    LedgerClient ledgers =
+        startBookies(scope, config("queue.reserve = '%dMB'".formatted(reserve >> 20)));
+    await(() -> !ledgers.register().full().isEmpty());
+    furthest.set(new TimedLsn(new Lsn(100), 0));
+    QueueWriter writer = takeOver(scope, ledgers);
+
+    for (int size : List.of(1, 100_000)) {
+      long before = writer.end().frames();
+      TimedLsn watermark = new TimedLsn(new Lsn(50 * before + 10), 0);
+      writer.append(new Frame(0, 1, writer.end(), watermark, false, new byte[size]));
+      await(() -> writer.end().frames() > before);
+    }
+
+    writer.append(new Frame(0, 1, writer.end(), TimedLsn.MAX, false, new byte[1]));
+    await(() -> writer.problem().orElse("").contains("the disk is full on a"));
+    assertThat(furthest.get().lsn()).isEqualTo(new Lsn(100));
+  }
+
+  @Test
+  void theQueuesOfASingleNodeOutliveItsGrowthAndShrinking() throws Exception {
+    String alone =
+        cluster
+            .replaceAll("nodes.z.*", "")
+            .replace("\"queue\"", "\"queue\", \"capture\", \"gate\", \"apply\"");
+    Config first = read(alone);
+    EmbeddedZooKeeper.start(scope, first, first.member("a"));
+
+    long frames = 0;
+    for (Config config : List.of(first, config(""), first)) {
+      try (Scope run = new Scope()) {
+        QueueWriter writer = takeOver(run, startBookies(run, config));
+        assertThat(writer.end().frames()).isEqualTo(frames);
+        append(writer);
+        long expected = ++frames;
+        await(() -> writer.end().frames() == expected);
+      }
+    }
+  }
+
+  @Test
+  void aFrameThatIsDamagedOnTheOnlyBookieNamesTheRemedy() throws Exception {
+    Config config = config("");
+    EmbeddedZooKeeper.start(scope, config, config.member("a"));
+    QueueEnd end;
+    try (Scope first = new Scope()) {
+      QueueWriter writer = takeOver(first, startBookies(first, config));
+      writer.append(
+          new Frame(0, 1, writer.end(), TimedLsn.ZERO, false, "needle".getBytes(ISO_8859_1)));
+      await(() -> writer.end().frames() == 1);
+      end =
+          new QueueEnd(
+              new DurableWatermark(1, writer.end().bytes(), TimedLsn.ZERO), writer.segment());
+    }
+    try (Stream<Path> files = Files.walk(config.member("a").dataDir().resolve("queue"))) {
+      for (Path file : files.filter(it -> it.toString().matches(".*\\.(log|txn)")).toList()) {
+        Files.writeString(
+            file, Files.readString(file, ISO_8859_1).replace("needle", "neeele"), ISO_8859_1);
+      }
+    }
+    LedgerClient ledgers = startBookies(scope, config);
+    await(() -> !ledgers.register().writable().isEmpty());
+
+    await(
+        () ->
+            new QueueReader(ledgers, 0)
+                .read(0, end, 1)
+                .handle(
+                    (frames, failure) ->
+                        Retry.reason(failure).contains("remove their data directories"))
+                .get());
   }
 
   /** Returns its ledger, which is left open. */
@@ -150,7 +232,8 @@ class QueueWriterTest {
               frame -> {},
               owner::fail,
               1 << 20,
-              new SpillArea(folder, 0));
+              new SpillArea(folder, 0),
+              furthest);
       try {
         return owner.own(new QueueWriter(shared, 0, TimedLsn.ZERO, 1 << 20));
       } catch (IOException bookiesAreNotReady) {
@@ -160,7 +243,11 @@ class QueueWriterTest {
   }
 
   private Config config(String more) throws IOException {
-    Path file = Files.writeString(folder.resolve("cluster.toml"), cluster + more);
+    return read(cluster + more);
+  }
+
+  private Config read(String text) throws IOException {
+    Path file = Files.writeString(folder.resolve("cluster.toml"), text);
     return ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
   }
 
