@@ -23,9 +23,7 @@ several times. The resync that follows is refused in the same way until the row 
 
 With the usual heap of 512 MB, on loopback and three busy cores, the replica was past a message of 600 MB after 9.0 s, and past a prefix of 1 GB after 10.2 s (one run each).
 
-## What is left
-The limits follow the heap, so that a larger heap is a fix. If capture is replaced by one with another heap just while such a transaction is partly queued, the two
-may judge the row differently. That was not tested; the docs ask for equal heaps.
+The limits follow the heap, so that a larger heap is a fix. [Each row is judged by the heap of its time](bugs/captures-with-different-heaps-judge-a-row-differently.md).
 
 ## Found on the way
 The test's large message describes an enum of 5,000 labels. Every later barrier then took seconds, because the labels were compared in quadratic time.

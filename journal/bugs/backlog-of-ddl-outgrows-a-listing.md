@@ -1,13 +1,15 @@
-# Some 50,000 commits with DDL during a pause stop capture for good
+# Some 50,000 commits with DDL during a pause stopped capture for good
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** Capture can no longer list the catalogs in ZooKeeper, not even to delete them.
+**How it showed.** Capture could no longer list the catalogs in ZooKeeper, not even to delete them.
 
-**Cause.** Each such commit is a znode until every copy has passed it.
+**Cause.** Each such commit was a znode until every copy had passed it, though copies have catalogs of their own.
 
-**What was tried.** Nothing yet. The plan: forget catalogs below the gate.
+**Fix.** Only about 512 entries are kept below the gate. A znode records how far back the history reaches, and `SchemaHistory.at` fails below that,
+where it used to answer with the first catalog. Unreplicated queues that have gone back so far are rebuilt from the source. Above the gate, capture
+starts over rather than exceed 8,192 entries.
 
-**How to avoid it.** Do not leave a copy paused or away under that much DDL.
+**Cost.** A rebuild from the source is tried again if more than 512 commits with DDL pass between its snapshot and its first step.
 
-**Test.** `too_many_catalogs_in_zookeeper` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `SchemaHistoryTest.aCopyThatStaysBehindKeepsNoEntries…`

@@ -1,14 +1,16 @@
-# Captures with different heaps judge a very large row differently
+# Captures with different heaps judged a very large row differently
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** After a failover within that commit, channels can get different barriers and wait for ever. The case shows the
-difference, and not the wait.
+**How it showed.** A row that one heap could take closed its table with a smaller one. After a failover within that commit, some channels would have
+had a barrier that the others lacked.
 
-**Cause.** The largest row follows the heap.
+**Cause.** The largest row followed the heap of whichever node read it.
 
-**What was tried.** Nothing yet. The plan: store the limit with the set-up, and refuse to lead with a smaller heap.
+**Fix.** An attempt with another heap records it in ZooKeeper, with the highest watermark that it found (`RowLimits`). A row is judged by the heap
+that is recorded for its LSN. So a larger heap still reopens a table, and a smaller one is still allowed. If a row from the time of a larger heap does
+not fit, capture stops before it, and names the heap that it needs. Refusing every smaller heap would have made a larger one permanent.
 
-**How to avoid it.** Give every capture node the same heap.
+**Cost.** That stop, in place of a closed table. One more znode; it is lost with ZooKeeper's data, so do not change the heap in the same step.
 
-**Test.** `captures_with_different_heaps_judge_a_row_differently` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `OversizedMessageTest.aRowIsJudgedByTheHeapThatCaptureHadWhenItWasWritten`, `RowLimitsTest`

@@ -1,14 +1,16 @@
-# A schema of more than some 85,000 columns stops capture for good
+# A schema of more than some 85,000 columns stopped capture for good
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** Capture fails at the same commit with `ConnectionLoss`, and a first start never ends. Any user can cause it with some 30
-wide tables.
+**How it showed.** Capture failed at the same commit with `ConnectionLoss`, and a first start never ended. Any user could cause it with some 30 wide
+tables.
 
-**Cause.** The catalog is one znode, which ZooKeeper limits to 1 MB.
+**Cause.** The catalog was one znode, which ZooKeeper limits to 1 MB.
 
-**What was tried.** Nothing yet. The plan: write a large value in pieces.
+**Fix.** Every value goes through `ZnodeValues`. One above 512 kB, compressed, is first written in pieces that are named by their hash, and its znode
+lists them. They are deleted with it.
 
-**How to avoid it.** Exclude tables, or raise `-Djute.maxbuffer` on all nodes.
+**Cost.** The format of the state in ZooKeeper has changed. Pieces of a value that was overwritten, or whose writer died, stay until that path is
+deleted or the replicator destroyed.
 
-**Test.** `catalog_too_large_for_a_znode` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `SchemaHistoryTest.aCatalogMayBeLargerThanAZnode`

@@ -1,13 +1,14 @@
-# A large migration in one transaction exhausts the heap
+# A large migration in one transaction exhausted the heap
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** 40 `ALTER TABLE`s on 1,000 partitions end the node with `OutOfMemoryError`, and again at a restart.
+**How it showed.** 40 `ALTER TABLE`s on 1,000 partitions ended the node with `OutOfMemoryError`, and again at a restart.
 
-**Cause.** Capture keeps every description of an open transaction as objects.
+**Cause.** Capture kept every description of an open transaction as objects, since it may have to apply them again after a rollback or another commit.
 
-**What was tried.** Nothing yet. The plan: keep them as text in the spill area.
+**Fix.** Beyond 128 kB of text, a transaction's descriptions are compressed into a nameless file in the data directory (`SpilledTextFile`), and read
+back one at a time.
 
-**How to avoid it.** Commit the migration in pieces, or use a larger heap.
+**Cost.** Such a migration is parsed twice, and takes some disk until it commits.
 
-**Test.** `migration_exhausts_the_heap` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `CaptureTest.theSchemaChangesOfALargeMigrationAreSpilledUntilItEnds`

@@ -74,7 +74,8 @@ public final class Fixtures {
         TRUNCATES,
         (commit, catalog, schemaChanges) -> {},
         open -> true,
-        change -> {});
+        change -> {},
+        new TextsInMemory());
   }
 
   public static Tuple row(String... columns) {

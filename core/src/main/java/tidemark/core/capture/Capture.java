@@ -46,6 +46,7 @@ public final class Capture {
    * @param hasRows whether the queues have had the rows of that resync. Every attempt must give the
    *     same answer.
    * @param announce commits a message on the source, before it returns
+   * @param spilled takes the schema changes of a large migration until it commits
    */
   public record Input(
       Catalog catalog,
@@ -53,7 +54,8 @@ public final class Capture {
       SourceMessage.Codec messageCodec,
       CatalogHistory history,
       Predicate<SchemaChange.Open> hasRows,
-      Consumer<SchemaChange> announce) {}
+      Consumer<SchemaChange> announce,
+      SpilledTexts spilled) {}
 
   /** Takes each new catalog, with the schema changes that lead to it from the one before. */
   @FunctionalInterface
@@ -133,7 +135,7 @@ public final class Capture {
     schemaMessages = new SchemaMessageHandler(subject, schema);
     open =
         new OpenTransactions(
-            new ChangeSplitter(schema, schemaMessages), senders, settings.heldBytes());
+            new ChangeSplitter(schema, schemaMessages), senders, subject, settings.heldBytes());
     for (int channel : partition.channels()) {
       FrameSender sender = senders.of(channel);
       queuedBytes += sender.durable().bytes();
@@ -158,7 +160,7 @@ public final class Capture {
     } else if (event instanceof WalEvent.Keepalive keepalive) {
       read = read.max(new TimedLsn(keepalive.lsn(), read.micros()));
     }
-    if (senders.openBytes() >= settings.flushBytes()) {
+    if (senders.openBytes() >= settings.flushBytes() || senders.isOneFilling()) {
       flush(false);
     }
   }

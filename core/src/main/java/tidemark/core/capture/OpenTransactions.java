@@ -16,11 +16,14 @@ final class OpenTransactions {
   private final Map<Integer, Transaction> byXid = new LinkedHashMap<>();
   private final ChangeSplitter splitter;
   private final FrameSenders senders;
+  private final Capture.Input subject;
   private final long maxHeldBytes;
   private long heldBytes;
   private long lastStream = FrameItem.NO_STREAM;
 
-  OpenTransactions(ChangeSplitter splitter, FrameSenders senders, long maxHeldBytes) {
+  OpenTransactions(
+      ChangeSplitter splitter, FrameSenders senders, Capture.Input subject, long maxHeldBytes) {
+    this.subject = subject;
     this.splitter = splitter;
     this.senders = senders;
     this.maxHeldBytes = maxHeldBytes;
@@ -28,9 +31,13 @@ final class OpenTransactions {
 
   void add(WalEvent.Content event) {
     Transaction transaction =
-        byXid.computeIfAbsent(event.context().xid(), xid -> new Transaction(++lastStream, senders));
+        byXid.computeIfAbsent(
+            event.context().xid(), xid -> new Transaction(++lastStream, senders, subject));
     long before = transaction.heldBytes();
     splitter.split(event, transaction);
+    if (transaction.overfillsAPart()) {
+      transaction.spill();
+    }
     heldBytes += transaction.heldBytes() - before;
     if (heldBytes > maxHeldBytes) {
       Transaction largest =

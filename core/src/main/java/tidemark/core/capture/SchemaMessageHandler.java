@@ -124,18 +124,19 @@ final class SchemaMessageHandler {
     }
     Change replay = open.snapshot().asReplay(open.table(), lost ? Catalog.STALE : open.token());
     IntStream.range(0, subject.plan().channels()).forEach(channel -> into.add(channel, replay));
-    addBarrier(forCopies, 0, name, into);
-    into.draft().add(0, open);
+    addBarrier(subject.messageCodec().write(forCopies), 0, name, into);
+    into.draft().add(0, open, subject.messageCodec().write(open));
   }
 
   private void raise(SchemaChange schemaChange, int savepoint, long name, Transaction into) {
-    addBarrier(schemaChange, savepoint, name, into);
-    into.draft().add(savepoint, schemaChange);
+    String text = subject.messageCodec().write(schemaChange);
+    addBarrier(text, savepoint, name, into);
+    into.draft().add(savepoint, schemaChange, text);
   }
 
   /** The first channel of each shard carries the schema change. The others only have to wait. */
-  private void addBarrier(SchemaChange schemaChange, int savepoint, long name, Transaction into) {
-    Tuple text = Tuple.of(List.of(Optional.of(subject.messageCodec().write(schemaChange))));
+  private void addBarrier(String schemaChange, int savepoint, long name, Transaction into) {
+    Tuple text = Tuple.of(List.of(Optional.of(schemaChange)));
     for (int channel = 0; channel < subject.plan().channels(); channel++) {
       Tuple carried = channel < subject.plan().shards() ? text : NOTHING;
       into.add(channel, new Change(Change.Kind.BARRIER, 0, savepoint, name, carried));

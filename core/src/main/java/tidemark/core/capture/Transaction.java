@@ -3,6 +3,7 @@ package tidemark.core.capture;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -12,6 +13,7 @@ import java.util.function.BiConsumer;
 import tidemark.core.Problem;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Change;
+import tidemark.core.log.Frame;
 import tidemark.core.log.FrameItem;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.ObjectKind;
@@ -20,6 +22,9 @@ import tidemark.core.schema.ObjectKind;
 final class Transaction {
   /** What the objects around a change's bytes take on the heap, roughly. */
   private static final int CHANGE_OVERHEAD_BYTES = 160;
+
+  /** A transaction with more than this for one channel is sent in chunks, to fit into frames. */
+  private static final long LARGEST_PART_BYTES = Frame.MAX_BODY_BYTES / 2;
 
   private record Routed(int channel, Change change) {}
 
@@ -36,15 +41,21 @@ final class Transaction {
   private final NavigableMap<Integer, Integer> streamedOn = new TreeMap<>();
 
   private List<Routed> held = new ArrayList<>();
-  private final UncommittedSchemaChanges schemaChanges = new UncommittedSchemaChanges();
+  private final UncommittedSchemaChanges schemaChanges;
   private final DroppedRows dropped = new DroppedRows();
   private long heldBytes;
+
+  /** By channel, the bytes of the first {@link #counted} of the held changes. */
+  private final Map<Integer, Long> heldOn = new HashMap<>();
+
+  private int counted;
   private Optional<ChangedNames> changedNames = Optional.empty();
   private Runnable lastStep = () -> {};
   private Optional<Obstacle> obstacle = Optional.empty();
   private Optional<Definer> definer = Optional.empty();
 
-  Transaction(long stream, FrameSenders senders) {
+  Transaction(long stream, FrameSenders senders, Capture.Input subject) {
+    schemaChanges = new UncommittedSchemaChanges(subject);
     this.stream = stream;
     this.senders = senders;
   }
@@ -52,6 +63,18 @@ final class Transaction {
   void add(int channel, Change change) {
     held.add(new Routed(channel, change));
     heldBytes += change.row().sizeBytes() + CHANGE_OVERHEAD_BYTES;
+  }
+
+  /** Whether it holds more for one channel than a part should have. */
+  boolean overfillsAPart() {
+    while (heldBytes > LARGEST_PART_BYTES && counted < held.size()) {
+      Routed next = held.get(counted++);
+      long bytes = next.change().row().sizeBytes();
+      if (heldOn.merge(next.channel(), bytes, Long::sum) > LARGEST_PART_BYTES) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Records something that cannot be replicated. It matters only if the transaction commits. */
@@ -126,7 +149,9 @@ final class Transaction {
   }
 
   void rollBack(int savepoint) {
-    held.removeIf(routed -> routed.change().savepoint() >= savepoint);
+    if (held.removeIf(routed -> routed.change().savepoint() >= savepoint)) {
+      forgetCounts();
+    }
     schemaChanges.rollBack(savepoint);
     dropped.rollBack(savepoint);
     changedNames.ifPresent(
@@ -142,6 +167,7 @@ final class Transaction {
   }
 
   void commit(TimedLsn commit, int xid) {
+    schemaChanges.rollBack(0); // The catalog has them by now.
     takeByChannel((channel, changes) -> sendPart(channel, commit, xid, changes));
     while (!streamedOn.isEmpty()) {
       sendPart(streamedOn.firstKey(), commit, xid, List.of());
@@ -180,5 +206,11 @@ final class Transaction {
     }
     held = new ArrayList<>(0);
     heldBytes = 0;
+    forgetCounts();
+  }
+
+  private void forgetCounts() {
+    heldOn.clear();
+    counted = 0;
   }
 }

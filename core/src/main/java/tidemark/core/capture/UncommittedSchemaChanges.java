@@ -1,5 +1,6 @@
 package tidemark.core.capture;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -7,21 +8,43 @@ import tidemark.core.ddl.SchemaChange;
 import tidemark.core.routing.Router;
 import tidemark.core.schema.Catalog;
 
-/** The schema changes that an open transaction has made, which only its own changes see so far. */
+/**
+ * The schema changes that an open transaction has made, which only its own changes see so far. They
+ * may have to be applied again, so all are kept: the first in memory, and the rest spilled.
+ */
 final class UncommittedSchemaChanges {
-  private record PendingChange(int savepoint, SchemaChange schemaChange) {}
+  private static final long HELD_CHARACTERS = 128 << 10;
+
+  /** Either {@code held}, or {@code spilled} under that number. */
+  private record PendingChange(int savepoint, Optional<SchemaChange> held, long spilled) {}
 
   /** The first {@code count} schema changes, applied to {@code base}. */
   private record Applied(Router base, int count, Router result) {}
 
   private final List<PendingChange> pending = new ArrayList<>(0);
+  private final Capture.Input subject;
   private Optional<Applied> applied = Optional.empty();
+  private long characters;
 
-  void add(int savepoint, SchemaChange schemaChange) {
-    pending.add(new PendingChange(savepoint, schemaChange));
+  UncommittedSchemaChanges(Capture.Input subject) {
+    this.subject = subject;
+  }
+
+  /** {@code text} is the schema change as the codec writes it. */
+  void add(int savepoint, SchemaChange schemaChange, String text) {
+    characters += text.length();
+    pending.add(
+        characters <= HELD_CHARACTERS
+            ? new PendingChange(savepoint, Optional.of(schemaChange), 0)
+            : new PendingChange(savepoint, Optional.empty(), subject.spilled().add(text)));
   }
 
   void rollBack(int savepoint) {
+    for (PendingChange each : pending) {
+      if (each.savepoint() >= savepoint && each.held().isEmpty()) {
+        subject.spilled().remove(each.spilled());
+      }
+    }
     if (pending.removeIf(each -> each.savepoint() >= savepoint)) {
       applied = Optional.empty();
     }
@@ -36,8 +59,8 @@ final class UncommittedSchemaChanges {
     Applied known = applied.filter(it -> it.base() == base).orElse(new Applied(base, 0, base));
     if (known.count() < pending.size()) {
       Catalog catalog = known.result().catalog();
-      for (PendingChange next : pending.subList(known.count(), pending.size())) {
-        catalog = next.schemaChange().applyTo(catalog).catalog();
+      for (SchemaChange next : schemaChanges().subList(known.count(), pending.size())) {
+        catalog = next.applyTo(catalog).catalog();
       }
       known = new Applied(base, pending.size(), known.result().withCatalog(catalog));
       applied = Optional.of(known);
@@ -45,8 +68,25 @@ final class UncommittedSchemaChanges {
     return known.result();
   }
 
+  /** A view, which reads a spilled one each time that it is asked for. */
   List<SchemaChange> schemaChanges() {
-    return pending.stream().map(PendingChange::schemaChange).toList();
+    return new AbstractList<>() {
+      @Override
+      public SchemaChange get(int index) {
+        PendingChange change = pending.get(index);
+        return change
+            .held()
+            .orElseGet(
+                () ->
+                    (SchemaChange)
+                        subject.messageCodec().read(subject.spilled().get(change.spilled())));
+      }
+
+      @Override
+      public int size() {
+        return pending.size();
+      }
+    };
   }
 
   boolean isEmpty() {

@@ -84,6 +84,11 @@ public final class PgOutput {
     return tag == 'S' ? Optional.of(new StreamedMessageInfo.Block(xid)) : Optional.empty();
   }
 
+  /** The LSN of the change that a message has. */
+  public static Lsn lsnOf(byte[] message) {
+    return new Lsn(ByteBuffer.wrap(message).getLong(1));
+  }
+
   /** The output plugin's tag, such as 'I' for an insert; zero for a keepalive. */
   public static int tagOf(byte[] message) {
     return message.length > HEADER_BYTES && message[0] == 'w' ? message[HEADER_BYTES] : 0;

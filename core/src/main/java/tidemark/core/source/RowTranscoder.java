@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.schema.ClosureReason;
@@ -12,11 +13,12 @@ import tidemark.core.schema.ClosureReason;
 /**
  * Converts the names and values in the source's messages to UTF-8.
  *
- * @param largestChangeBytes the most that a change and its converted copy may take together
+ * @param largestChangeBytes the most that the change at an LSN and its converted copy may take
+ *     together
  */
-public record RowTranscoder(SourceEncoding encoding, long largestChangeBytes) {
+public record RowTranscoder(SourceEncoding encoding, ToLongFunction<Lsn> largestChangeBytes) {
   public static final RowTranscoder NONE =
-      new RowTranscoder(new SourceEncoding.Utf8(), Long.MAX_VALUE);
+      new RowTranscoder(new SourceEncoding.Utf8(), at -> Long.MAX_VALUE);
 
   /**
    * Begins the body of a logical message that the source could not convert, and has written in hex.
@@ -72,7 +74,8 @@ public record RowTranscoder(SourceEncoding encoding, long largestChangeBytes) {
       return change;
     }
     long size = (long) row.sizeBytes() + before.map(Tuple::sizeBytes).orElse(0);
-    if (2 * size + growth + growthBefore > Math.min(largestChangeBytes, Integer.MAX_VALUE)) {
+    if (2 * size + growth + growthBefore
+        > Math.min(largestChangeBytes.applyAsLong(at), Integer.MAX_VALUE)) {
       return refuse(change, ClosureReason.Cause.ROW_TOO_LARGE);
     }
     Tuple converted = row.rewritten((int) growth, encoding::writeUtf8);

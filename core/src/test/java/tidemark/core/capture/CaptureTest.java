@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
+import tidemark.core.TextsInMemory;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.ByteReader;
@@ -146,7 +147,8 @@ class CaptureTest {
                 codec,
                 (commit, catalog, changes) -> {},
                 open -> true,
-                change -> {}));
+                change -> {},
+                usual.spilled()));
 
     for (String content : List.of("1 TYPE", "2 TYPE", "2 RELATION")) {
       capture.accept(new WalEvent.LogicalMessage(TRANSACTION, new Lsn(150), "", content));
@@ -209,5 +211,81 @@ class CaptureTest {
         subject,
         new Capture.Recovered(2, List.of(first, second, EMPTY), watermarks),
         sent::add);
+  }
+
+  @Test
+  void aBulkLoadIsSentInBodiesThatFitIntoOneFrame() {
+    Capture capture =
+        new Capture(
+            new Capture.Settings(8 << 20, 1 << 20, 1 << 20, 1 << 20, false),
+            Fixtures.subject(1, Map.of(7, List.of(0))),
+            new Capture.Recovered(
+                1,
+                List.of(EMPTY, EMPTY),
+                new ChannelWatermarks(
+                    CapturePartition.whole(1), List.of(EMPTY.watermark()), EMPTY.watermark())),
+            sent::add);
+
+    int xid = 700;
+    for (int rows : List.of(6000, 450, 450, 450, 20_000)) {
+      WalEvent.Context transaction = new WalEvent.Context(++xid, 0);
+      for (int key = 0; key < rows; key++) {
+        capture.accept(new WalEvent.Insert(transaction, 7, row("" + key, "a", "x".repeat(1000))));
+      }
+      capture.accept(new WalEvent.Commit(xid, at(xid)));
+    }
+    capture.flush(false);
+
+    assertThat(sent).map(Frame::continues).containsOnly(false);
+    assertThat(sent)
+        .flatMap(CaptureTest::itemsOf)
+        .filteredOn(FrameItem.Part.class::isInstance)
+        .hasSize(5);
+  }
+
+  @Test
+  void theSchemaChangesOfALargeMigrationAreSpilledUntilItEnds() {
+    Capture.Input usual = Fixtures.subject(2, Map.of(7, List.of(0), 8, List.of(1), 9, List.of(1)));
+    TextsInMemory spilled = new TextsInMemory();
+    SourceMessage.Codec closing =
+        new SourceMessage.Codec() {
+          @Override
+          public SourceMessage read(String table) {
+            return table.isEmpty()
+                ? new SchemaChange.End(at(200), 0)
+                : new SchemaChange.Close(
+                    List.of(Integer.parseInt(table.strip())), ClosureReason.Cause.REQUESTED, "");
+          }
+
+          @Override
+          public String write(SourceMessage message) {
+            return message instanceof SchemaChange.Close close
+                ? close.tables().get(0) + " ".repeat(100_000)
+                : "";
+          }
+        };
+    Capture capture =
+        recover(
+            EMPTY,
+            EMPTY,
+            new Capture.Input(
+                usual.catalog(),
+                usual.plan(),
+                closing,
+                usual.history(),
+                usual.hasRows(),
+                usual.announce(),
+                spilled));
+
+    for (String content : List.of("0 7", "0 7", "0 8", "1 9")) {
+      capture.accept(new WalEvent.LogicalMessage(TRANSACTION, new Lsn(150), "", content));
+    }
+    assertThat(spilled.size()).isEqualTo(3);
+    capture.accept(new WalEvent.Abort(new WalEvent.Context(TRANSACTION.xid(), 1)));
+    assertThat(spilled.size()).isEqualTo(2);
+    capture.accept(new WalEvent.Commit(TRANSACTION.xid(), at(200)));
+
+    assertThat(capture.catalog().closed()).containsOnlyKeys(7, 8);
+    assertThat(spilled.size()).isZero();
   }
 }

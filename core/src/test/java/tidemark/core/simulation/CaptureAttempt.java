@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import tidemark.core.TextsInMemory;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.ChannelWatermarks;
 import tidemark.core.capture.ResyncedRows;
@@ -135,7 +136,8 @@ final class CaptureAttempt extends Node {
             schema,
             (commit, catalog, changes) -> schema.archive(commit, catalog),
             this::hasRows,
-            this::announce);
+            this::announce,
+new TextsInMemory());
     floor = cluster.scenario().redundantQueues() ? queues.madeAt() : cluster.source().readLimit();
     capture = new Capture(settings, subject, recovered, this::append);
     capture.applied(trimmedBytes());

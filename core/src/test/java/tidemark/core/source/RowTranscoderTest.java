@@ -64,7 +64,7 @@ class RowTranscoderTest {
   }
 
   private static WalEvent convert(SourceEncoding encoding, long limit, WalEvent.Row change) {
-    return new RowTranscoder(encoding, limit).convert(change, Lsn.ZERO);
+    return new RowTranscoder(encoding, at -> limit).convert(change, Lsn.ZERO);
   }
 
   private static WalEvent refusal(ClosureReason.Cause cause) {

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.Database;
@@ -119,5 +123,42 @@ class OversizedMessageTest {
     replication.catchUp();
     String rows = "TABLE bystander ORDER BY k";
     assertThat(replication.replica().rows(rows)).isEqualTo(replication.source().rows(rows));
+  }
+
+  /** Some channels may have the commit from the earlier attempt, with or without a barrier. */
+  @Test
+  void aRowIsJudgedByTheHeapThatCaptureHadWhenItWasWritten(@TempDir Path folder) throws Exception {
+    Path heap = Files.writeString(folder.resolve("heap"), "-Xmx400m");
+    try (Postgres server = Postgres.start(Map.of("fsync", "off"))) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TABLE bystander (k serial PRIMARY KEY); CREATE TABLE wide (a text, b text, c text, k int PRIMARY KEY)");
+      String insert = "INSERT INTO wide SELECT v, v, v, %d FROM repeat('x', 2000000) v";
+      try (Replication replication =
+          Replication.between(source, Servers.newDatabase(), node -> node.jvmOption("@" + heap))) {
+        replication.catchUp();
+        try (OpenTransaction job = OpenTransaction.on(source, "BEGIN; " + insert.formatted(1))) {
+          assertGoesOn(replication);
+          replication.run().kill();
+          job.execute("COMMIT");
+        }
+
+        Files.writeString(heap, HEAP);
+        replication.run().restart();
+        eventually(() -> assertThat(replication.run().log()).contains("capture had a larger one"));
+        replication.run().kill();
+        Files.writeString(heap, "-Xmx400m");
+        replication.run().restart();
+        assertGoesOn(replication);
+        assertThat(replication.replica().rows("SELECT k FROM wide")).containsExactly("1");
+
+        replication.run().kill();
+        Files.writeString(heap, HEAP);
+        replication.run().restart();
+        source.execute(insert.formatted(2));
+        assertGoesOn(replication);
+        assertClosed(replication, "wide", "values of less than 2 MB");
+      }
+    }
   }
 }

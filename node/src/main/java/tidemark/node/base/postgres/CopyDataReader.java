@@ -7,6 +7,7 @@ import java.util.OptionalInt;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
+import tidemark.core.source.RowLimits;
 
 /**
  * Reads the data of a running {@code COPY} or replication stream in the driver's place. The driver
@@ -17,8 +18,8 @@ import org.postgresql.core.QueryExecutorBase;
  * <p>The driver has no interface for that, so its decrypted stream is reached by reflection.
  */
 public final class CopyDataReader {
-  /** The largest row or change that is read into memory. The rest of the heap is needed too. */
-  public static final long LARGEST_ROW_BYTES = Runtime.getRuntime().maxMemory() * 45 / 100;
+  public static final long LARGEST_ROW_BYTES =
+      RowLimits.largestRowBytes(Runtime.getRuntime().maxMemory());
 
   private static final int COPY_DATA = 'd';
   private static final int NOTICE = 'N';

@@ -1,5 +1,6 @@
 package tidemark.node.bootstrap.setup;
 
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import tidemark.core.ProblemException;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
@@ -29,6 +31,15 @@ public final class SchemaHistory {
    */
   private static final int KEPT = 16;
 
+  /**
+   * Copies have catalogs of their own, so a copy that is behind needs none of these. Only a rebuild
+   * asks for one below the gate, that of its snapshot.
+   */
+  private static final int KEPT_BELOW_GATE = 512;
+
+  /** The names of all entries must fit into one answer of ZooKeeper's, which has a megabyte. */
+  private static final int MOST_ABOVE_GATE = 8192;
+
   /** A whole catalog is written after this many commits, or this much text of schema changes. */
   private static final int LONGEST_CHAIN = 64;
 
@@ -36,6 +47,21 @@ public final class SchemaHistory {
 
   /** Ends a delta's name. A deposed capture can thus never put one in place of a whole catalog. */
   private static final String DELTA = "+";
+
+  /** Ends the name of a znode which says that the entries before its LSN have been deleted. */
+  private static final String FORGOTTEN = "-";
+
+  /** How far every copy has come, and how far every queue. */
+  public record Passed(Lsn consistent, Lsn gate) {}
+
+  /** The history no longer reaches back to the LSN. */
+  public static final class ForgottenException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    ForgottenException(Lsn lsn) {
+      super("the source's schema at " + lsn + " is no longer known");
+    }
+  }
 
   /** The schema changes of one commit, and the commit whose catalog they apply to. */
   record Delta(long previous, List<String> schemaChanges) {}
@@ -60,7 +86,11 @@ public final class SchemaHistory {
 
   /** The catalog at an LSN that capture has read, and whose WAL the source may not yet recycle. */
   public Catalog at(Lsn lsn) throws Exception {
-    NavigableMap<Long, Boolean> whole = entries();
+    List<String> names = zooKeeper.children(folder);
+    if (names.stream().anyMatch(name -> name.endsWith(FORGOTTEN) && commitOf(name) > lsn.bits())) {
+      throw new ForgottenException(lsn);
+    }
+    NavigableMap<Long, Boolean> whole = entries(names);
     Long since = whole.floorKey(lsn.bits());
     if (since == null) {
       return setup.catalog();
@@ -83,14 +113,14 @@ public final class SchemaHistory {
   }
 
   /**
-   * Adds a catalog. From time to time this also deletes the entries that were replaced at or below
-   * {@code passed}.
+   * Adds a catalog. From time to time this also deletes the entries that are no longer needed.
    *
    * @param schemaChanges the schema changes that lead to the catalog from the one that this
    *     instance was last given
    */
   public synchronized void add(
-      Lsn commit, Catalog catalog, List<SchemaChange> schemaChanges, Lsn passed) throws Exception {
+      Lsn commit, Catalog catalog, List<SchemaChange> schemaChanges, Passed passed)
+      throws Exception {
     Optional<Chain> before =
         chain.filter(it -> it.length() < LONGEST_CHAIN && it.last() < commit.bits());
     chain = Optional.empty(); // Until this entry is known to be there.
@@ -110,23 +140,43 @@ public final class SchemaHistory {
     }
     zooKeeper.write(folder + "/" + commit.bits(), catalog);
     chain = Optional.of(new Chain(commit.bits(), 0, 0));
-    forget(passed);
+    List<String> names = zooKeeper.children(folder);
+    forget(names, passed);
+    if (entries(names).tailMap(passed.gate().bits(), false).headMap(commit.bits()).size()
+        > MOST_ABOVE_GATE) {
+      throw new ProblemException(
+          "capture is too many schema changes ahead of a queue",
+          "The queues have not acknowledged the last %d commits with DDL."
+              .formatted(MOST_ABOVE_GATE),
+          "Nothing to do: capture goes on when every queue accepts frames.");
+    }
   }
 
   /** The last few stay, with those before them back to a whole catalog. */
-  private void forget(Lsn passed) throws Exception {
+  private void forget(List<String> names, Passed passed) throws Exception {
+    NavigableMap<Long, Boolean> whole = entries(names);
     long oldestKept =
-        entries().headMap(passed.bits(), true).descendingMap().entrySet().stream()
-            .skip(KEPT - 1)
-            .filter(Map.Entry::getValue)
-            .mapToLong(Map.Entry::getKey)
-            .findFirst()
-            .orElse(0);
-    for (String name : zooKeeper.children(folder)) {
+        Math.max(
+            oldestKept(whole, passed.consistent(), KEPT),
+            oldestKept(whole, passed.gate(), KEPT_BELOW_GATE));
+    if (whole.headMap(oldestKept).isEmpty()) {
+      return;
+    }
+    zooKeeper.write(folder + "/" + oldestKept + FORGOTTEN, true);
+    for (String name : names) {
       if (commitOf(name) < oldestKept) {
         zooKeeper.delete(folder + "/" + name);
       }
     }
+  }
+
+  private static long oldestKept(NavigableMap<Long, Boolean> whole, Lsn passed, int kept) {
+    return whole.headMap(passed.bits(), true).descendingMap().entrySet().stream()
+        .skip(kept - 1)
+        .filter(Map.Entry::getValue)
+        .mapToLong(Map.Entry::getKey)
+        .findFirst()
+        .orElse(0);
   }
 
   /** Fails if {@code resync --all} has abandoned these queues. */
@@ -142,15 +192,17 @@ public final class SchemaHistory {
   }
 
   /** For each commit that has an entry, whether its catalog is there whole. */
-  private NavigableMap<Long, Boolean> entries() throws Exception {
+  private static NavigableMap<Long, Boolean> entries(List<String> names) {
     NavigableMap<Long, Boolean> whole = new TreeMap<>();
-    for (String name : zooKeeper.children(folder)) {
-      whole.merge(commitOf(name), !name.endsWith(DELTA), Boolean::logicalOr);
+    for (String name : names) {
+      if (!name.endsWith(FORGOTTEN)) {
+        whole.merge(commitOf(name), !name.endsWith(DELTA), Boolean::logicalOr);
+      }
     }
     return whole;
   }
 
   private static long commitOf(String name) {
-    return Long.parseLong(name.replace(DELTA, ""));
+    return Long.parseLong(name.replace(DELTA, "").replace(FORGOTTEN, ""));
   }
 }

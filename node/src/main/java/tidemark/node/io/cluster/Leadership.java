@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.api.transaction.CuratorOp;
 import tidemark.core.election.ElectionTimeouts;
 import tidemark.core.election.LeaderLease;
 import tidemark.core.election.Term;
@@ -140,8 +141,7 @@ public final class Leadership {
         client
             .transactionOp()
             .create()
-            .compressed()
-            .forPath(ZooKeeperSession.ROOT + path, ZooKeeperSession.encode(value)));
+            .forPath(ZooKeeperSession.ROOT + path, zooKeeper.values().encode(path, value)));
   }
 
   public void write(String path, Object value) throws Exception {
@@ -154,8 +154,8 @@ public final class Leadership {
 
   public void delete(String path) throws Exception {
     if (zooKeeper.hasPath(ZooKeeperSession.ROOT + path)) {
-      leaderRecord.during(
-          term, client.transactionOp().delete().forPath(ZooKeeperSession.ROOT + path));
+      CuratorOp deletion = client.transactionOp().delete().forPath(ZooKeeperSession.ROOT + path);
+      zooKeeper.values().delete(path, () -> leaderRecord.during(term, deletion));
     }
   }
 
@@ -166,9 +166,8 @@ public final class Leadership {
         client
             .transactionOp()
             .setData()
-            .compressed()
             .withVersion(version)
-            .forPath(ZooKeeperSession.ROOT + path, ZooKeeperSession.encode(value)));
+            .forPath(ZooKeeperSession.ROOT + path, zooKeeper.values().encode(path, value)));
   }
 
   private static String epochPath(ElectionId electionId) {

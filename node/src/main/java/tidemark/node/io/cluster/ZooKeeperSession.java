@@ -1,7 +1,5 @@
 package tidemark.node.io.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -11,14 +9,13 @@ import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
-import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ExternalServices;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.ExistingTls;
 import tidemark.node.embedded.zookeeper.PromptHostProvider;
 
-/** A node's ZooKeeper client. Values are compressed JSON under {@code /tidemark}. */
+/** A node's ZooKeeper client. Its {@link ZnodeValues} are under {@code /tidemark}. */
 public final class ZooKeeperSession implements AutoCloseable {
   /** The session timeout for a single node, where no other could take over. */
   public static final int SINGLE_NODE_MILLIS = 20_000;
@@ -33,6 +30,7 @@ public final class ZooKeeperSession implements AutoCloseable {
   public record Versioned<T>(T value, int version) {}
 
   private final CuratorFramework client;
+  private final ZnodeValues values;
   private final boolean mayHavePeers;
 
   public ZooKeeperSession(Config config) {
@@ -53,6 +51,7 @@ public final class ZooKeeperSession implements AutoCloseable {
             .connectionTimeoutMs(FAILOVER_MILLIS)
             .retryPolicy(new RetryNTimes(3, 100))
             .build();
+    values = new ZnodeValues(client);
     client.start();
   }
 
@@ -102,7 +101,7 @@ public final class ZooKeeperSession implements AutoCloseable {
       return found.get();
     }
     try {
-      client.create().compressed().creatingParentsIfNeeded().forPath(ROOT + path, encode(initial));
+      client.create().creatingParentsIfNeeded().forPath(ROOT + path, values.encode(path, initial));
     } catch (KeeperException.NodeExistsException e) {
       // Someone else was quicker.
     }
@@ -116,9 +115,8 @@ public final class ZooKeeperSession implements AutoCloseable {
           client
               .setData()
               .idempotent()
-              .compressed()
               .withVersion(version)
-              .forPath(ROOT + path, encode(value));
+              .forPath(ROOT + path, values.encode(path, value));
       return OptionalInt.of(stat.getVersion());
     } catch (KeeperException.BadVersionException e) {
       return OptionalInt.empty();
@@ -129,9 +127,8 @@ public final class ZooKeeperSession implements AutoCloseable {
     client
         .create()
         .orSetData()
-        .compressed()
         .creatingParentsIfNeeded()
-        .forPath(ROOT + path, encode(value));
+        .forPath(ROOT + path, values.encode(path, value));
   }
 
   public List<String> children(String path) throws Exception {
@@ -149,7 +146,7 @@ public final class ZooKeeperSession implements AutoCloseable {
   }
 
   public void delete(String path) throws Exception {
-    deletePath(ROOT + path);
+    values.delete(path, () -> deletePath(ROOT + path));
   }
 
   /** For BookKeeper's own znodes, which lie outside our root. */
@@ -176,9 +173,8 @@ public final class ZooKeeperSession implements AutoCloseable {
     catchUp();
     try {
       Stat stat = new Stat();
-      byte[] json = client.getData().decompressed().storingStatIn(stat).forPath(ROOT + path);
-      return Optional.of(
-          new Versioned<>(Json.read(new String(json, UTF_8), type), stat.getVersion()));
+      byte[] data = client.getData().storingStatIn(stat).forPath(ROOT + path);
+      return Optional.of(new Versioned<>(values.decode(path, data, type), stat.getVersion()));
     } catch (KeeperException.NoNodeException e) {
       return Optional.empty();
     }
@@ -198,8 +194,8 @@ public final class ZooKeeperSession implements AutoCloseable {
     }
   }
 
-  static byte[] encode(Object value) {
-    return Json.write(value).getBytes(UTF_8);
+  ZnodeValues values() {
+    return values;
   }
 
   CuratorFramework client() {

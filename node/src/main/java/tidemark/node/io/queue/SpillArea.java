@@ -1,5 +1,8 @@
 package tidemark.node.io.queue;
 
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -29,6 +32,16 @@ public final class SpillArea {
    */
   boolean hasRoom() {
     return folder.toFile().getUsableSpace() - reserveBytes > KEPT_FREE_BYTES + bytes();
+  }
+
+  /** It has no name, so it goes when it is closed, or with the process. */
+  RandomAccessFile newFile() throws IOException {
+    Path path = Files.createTempFile(folder, "backlog", "");
+    try {
+      return new RandomAccessFile(path.toFile(), "rw");
+    } finally {
+      Files.delete(path);
+    }
   }
 
   Path folder() {

@@ -3,8 +3,6 @@ package tidemark.node.io.queue;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -82,12 +80,7 @@ final class UnsentFrames implements AutoCloseable {
 
   private RandomAccessFile open() throws IOException {
     if (file.isEmpty()) {
-      Path path = Files.createTempFile(spillArea.folder(), "backlog", "");
-      try {
-        file = Optional.of(new RandomAccessFile(path.toFile(), "rw"));
-      } finally {
-        Files.delete(path);
-      }
+      file = Optional.of(spillArea.newFile());
     }
     return file.orElseThrow();
   }

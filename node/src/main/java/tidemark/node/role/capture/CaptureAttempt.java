@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.ChannelWatermarks;
+import tidemark.core.capture.SpilledTexts;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
@@ -40,6 +42,7 @@ import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.queue.QueueWriter;
 import tidemark.node.io.queue.SpillArea;
+import tidemark.node.io.queue.SpilledTextFile;
 import tidemark.node.io.source.Source;
 
 /** One capture attempt's ownership of the queues of its capture partition. */
@@ -116,7 +119,11 @@ final class CaptureAttempt {
     ChannelWatermarks watermarks = recoverWatermarks(ledgers, ends);
     LOG.info("took the queues over in {} ms", (System.nanoTime() - began) / 1_000_000);
     Capture capture =
-        newCapture(config, schemaHistory, new Capture.Recovered(number, ends, watermarks));
+        newCapture(
+            config,
+            schemaHistory,
+            new Capture.Recovered(number, ends, watermarks),
+            scope.own(new SpilledTextFile(spillArea)));
     captureLoop =
         new CaptureLoop(
             capture,
@@ -147,11 +154,13 @@ final class CaptureAttempt {
         this::acknowledged,
         scope::fail,
         WINDOW_BYTES / partition.size(),
-        spillArea);
+        spillArea,
+        new AtomicReference<>(TimedLsn.ZERO));
   }
 
   private Capture newCapture(
-      Config config, SchemaHistory schemaHistory, Capture.Recovered recovered) throws Exception {
+      Config config, SchemaHistory schemaHistory, Capture.Recovered recovered, SpilledTexts spilled)
+      throws Exception {
     Capture capture =
         new Capture(
             new Capture.Settings(
@@ -167,7 +176,8 @@ final class CaptureAttempt {
                 (commit, catalog, schemaChanges) ->
                     keep(schemaHistory, commit, catalog, schemaChanges),
                 resyncRecord::hasRows,
-                this::announce),
+                this::announce,
+                spilled),
             recovered,
             frame -> writers.get(partition.indexOf(frame.queue())).append(frame));
     // Until the gate reports a higher figure, count what has been trimmed as applied.
@@ -187,7 +197,10 @@ final class CaptureAttempt {
   private void keep(
       SchemaHistory schemaHistory, Lsn commit, Catalog catalog, List<SchemaChange> schemaChanges) {
     try {
-      schemaHistory.add(commit, catalog, schemaChanges, captureLoop.durable().consistent());
+      Lsn consistent = captureLoop.durable().consistent();
+      // One of several captures does not know the gate.
+      Lsn gate = partition.count() == 1 ? captureLoop.lowestWatermark().lsn() : consistent;
+      schemaHistory.add(commit, catalog, schemaChanges, new SchemaHistory.Passed(consistent, gate));
     } catch (Exception e) {
       throw new CompletionException(e);
     }

@@ -1,8 +1,10 @@
 package tidemark.node.role.capture;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import tidemark.core.source.RowLimits;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
@@ -123,14 +125,23 @@ public final class CaptureRole {
     DefinitionWatch.start(scope, config, setup.queues(), unreadDdl);
     Task discardQueues = () -> bootstrap.discard(setup, zooKeeper, leadership);
     ResyncRecord resyncRecord = new ResyncRecord(zooKeeper, leadership, setup, discardQueues);
-    CaptureAttempt attempt =
-        new CaptureAttempt(
-            scope,
-            new CaptureAttempt.Resources(
-                config, source, ledgers, self.dataDir(), framePush, electionId.partitionNumber()),
-            new SchemaHistory(zooKeeper, setup),
-            resyncRecord,
-            leadership.nextEpoch());
+    CaptureAttempt attempt;
+    try {
+      attempt =
+          new CaptureAttempt(
+              scope,
+              new CaptureAttempt.Resources(
+                  config, source, ledgers, self.dataDir(), framePush, electionId.partitionNumber()),
+              new SchemaHistory(zooKeeper, setup),
+              resyncRecord,
+              leadership.nextEpoch());
+    } catch (SchemaHistory.ForgottenException e) {
+      // The queues have come back with an old disk. The source has kept all that is not applied.
+      if (!config.areFramesRedundant() && electionId.partitionNumber() == 0) {
+        discardQueues.run();
+      }
+      throw e;
+    }
     if (config.canQueuesGoBack()) {
       resyncRecord.checkQueuesEndAt(attempt.captureLoop().lowestWatermark().lsn());
     }
@@ -143,10 +154,12 @@ public final class CaptureRole {
     attempt.report(scope, config, self);
     SourceDivergenceCheck divergenceCheck =
         new SourceDivergenceCheck(config, setup, zooKeeper, leadership, attempt);
+    RowLimits rowLimits = recordRowLimits(setup, attempt, leadership);
     Source own = source.limitedTo(setup.plan(), setup.partition(electionId.partitionNumber()));
     // With several captures, each knows only its own watermarks, not the gate. So it confirms the
     // slot's flush LSN only up to the consistent LSN, as with a replication factor of one.
-    new SourceReader(own, setup, attempt.captureLoop(), divergenceCheck, warnings, unreadDdl)
+    new SourceReader(
+            own, setup, attempt.captureLoop(), divergenceCheck, warnings, unreadDdl, rowLimits)
         .start(scope, config.areFramesRedundant() && config.captures() == 1);
     // A leader that was replaced during an initial sync can wake up later and still create its
     // slot.
@@ -164,6 +177,25 @@ public final class CaptureRole {
         new SchemaComparison(source, setup.slot(), attempt.captureLoop(), selection);
     scope.spawnWithRetry(new Retry("comparing the schemas"), comparison::run);
     scope.join();
+  }
+
+  /** This node's heap counts for the rows that no earlier attempt can have committed. */
+  private RowLimits recordRowLimits(Setup setup, CaptureAttempt attempt, Leadership leadership)
+      throws Exception {
+    String path = "/row-limits-" + electionId.partitionNumber();
+    String slot = setup.slot().name();
+    RowLimits found =
+        zooKeeper
+            .read(path, RowLimits.class)
+            .filter(stored -> stored.slot().equals(slot))
+            .orElse(new RowLimits(slot, List.of()));
+    RowLimits limits =
+        found.then(
+            Runtime.getRuntime().maxMemory(), attempt.highestWatermark().lsn().max(setup.madeAt()));
+    if (!limits.equals(found)) {
+      leadership.write(path, limits);
+    }
+    return limits;
   }
 
   /**

@@ -15,6 +15,7 @@ import tidemark.core.log.LargeValue;
 import tidemark.core.log.Tuple;
 import tidemark.core.log.ValueFragment;
 import tidemark.core.schema.Table;
+import tidemark.core.source.RowLimits;
 import tidemark.node.base.postgres.CopyText;
 import tidemark.node.io.source.Source;
 
@@ -23,11 +24,8 @@ final class CopyRowParser implements Source.Rows {
   /** What a tuple takes on the heap beside its bytes, roughly. */
   private static final int ROW_OVERHEAD_BYTES = 64;
 
-  /**
-   * The most that a row's values may take beside those that travel in fragments. The rest of a row
-   * is copied several times on its way.
-   */
-  static final long LARGEST_UNFRAGMENTED_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long LARGEST_UNFRAGMENTED_BYTES =
+      RowLimits.largestUnfragmentedBytes(Runtime.getRuntime().maxMemory());
 
   /** A row is above {@link #LARGEST_UNFRAGMENTED_BYTES}. */
   static final class TooManyValuesException extends IOException {

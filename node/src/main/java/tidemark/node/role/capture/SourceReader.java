@@ -16,11 +16,11 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.source.LargeValueSplitter;
 import tidemark.core.source.PgOutput;
+import tidemark.core.source.RowLimits;
 import tidemark.core.source.RowTranscoder;
 import tidemark.core.source.WalEvent;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.ConfigException;
-import tidemark.node.base.postgres.CopyDataReader;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
@@ -47,6 +47,7 @@ final class SourceReader {
   private final SourceDivergenceCheck divergenceCheck;
   private final CaptureWarnings notes;
   private final UnreadDdl unreadDdl;
+  private final RowLimits rowLimits;
   private final RateLimitedLog throttled = new RateLimitedLog(LOG);
   private final RateLimitedLog warnings = new RateLimitedLog(LOG);
   private volatile boolean wasThrottled;
@@ -65,7 +66,9 @@ final class SourceReader {
       CaptureLoop captureLoop,
       SourceDivergenceCheck divergenceCheck,
       CaptureWarnings notes,
-      UnreadDdl unreadDdl) {
+      UnreadDdl unreadDdl,
+      RowLimits rowLimits) {
+    this.rowLimits = rowLimits;
     this.source = source;
     this.setup = setup;
     this.captureLoop = captureLoop;
@@ -108,7 +111,8 @@ final class SourceReader {
       poll(); // Its warning may explain why the next step takes long.
       divergenceCheck.admit(connection, wal);
       captureLoop.setFloor(wal.readAtMost());
-      transcoder = new RowTranscoder(wal.encoding(), CopyDataReader.LARGEST_ROW_BYTES);
+      transcoder =
+          new RowTranscoder(wal.encoding(), at -> RowLimits.largestRowBytes(rowLimits.heapAt(at)));
       return wal.from(captureLoop.read());
     } catch (ConfigException e) {
       throw e.asRetryable();
@@ -164,19 +168,30 @@ final class SourceReader {
     boolean free = true;
     if (message.length >= LargeValue.MIN_BYTES / transcoder.maxGrowth()
         && event.orElse(null) instanceof WalEvent.Row row) {
-      if (LargeValueSplitter.shrinksTo(row, CopyRowParser.LARGEST_UNFRAGMENTED_BYTES)) {
+      long heap = rowLimits.heapAt(PgOutput.lsnOf(message));
+      if (message.length <= RowLimits.largestRowBytes(heap)
+          && LargeValueSplitter.shrinksTo(row, RowLimits.largestUnfragmentedBytes(heap))) {
         feed(new LargeValueSplitter(row), stream, walRelease);
       } else {
         free =
-            captureLoop.accept(
+            accept(
+                message,
                 new WalEvent.Undecodable(
                     row.context(), row.table(), ClosureReason.Cause.ROW_TOO_LARGE));
       }
     } else if (event.isPresent()) {
-      free = captureLoop.accept(event.get());
+      free = accept(message, event.get());
     }
     release(stream, walRelease, PgOutput.wantsReply(message));
     return free;
+  }
+
+  private boolean accept(byte[] message, WalEvent event) {
+    if (event instanceof WalEvent.Undecodable refused
+        && refused.cause() == ClosureReason.Cause.ROW_TOO_LARGE) {
+      rowLimits.checkMayRefuse(PgOutput.lsnOf(message));
+    }
+    return captureLoop.accept(event);
   }
 
   /** The message may fill half of the heap, so little else may be buffered at the same time. */

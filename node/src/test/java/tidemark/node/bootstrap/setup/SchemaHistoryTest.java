@@ -1,13 +1,18 @@
 package tidemark.node.bootstrap.setup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,49 +43,97 @@ class SchemaHistoryTest {
       roles = ["coordination", "queue", "capture", "gate", "apply"]
       """;
 
-  @Test
-  void everyCatalogThatIsNotPassedCanBeReadAfterOverlappingAttempts(@TempDir Path folder)
-      throws Exception {
+  private static final Catalog FIRST =
+      Catalog.of(List.of(new Table(1, "s", "t", List.of(), List.of(), List.of(), List.of(), 0)));
+
+  private static final Setup SETUP =
+      new Setup(
+          VersionedFormat.STATE.written(),
+          "id",
+          new Source.Slot("", ""),
+          FIRST,
+          1,
+          1,
+          List.of(),
+          1,
+          Lsn.ZERO,
+          Lsn.ZERO);
+
+  private final Scope scope = new Scope();
+  private ZooKeeperSession zooKeeper;
+
+  @BeforeEach
+  void startZooKeeper(@TempDir Path folder) throws Exception {
     Path file = folder.resolve("cluster.toml");
     try (ServerSocket free = new ServerSocket(0)) {
       Files.writeString(file, CLUSTER.formatted(free.getLocalPort() - 2));
     }
     Config config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
-    Table table = new Table(1, "s", "t", List.of(), List.of(), List.of(), List.of(), 0);
-    List<Catalog> catalogs = new ArrayList<>(List.of(Catalog.of(List.of(table))));
-    for (int commit = 1; commit <= COMMITS; commit++) {
+    EmbeddedZooKeeper.start(scope, config, config.member("z"));
+    zooKeeper = scope.own(new ZooKeeperSession(config));
+  }
+
+  @AfterEach
+  void stopZooKeeper() {
+    scope.close();
+  }
+
+  @Test
+  void everyCatalogThatIsNotPassedCanBeReadAfterOverlappingAttempts() throws Exception {
+    List<Catalog> catalogs = catalogs(COMMITS);
+    SchemaHistory deposed = new SchemaHistory(zooKeeper, SETUP);
+    SchemaHistory successor = new SchemaHistory(zooKeeper, SETUP);
+    add(deposed, catalogs, 1, 90);
+    add(successor, catalogs, 80, COMMITS);
+    add(deposed, catalogs, 91, 150);
+
+    for (int commit = COMMITS - 30; commit <= COMMITS; commit++) {
+      assertThat(new SchemaHistory(zooKeeper, SETUP).at(new Lsn(commit)))
+          .isEqualTo(catalogs.get(commit));
+    }
+    assertThat(zooKeeper.children("/catalogs/1")).contains(COMMITS + "+").doesNotContain("1", "2+");
+  }
+
+  @Test
+  void aCopyThatStaysBehindKeepsNoEntriesAndAForgottenCatalogIsNotGuessed() throws Exception {
+    List<Catalog> catalogs = catalogs(800);
+    SchemaHistory history = new SchemaHistory(zooKeeper, SETUP);
+    for (int commit = 1; commit <= 800; commit++) {
+      history.add(
+          new Lsn(commit),
+          catalogs.get(commit),
+          List.of(schemaChange(commit)),
+          new SchemaHistory.Passed(Lsn.ZERO, new Lsn(commit - 1)));
+    }
+
+    assertThat(zooKeeper.children("/catalogs/1")).hasSizeLessThan(700);
+    assertThat(history.at(new Lsn(400))).isEqualTo(catalogs.get(400));
+    assertThatThrownBy(() -> history.at(new Lsn(50)))
+        .isInstanceOf(SchemaHistory.ForgottenException.class);
+  }
+
+  @Test
+  void aCatalogMayBeLargerThanAZnode() throws Exception {
+    byte[] noise = new byte[1_500_000];
+    new Random(1).nextBytes(noise);
+    String name = HexFormat.of().formatHex(noise);
+    Catalog large =
+        Catalog.of(List.of(new Table(1, "s", name, List.of(), List.of(), List.of(), List.of(), 0)));
+    SchemaHistory history = new SchemaHistory(zooKeeper, SETUP);
+
+    history.add(new Lsn(5), large, List.of(), new SchemaHistory.Passed(Lsn.ZERO, Lsn.ZERO));
+
+    assertThat(history.at(new Lsn(5))).isEqualTo(large);
+    history.erase();
+    assertThat(zooKeeper.children("/pieces")).isEmpty();
+  }
+
+  private static List<Catalog> catalogs(int commits) {
+    List<Catalog> catalogs = new ArrayList<>(List.of(FIRST));
+    for (int commit = 1; commit <= commits; commit++) {
       catalogs.add(schemaChange(commit).applyTo(catalogs.get(commit - 1)).catalog());
     }
-    Setup setup =
-        new Setup(
-            VersionedFormat.STATE.written(),
-            "id",
-            new Source.Slot("", ""),
-            catalogs.get(0),
-            1,
-            1,
-            List.of(),
-            1,
-            Lsn.ZERO,
-            Lsn.ZERO);
-
-    try (Scope scope = new Scope()) {
-      EmbeddedZooKeeper.start(scope, config, config.member("z"));
-      ZooKeeperSession zooKeeper = scope.own(new ZooKeeperSession(config));
-      SchemaHistory deposed = new SchemaHistory(zooKeeper, setup);
-      SchemaHistory successor = new SchemaHistory(zooKeeper, setup);
-      add(deposed, catalogs, 1, 90);
-      add(successor, catalogs, 80, COMMITS);
-      add(deposed, catalogs, 91, 150);
-
-      for (int commit = COMMITS - 30; commit <= COMMITS; commit++) {
-        assertThat(new SchemaHistory(zooKeeper, setup).at(new Lsn(commit)))
-            .isEqualTo(catalogs.get(commit));
-      }
-      assertThat(zooKeeper.children("/catalogs/1"))
-          .contains(COMMITS + "+")
-          .doesNotContain("1", "2+");
-    }
+    return catalogs;
   }
 
   private static void add(SchemaHistory schemaHistory, List<Catalog> catalogs, int from, int to)
@@ -90,7 +143,7 @@ class SchemaHistoryTest {
           new Lsn(commit),
           catalogs.get(commit),
           List.of(schemaChange(commit)),
-          new Lsn(Math.max(0, commit - 20)));
+          new SchemaHistory.Passed(new Lsn(Math.max(0, commit - 20)), new Lsn(commit - 1)));
     }
   }
 

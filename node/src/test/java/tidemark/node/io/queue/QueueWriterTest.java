@@ -107,6 +107,9 @@ class QueueWriterTest {
     Files.move(image, coordination);
 
     assertThat(writeOneFrame(config)).isNotEqualTo(lost);
+  }
+
+  @Test
   void aQueueThatIsBehindTheOthersCatchesUpInTheReserveAndGoesNoFurther() throws Exception {
     writeOneFrame();
     long reserve = folder.toFile().getUsableSpace() / 2 * 3;
