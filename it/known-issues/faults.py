@@ -37,14 +37,3 @@ def status_blames_a_copy_for_a_silent_head(rig):
     time.sleep(10)
     status = json.loads(rig.command("status", "--json")[1])
     assert status["state"] == "following" or "head" in status["summary"], status["summary"]
-
-
-def index_is_built_soon(rig, session_exists):
-    """Gives such a session of Tidemark's time to appear on the source; if none does, so much the better."""
-    deadline = time.monotonic() + 20
-    while not rig.source.sql(f"SELECT pid FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND {session_exists}") and time.monotonic() < deadline:
-        time.sleep(0.2)
-    with contextlib.closing(connect(rig.source.uri, "SET lock_timeout = '15s'")) as user:
-        failure = attempt(user, "CREATE INDEX CONCURRENTLY ON bystander (id)")
-    holders = rig.source.sql("SELECT DISTINCT application_name FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND application_name ~ '^tidemark'")
-    assert not failure, f"CREATE INDEX CONCURRENTLY has waited 15 s for {holders}"

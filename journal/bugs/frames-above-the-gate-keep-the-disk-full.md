@@ -11,6 +11,7 @@ everything be applied and trimmed, but the bookie did not take it.
 priority of a recovery, which a full bookie takes. What is written there does not raise the mark, so the queues cannot go on overtaking one another.
 The bookie takes no such entry once half of the reserve is gone, and the queue tries again every 10 s.
 
-**Cost.** Up to half of `queue.reserve` is now used for frames.
+**Cost.** Up to half of `queue.reserve` is now used for frames. A bookie needs up to 250 MB above its reserve even with empty queues, for its journal, its last
+entry log and its indexes' logs. With less, the disk is too small, and the status says that it is full.
 
 **Test.** `QueueWriterTest.aQueueThatIsBehindTheOthersCatchesUpInTheReserveAndGoesNoFurther`

@@ -74,6 +74,7 @@ public final class Worker {
   private List<StagedChanges.Barrier> arrivedAt = List.of();
 
   private Optional<AwaitedRow> awaited = Optional.empty();
+
   /** The commit of the next part, while that part is {@linkplain #forgetFrames forgotten}. */
   private Optional<TimedLsn> forgottenPart = Optional.empty();
 

@@ -115,7 +115,7 @@ final class ApplyConnection {
       // Removing chunks that were wholly rolled back is work that the progress does not show.
       if (!progress.equals(channel.position().progress()) || batch.stepCount() > steps) {
         moved.put(channel, channel.position().next(progress));
-      } else if (!hasRead && !batch.isFull()) {
+      } else if ((!hasRead || channel.worker().awaited().isPresent()) && !batch.isFull()) {
         channel.awaitOthers();
         Optional<AwaitedRow> overdue = channel.overdueRow();
         if (overdue.isPresent() && session.isLost(overdue.get(), channel.position())) {
