@@ -30,6 +30,8 @@ final class ChangeSplitter {
       splitRow(ahead.of(), ahead, into);
     } else if (event instanceof WalEvent.Undecodable undecodable) {
       drop(undecodable.table(), event, undecodable.cause(), into);
+    } else if (event instanceof WalEvent.Obstacle obstacle) {
+      into.recordObstacle(event.context().savepoint(), obstacle.problem());
     } else if (event instanceof WalEvent.Truncate truncate) {
       schemaMessages.truncate(truncate, into);
     } else if (event instanceof WalEvent.LogicalMessage logicalMessage) {

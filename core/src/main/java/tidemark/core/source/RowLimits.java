@@ -2,7 +2,8 @@ package tidemark.core.source;
 
 import java.util.ArrayList;
 import java.util.List;
-import tidemark.core.ProblemException;
+import java.util.Optional;
+import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 
 /**
@@ -50,16 +51,19 @@ public record RowLimits(String slot, List<Heap> heaps) {
   }
 
   /**
-   * For a row that is too large by {@link #heapAt}: fails if an earlier attempt may have sent it.
+   * For a row that is too large by {@link #heapAt}: why its table may not be closed, if an earlier
+   * attempt may have sent the row.
    */
-  public void checkMayRefuse(Lsn row) {
-    if (recordedAt(row) > own().bytes()) {
-      throw new ProblemException(
-          "a row is too large for this node's heap, and capture had a larger one when it was written",
-          "Some channels may have the row's transaction already, so its table cannot be closed instead.",
-          "Restart the capture node with TIDEMARK_OPTS=-Xmx%dm until the replica has caught up."
-              .formatted((recordedAt(row) >> 20) * 21 / 20));
+  public Optional<Problem> obstacleAt(Lsn row) {
+    if (recordedAt(row) <= own().bytes()) {
+      return Optional.empty();
     }
+    return Optional.of(
+        new Problem(
+            "a row is too large for this node's heap, and capture had a larger one when it was written",
+            "Some channels may have the row's transaction already, so its table cannot be closed instead.",
+            "Restart the capture node with TIDEMARK_OPTS=-Xmx%dm until the replica has caught up."
+                .formatted((recordedAt(row) >> 20) * 21 / 20)));
   }
 
   private long recordedAt(Lsn row) {

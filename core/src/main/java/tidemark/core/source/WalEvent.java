@@ -2,6 +2,7 @@ package tidemark.core.source;
 
 import java.util.List;
 import java.util.Optional;
+import tidemark.core.Problem;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -52,6 +53,9 @@ public sealed interface WalEvent {
 
   /** Stands for a change that is too large to read, or has a value without a UTF-8 form. */
   record Undecodable(Context context, int table, ClosureReason.Cause cause) implements Content {}
+
+  /** In place of a change that this attempt cannot take. It matters only if that is committed. */
+  record Obstacle(Context context, Problem problem) implements Content {}
 
   record Truncate(Context context, Lsn at, List<Integer> tables) implements Content {}
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
+import tidemark.core.Problem;
 import tidemark.core.TextsInMemory;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
@@ -287,5 +288,19 @@ class CaptureTest {
 
     assertThat(capture.catalog().closed()).containsOnlyKeys(7, 8);
     assertThat(spilled.size()).isZero();
+  }
+
+  @Test
+  void anObstacleInATransactionThatTheSourceRepeatsStopsNothing() {
+    Capture capture = recover(EMPTY, EMPTY);
+    Problem problem = new Problem("a row is too large", "", "");
+
+    capture.accept(new WalEvent.Obstacle(TRANSACTION, problem));
+    capture.accept(new WalEvent.Commit(TRANSACTION.xid(), at(90)));
+    assertThat(capture.obstacle()).isEmpty();
+
+    capture.accept(new WalEvent.Obstacle(new WalEvent.Context(701, 0), problem));
+    capture.accept(new WalEvent.Commit(701, at(200)));
+    assertThat(capture.obstacle()).contains(problem);
   }
 }

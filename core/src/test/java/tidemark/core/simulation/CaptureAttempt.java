@@ -137,7 +137,7 @@ final class CaptureAttempt extends Node {
             (commit, catalog, changes) -> schema.archive(commit, catalog),
             this::hasRows,
             this::announce,
-new TextsInMemory());
+            new TextsInMemory());
     floor = cluster.scenario().redundantQueues() ? queues.madeAt() : cluster.source().readLimit();
     capture = new Capture(settings, subject, recovered, this::append);
     capture.applied(trimmedBytes());

@@ -1,11 +1,9 @@
 package tidemark.core.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 
 class RowLimitsTest {
@@ -24,9 +22,8 @@ class RowLimitsTest {
   void aSmallerHeapMayRefuseOnlyARowAboveWhatWasQueued() {
     RowLimits smaller = first.then(200, new Lsn(100));
 
-    smaller.checkMayRefuse(new Lsn(100));
-    assertThatThrownBy(() -> smaller.checkMayRefuse(new Lsn(99)))
-        .isInstanceOf(ProblemException.class);
+    assertThat(smaller.obstacleAt(new Lsn(100))).isEmpty();
+    assertThat(smaller.obstacleAt(new Lsn(99))).isPresent();
   }
 
   @Test

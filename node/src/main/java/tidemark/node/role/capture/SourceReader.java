@@ -189,7 +189,10 @@ final class SourceReader {
   private boolean accept(byte[] message, WalEvent event) {
     if (event instanceof WalEvent.Undecodable refused
         && refused.cause() == ClosureReason.Cause.ROW_TOO_LARGE) {
-      rowLimits.checkMayRefuse(PgOutput.lsnOf(message));
+      Optional<Problem> obstacle = rowLimits.obstacleAt(PgOutput.lsnOf(message));
+      if (obstacle.isPresent()) {
+        return captureLoop.accept(new WalEvent.Obstacle(refused.context(), obstacle.get()));
+      }
     }
     return captureLoop.accept(event);
   }
