@@ -1,5 +1,6 @@
 package tidemark.node.embedded.bookkeeper;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.File;
@@ -8,6 +9,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
@@ -118,9 +120,18 @@ public final class EmbeddedBookie {
     }
     bookie.start();
     check();
-    BookieServer server =
-        new BookieServer(
-            settings, bookie, NO_STATISTICS, allocator, new UncleanShutdownDetectionImpl(folders));
+    // An interrupt inside the constructor would leave the port bound for good.
+    FutureTask<BookieServer> binding =
+        new FutureTask<>(
+            () ->
+                new BookieServer(
+                    settings,
+                    bookie,
+                    NO_STATISTICS,
+                    allocator,
+                    new UncleanShutdownDetectionImpl(folders)));
+    new Thread(binding, "binding the bookie").start();
+    BookieServer server = Uninterruptibles.getUninterruptibly(binding);
     scope.own(server::shutdown);
     server.start();
   }
