@@ -42,7 +42,7 @@ replica's own clock and the session that wrote it still exists. So a `kill -9` o
   lag and no reason. The gate now asks the source where its WAL ends, once a second, on a connection of its own; that also
   gives the amount of retained WAL while capture is down. `MonitoringTest.silenceIsNeverAGreenLight` stops the walsender, the source and Tidemark in turn.
 - **The end of the WAL cannot always be sent.** PostgreSQL's WAL writer flushes whole pages, which can leave half a record at the end until
-  something else is flushed. When the WAL ends on a page boundary, the gate therefore takes the end to be 1 MB earlier. This is from reading how PostgreSQL works; we did not provoke it.
+  something else is flushed. When the WAL ends on a page boundary, the gate therefore takes the end to be up to 1 MB earlier, [for a moment](bugs/lag-fell-to-zero-while-the-replica-stood-still.md).
 - **The default explanation was a guess.** "It is applying a large transaction" was shown for the first second of an ordinary lock wait, before Tidemark had
   asked who held the lock, and again after a restart of the replica. The status now says "still applying", and later offers the guess with "perhaps".
 - **With 1,000 channels, a lock on a whole table is reported late:** after 4 s in one run on a busy machine, where a row lock with 40 channels took under 2. Each

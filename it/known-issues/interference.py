@@ -252,18 +252,3 @@ def short_lock_timeout_fails_behind_the_initial_sync(rig):
     """The sync gives way after 0.2 to 0.3 s, so a statement with a shorter lock_timeout fails because of Tidemark."""
     start_and_await_rows(rig)
     assert not (error := attempt(rig.source, "SET lock_timeout = '100ms'; ALTER TABLE big ADD c int")), error
-
-
-@expected_to_fail("status-forgets-the-holder-of-a-lock-for-a-moment", fails_with="no longer names the holder", race=True)
-@case()
-def status_forgets_the_holder_of_a_lock_for_a_moment(rig):
-    """A worker waits for a lock on the replica. Once the status has named the holder, it should go on doing so."""
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY)")
-    settle(rig, "a")
-    holder = connect(rig.replica.uri, "BEGIN")
-    (table,), = ask(holder, "SELECT oid::regclass::text FROM pg_class WHERE relname ~ '^current_a_' AND relkind = 'r'")
-    ask(holder, f"LOCK {table} IN EXCLUSIVE MODE")
-    rig.source.sql("INSERT INTO a VALUES (1)")
-    named = f"pid {holder.get_backend_pid()}"
-    assert until(lambda: named in why(rig), 90), "the holder is never named"
-    assert not until(lambda: named not in why(rig), 30), "the status no longer names the holder"

@@ -1,15 +1,17 @@
-# One reader holds up a schema change for twice `apply.evict-after`
+# One reader held up a schema change for twice `apply.evict-after`
 
-Open. Stall.
+Fixed. Stall.
 
-**How it showed.** In the timetable `one-machine` of `it/promise-check`, the consistent LSN twice stood still for 10 s while a shard had one copy left.
-With a head and one copy, one open transaction that has read a table delays its `ALTER TABLE`, and all tables, by 12 s. With two copies it is 6 s.
+**How it showed.** In the timetable `one-machine` of `it/promise-check`, the consistent LSN twice stood still for 10 s while a shard had one copy
+left. With a head and one copy, one open transaction that had read a table delayed its `ALTER TABLE`, and all tables, by 12 s.
 
-**Cause.** Copy and head each have a `ReaderEviction` with a clock of its own. The head's starts only once a copy of each shard has made the change,
+**Cause.** Copy and head each had a `ReaderEviction` with a clock of its own. The head's started only once a copy of each shard had made the change,
 and ending the reader's session on the copy leaves its locks on the head.
 
-**What was tried.** Nothing yet. The plan: count the head's limit from when the change was first held up on a copy.
+**Fix.** The gate notes when a copy that is read first reports that a schema change holds it up (`HeldSchemaChange`), and the head's limit counts from
+then.
 
-**How to avoid it.** Keep readers' transactions short, or set `apply.evict-after` to half of what you can bear.
+**Cost.** After a schema change that was slow on a copy, for whatever reason, a reader in its way on the head gets less time, but at least one try of
+0.4 s.
 
-**Test.** `reader_holds_up_the_copy_and_then_the_head` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ReaderEvictionTest`, `HeldSchemaChangeTest`

@@ -1,15 +1,17 @@
-# `/readyz` and the status report health while no read is answered
+# `/readyz` and the status reported health while no read was answered
 
-Open. Status.
+Fixed. Status.
 
-**How it showed.** It happens if the head cannot connect to a shard, if a shard's only copy has an old disk, or if the replica is frozen and
-the source idle.
+**How it showed.** It happened if the head could not connect to a shard, if a shard's only copy had an old disk, or if the replica was frozen and the
+source idle.
 
-**Cause.** Health is inferred from the gate's own sessions not having failed.
+**Cause.** Health was inferred from the gate's own sessions not having failed.
 
-**What was tried.** Nothing yet. The plan: ask what a reader would, each second.
+**Fix.** `ReaderProbe` asks the open server what a reader would, every 0.4 s. On a head it goes through the readers' own foreign servers to every
+shard, tests the conditions of the shard's guard, and renews one of those connections every 2 s. A site is `readable` only once that has been
+answered, and not after 2 s of errors or silence. The error is the reason in the status.
 
-**How to avoid it.** Let your load balancer run a real query.
+**Cost.** One more session on the replica or the active head, and one on each copy that the head reads. A site is ready a moment after it opens, and
+after a change of gate. Copies have a new view, heads a foreign table for each shard, and `posted_status` a column.
 
-**Test.** `ready_while_the_head_reaches_no_copy`, `ready_while_the_shard_has_an_old_disk`, `ready_while_the_replica_is_frozen` in
-[it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ObservedHealthTest.aShardThatTurnsTheHeadAwayIsNotReady`, `aReplicaWhoseReadersHangIsNotReady`, `ReaderAnswersTest`

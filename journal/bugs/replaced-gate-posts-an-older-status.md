@@ -1,13 +1,14 @@
-# The LSN in `tidemark.sites` can go back for a second after a change of gate
+# The LSN in `tidemark.sites` could go back for a second after a change of gate
 
-Open. Status.
+Fixed. Status.
 
-**How it showed.** A post of the old gate that the network has held up is taken.
+**How it showed.** A post of the old gate that the network had held up was taken.
 
-**Cause.** A post names no term.
+**Cause.** Any post replaced the one before.
 
-**What was tried.** Nothing yet. The plan: take a post only if its term is not lower.
+**Fix.** A post is a compare-and-set. The gate reads which post the server has, then proves that it still leads, and replaces only that post. This
+needs no term, so it also holds for a gate's own earlier session, and when new queues count their terms from the start.
 
-**How to avoid it.** Use `tidemark.consistent_lsn()`.
+**Cost.** One more query for each post.
 
-**Test.** `replaced_gate_posts_an_older_status` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `DeposedGateTest.aPostThatWasHeldUpDoesNotReplaceALaterOne`

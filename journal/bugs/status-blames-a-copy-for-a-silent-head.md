@@ -1,13 +1,13 @@
-# The status blames a healthy copy while the head is silent
+# The status blamed a healthy copy while the head was silent
 
-Open. Status.
+Fixed. Status.
 
-**How it showed.** It says "committing the consistent LSN is slow", and names the copy.
+**How it showed.** It said "committing the consistent LSN is slow", and named the copy.
 
-**Cause.** One reason stands for both.
+**Cause.** One reason stood for both.
 
-**What was tried.** Nothing yet. The plan: name the head if the copy has published and the site has not.
+**Fix.** `BottleneckFinder` names the head if every copy that is read has published more than the site has.
 
-**How to avoid it.** Look at the head too.
+**Cost.** None.
 
-**Test.** `status_blames_a_copy_for_a_silent_head` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ObservedHealthTest.aHeadThatHoldsItsSiteUpIsNamed`

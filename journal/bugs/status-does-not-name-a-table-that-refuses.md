@@ -1,14 +1,14 @@
-# The status does not name a table that refuses behind a stalled shard or a backlog
+# The status did not name a table that refused behind a stalled shard or a backlog
 
-Open. Status.
+Fixed. Status.
 
-**How it showed.** The table raises 40001, the status lists none, and `/readyz?lag=1min` is 200. A new gate that does not know yet lists
-none either.
+**How it showed.** The table raised 40001, the status listed none, and `/readyz?lag=1min` was 200.
 
-**Cause.** The list comes from the catalog at the site's LSN.
+**Cause.** The list came from the catalog at the site's LSN, but a copy changes a table's view as soon as it gets to the change.
 
-**What was tried.** Nothing yet. The plan: list the tables that differ from the latest catalog of a copy that is read.
+**Fix.** While a site is late, `ReaderProbe` asks the copies that are read which views they have changed above its LSN. A table that stays so for 1.5
+s is listed as closed, with the cause `changed_ahead`. A new gate reports no site as readable before its probe has been answered.
 
-**How to avoid it.** The reader's error says why.
+**Cost.** `/readyz` gives 503 for such a table, and `wait --whole` waits for it. Copies have a new view, and heads a foreign table for each shard.
 
-**Test.** `status_does_not_name_a_table_that_one_shard_has_changed` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ObservedHealthTest.tablesThatOneShardHasChangedAreNamed`, `aTableThatAnUnfinishedTransactionHasChangedIsNamed`

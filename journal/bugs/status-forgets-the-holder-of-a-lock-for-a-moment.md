@@ -1,13 +1,15 @@
-# The status forgets the holder of a lock for a moment
+# The status forgot the holder of a lock for a moment
 
-Open. Status.
+Fixed. Status.
 
-**How it showed.** In the timetable `known` of `it/promise-check`, 21 s into a lock, one answer of 78 said "the replica is slow to apply the channel's batch", and named no holder.
+**How it showed.** In the timetable `known` of `it/promise-check`, 21 s into a lock, one answer of 78 said "the replica is slow to apply the channel's
+batch", and named no holder.
 
-**Cause.** Not proved. `ApplyConnection.explainDelay` says that whenever one look finds no blocker, as it may between two tries.
+**Cause.** `ApplyConnection.watch` said that whenever one look found no blocker. A look can come just after a lock timeout, before the try has been
+rolled back. This is from reading the code; the race was not provoked.
 
-**What was tried.** Nothing yet. The plan: keep the last holder until two looks have found none.
+**Fix.** `LockHolders` keeps the last holder until four looks in a row have found none. A commit still clears it at once.
 
-**How to avoid it.** Ask again.
+**Cost.** A holder that has gone may be named for 0.6 s more, if the batch stays slow.
 
-**Test.** `status_forgets_the_holder_of_a_lock_for_a_moment` in [it/known-issues](../../it/known-issues), expected to fail. It seldom meets its race.
+**Test.** `LockHoldersTest`

@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import tidemark.core.Invariant;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -23,11 +25,16 @@ final class ActiveHead {
    */
   private static final long QUARANTINE_RETRY_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** A copy that has just been built or restarted needs a moment to answer the head. */
+  private static final long UNREACHED_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final ClusterState cluster;
   private final SiteState site;
   private final SpareHeads spares;
   private final long token;
   private final Map<String, CopyHealthProbe> probes = new LinkedHashMap<>();
   private final List<CopyChooser> choosers = new ArrayList<>();
+  private final HeldSchemaChange heldChange = new HeldSchemaChange();
 
   /**
    * Where the catalogs began that the head has last prepared, finished, and been told to keep the
@@ -52,6 +59,7 @@ final class ActiveHead {
       SpareHeads spares,
       HeadEvent.Connected connected,
       long nowNanos) {
+    this.cluster = cluster;
     this.site = site;
     this.spares = spares;
     token = connected.token();
@@ -76,7 +84,26 @@ final class ActiveHead {
     probes.get(copy).ended(answered, step.now());
   }
 
+  OptionalLong changeHeldNanos() {
+    return heldChange.sinceNanos();
+  }
+
+  /** The names of the copies that have long given this head no answer. */
+  List<String> unreachedCopies(long nowNanos) {
+    return probes.keySet().stream()
+        .filter(copy -> probes.get(copy).isSilentFor(UNREACHED_NANOS, nowNanos))
+        .toList();
+  }
+
   void review(Step step) {
+    heldChange.review(
+        IntStream.range(0, choosers.size())
+            .mapToObj(site::read)
+            .anyMatch(CopyState::isHeldBySchemaChange),
+        site.consistent().lsn(),
+        site.publishedCatalog().since(),
+        cluster.watermarks().gateOf(site.spec()).lsn(),
+        step.now());
     for (CopyState copy : site.copies()) {
       int shard = copy.shard().number();
       boolean urgent = site.read(shard).equals(copy) && site.copiesOf(shard).size() > 1;

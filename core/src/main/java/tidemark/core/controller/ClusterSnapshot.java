@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import tidemark.core.gate.CopyPhase;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
@@ -92,9 +93,17 @@ public record ClusterSnapshot(
    * A site's heads.
    *
    * @param failure why there is no active one; empty if there is, or none has failed yet
+   * @param unreached the names of the copies that have long given the active one no answer
+   * @param changeHeldNanos since when a schema change that is not yet published has held up a copy
    */
-  public record Heads(OptionalInt active, String failure, List<SpareHead> spares) {
-    static final Heads NONE = new Heads(OptionalInt.empty(), "", List.of());
+  public record Heads(
+      OptionalInt active,
+      String failure,
+      List<SpareHead> spares,
+      List<String> unreached,
+      OptionalLong changeHeldNanos) {
+    static final Heads NONE =
+        new Heads(OptionalInt.empty(), "", List.of(), List.of(), OptionalLong.empty());
   }
 
   /**

@@ -127,7 +127,7 @@ public final class Controller {
                         watermarks,
                         site.copies().stream().map(copy -> copies.get(copy.name())).toList(),
                         site.hasHeads()
-                            ? headPublishers.get(site.name()).snapshot()
+                            ? headPublishers.get(site.name()).snapshot(nowNanos)
                             : ClusterSnapshot.Heads.NONE))
             .toList());
   }

@@ -156,6 +156,11 @@ final class CopyState {
     return !problems.isEmpty();
   }
 
+  boolean isHeldBySchemaChange() {
+    return problems.values().stream()
+        .anyMatch(each -> each.kind() == ChannelProblem.Kind.SCHEMA_CHANGE);
+  }
+
   TimedLsn consistent() {
     return consistent;
   }

@@ -1,6 +1,7 @@
 package tidemark.core.controller;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -126,10 +127,14 @@ final class HeadPublisher {
     }
   }
 
-  ClusterSnapshot.Heads snapshot() {
+  ClusterSnapshot.Heads snapshot(long nowNanos) {
     boolean active = phase != Phase.DISCONNECTED && phase != Phase.CONNECTING;
     return new ClusterSnapshot.Heads(
-        active ? head : OptionalInt.empty(), failure, spares.snapshot());
+        active ? head : OptionalInt.empty(),
+        failure,
+        spares.snapshot(),
+        session.map(it -> it.unreachedCopies(nowNanos)).orElse(List.of()),
+        session.map(ActiveHead::changeHeldNanos).orElse(OptionalLong.empty()));
   }
 
   private void answered(HeadAction action, HeadEvent answer, Step step) {

@@ -19,8 +19,11 @@ import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.task.Scope;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
+import tidemark.node.status.StatusTable;
 
 /** A gate that has been replaced, and cannot find that out, must not answer as the leader. */
 class DeposedGateTest {
@@ -56,6 +59,31 @@ class DeposedGateTest {
       }
 
       eventually(() -> assertThat(get(page, "readyz?lag=1h").statusCode()).isEqualTo(200));
+    }
+  }
+
+  @Test
+  void aPostThatWasHeldUpDoesNotReplaceALaterOne() throws Exception {
+    try (Replication replication = Replication.of(StatusPage.TABLE);
+        Scope scope = new Scope()) {
+      replication.catchUp();
+      assertThat(replication.run().stop()).isZero();
+      Database replica = replication.replica();
+      String posting =
+          "SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark report'";
+      eventually(() -> assertThat(replica.rows(posting)).isEmpty());
+      long queues = Long.parseLong(replica.value("SELECT queues FROM tidemark_data.setup"));
+      Site site = replication.cluster().config().sites().get(0);
+      StatusTable old = new StatusTable(scope, site, site.readerEndpoints().get(0));
+      StatusTable successor = new StatusTable(scope, site, site.readerEndpoints().get(0));
+      Optional<String> channels = Optional.of("[]");
+
+      String seenByOld = old.lastPost().orElseThrow();
+      successor.post(successor.lastPost().orElseThrow(), queues, "\"later\"", channels, false);
+      old.post(seenByOld, queues, "\"earlier\"", channels, false);
+
+      assertThat(replica.value("SELECT document FROM tidemark_data.posted_status"))
+          .contains("later");
     }
   }
 

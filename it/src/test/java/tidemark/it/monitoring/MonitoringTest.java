@@ -12,6 +12,7 @@ import static tidemark.it.monitoring.StatusPage.awaitWait;
 import static tidemark.it.monitoring.StatusPage.get;
 import static tidemark.it.monitoring.StatusPage.send;
 import static tidemark.it.monitoring.StatusPage.serve;
+import static tidemark.it.monitoring.StatusPage.signal;
 import static tidemark.it.monitoring.StatusPage.status;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -234,10 +235,5 @@ class MonitoringTest {
           .containsPattern("Site remote: .* pid " + lock.pid())
           .containsPattern("problem\napply2 .* DOWN|channels\napply2 .* DOWN");
     }
-  }
-
-  private static void signal(String signal, String pid) throws Exception {
-    assertThat(new ProcessBuilder("sh", "-c", "kill " + signal + " " + pid).start().waitFor())
-        .isZero();
   }
 }

@@ -55,6 +55,11 @@ final class StatusPage {
     return URI.create(server.log().replaceAll("(?s).*(http://\\S+).*", "$1"));
   }
 
+  static void signal(String signal, String pid) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-c", "kill " + signal + " " + pid).start().waitFor())
+        .isZero();
+  }
+
   static Status status(URI page) throws Exception {
     return Json.read(get(page, "status").body(), Status.class);
   }

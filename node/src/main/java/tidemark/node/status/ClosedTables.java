@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.ClosureReason;
 
@@ -37,18 +39,40 @@ public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
           closure.since().lsn().toString(),
           seconds == 0 ? null : Instant.ofEpochSecond(seconds).toString());
     }
+
+    private static Table changedAhead(String name, Lsn commit) {
+      return new Table(
+          name,
+          "changed_ahead",
+          "The table has been changed or truncated by a commit that the site has yet to reach.",
+          "Remove what the site is waiting for. The table reopens when the consistent LSN is at "
+              + commit
+              + ".",
+          commit.toString(),
+          null);
+    }
   }
 
-  /** Empty if no table is closed. */
+  /**
+   * Empty if no table is closed.
+   *
+   * @param ahead the tables that refuse readers until the site has reached this commit
+   */
   public static Optional<ClosedTables> of(
-      Map<String, ClosureReason> closures, Optional<Lsn> whole) {
+      Map<String, ClosureReason> closures, Map<String, Lsn> ahead, Optional<Lsn> whole) {
+    Set<String> names = new TreeSet<>(closures.keySet());
+    names.addAll(ahead.keySet());
     List<Table> listed =
-        closures.entrySet().stream()
+        names.stream()
             .limit(MAX_LISTED)
-            .map(each -> Table.of(each.getKey(), each.getValue()))
+            .map(
+                name ->
+                    closures.containsKey(name)
+                        ? Table.of(name, closures.get(name))
+                        : Table.changedAhead(name, ahead.get(name)))
             .toList();
     String wholeLsn = whole.map(Lsn::toString).orElse(null);
-    return Optional.of(new ClosedTables(closures.size(), wholeLsn, listed))
+    return Optional.of(new ClosedTables(names.size(), wholeLsn, listed))
         .filter(closed -> closed.count > 0);
   }
 

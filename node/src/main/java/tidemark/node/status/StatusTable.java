@@ -23,16 +23,19 @@ public final class StatusTable {
 
   /**
    * Writes only where this replicator still may. During the initial sync a copy has no queues id
-   * yet; a head always has one.
+   * yet; a head always has one. A post that the network has held up must not replace a later one,
+   * so it names the post that it follows.
    */
   private static final String POST =
       """
       INSERT INTO tidemark_data.posted_status AS old
-      SELECT true, clock_timestamp(), pg_backend_pid(), ?, clock_timestamp(), ? FROM tidemark_data.%s
+      SELECT true, clock_timestamp(), pg_backend_pid(), ?, clock_timestamp(), ?, ? FROM tidemark_data.%s
       WHERE (queues IS NULL OR queues = ?) AND to_regclass('tidemark.promotion') IS NULL
       ON CONFLICT (one) DO UPDATE SET posted_at = excluded.posted_at, pid = excluded.pid, document = excluded.document,
         channels_at = CASE excluded.channels WHEN '' THEN old.channels_at ELSE excluded.channels_at END,
-        channels = CASE excluded.channels WHEN '' THEN old.channels ELSE excluded.channels END
+        channels = CASE excluded.channels WHEN '' THEN old.channels ELSE excluded.channels END,
+        unanswered = excluded.unanswered
+      WHERE old.posted_at::text = ?
       RETURNING channels <> ''
       """;
 
@@ -67,15 +70,29 @@ public final class StatusTable {
   }
 
   /**
-   * Writes the status. Returns whether the row now has the channels, from this call or an earlier
-   * one.
+   * Identifies the post that the server has now; empty if it takes none yet. Call it before the
+   * status is asked for: a gate that was replaced before this post was made then gets no status.
+   */
+  public Optional<String> lastPost() throws SQLException {
+    installed = installed || install();
+    return installed
+        ? Optional.of(
+            session.text(
+                "SELECT coalesce(max(posted_at)::text, '') FROM tidemark_data.posted_status"))
+        : Optional.empty();
+  }
+
+  /**
+   * Writes the status, unless there has been another since {@code lastPost}. Returns whether the
+   * row now has the channels, from this call or an earlier one.
    *
    * @param document the status without the channels
    */
-  public boolean post(long queues, String document, Optional<String> channels) throws SQLException {
-    installed = installed || install();
-    return installed
-        && session.queryBoolean(POST.formatted(owner()), document, channels.orElse(""), queues);
+  public boolean post(
+      String lastPost, long queues, String document, Optional<String> channels, boolean unanswered)
+      throws SQLException {
+    return session.queryBoolean(
+        POST.formatted(owner()), document, channels.orElse(""), unanswered, queues, lastPost);
   }
 
   /** A replica that an earlier version has set up lacks the views. */

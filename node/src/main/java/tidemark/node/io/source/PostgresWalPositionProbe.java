@@ -13,11 +13,17 @@ final class PostgresWalPositionProbe implements WalPositionProbe {
   private static final String QUESTION = Sql.load(PostgresWalPositionProbe.class, "retention.sql");
   private static final String WALSENDER_WAIT =
       Sql.load(PostgresWalPositionProbe.class, "walsender-wait.sql");
-  private static final long PAGE_BYTES = 8 << 10;
-  private static final long TORN_RECORD_BYTES = 1 << 20;
+
+  /**
+   * An empty commit has the WAL writer flush all before it. It is not made if only a page's header
+   * is unflushed, as after a switch of segments, which would then never be the last.
+   */
+  private static final String FLUSH_TAIL =
+      "SELECT pg_current_xact_id() WHERE pg_current_wal_insert_lsn() - pg_current_wal_flush_lsn() > 40";
 
   private final Session session;
   private final String slots;
+  private final FlushedWal flushes = new FlushedWal();
 
   PostgresWalPositionProbe(Session session, String replicator) {
     this.session = session;
@@ -27,27 +33,21 @@ final class PostgresWalPositionProbe implements WalPositionProbe {
   @Override
   public Reading read() throws SQLException {
     Optional<Problem> wait = session.problems(WALSENDER_WAIT, slots).stream().findFirst();
-    return session.first(QUESTION, row -> reading(row, wait), slots).orElseThrow();
+    Reading reading = session.first(QUESTION, row -> reading(row, wait), slots).orElseThrow();
+    if (flushes.mayStayTorn()) {
+      session.call(FLUSH_TAIL);
+    }
+    return reading;
   }
 
-  private static Reading reading(ResultSet row, Optional<Problem> walsenderWait)
-      throws SQLException {
+  private Reading reading(ResultSet row, Optional<Problem> walsenderWait) throws SQLException {
     Lsn flushed = Lsn.parse(row.getString(1));
+    flushes.observe(flushed);
     return new Reading(
         flushed,
-        sendable(flushed),
+        flushes.sendable(),
         Optional.ofNullable(row.getObject(2, Long.class)),
         Optional.ofNullable(row.getObject(3, Long.class)),
         walsenderWait);
-  }
-
-  /**
-   * The WAL writer flushes whole pages, and can leave half a record on the last page for many
-   * seconds.
-   */
-  private static Lsn sendable(Lsn flushed) {
-    return flushed.bits() % PAGE_BYTES == 0
-        ? new Lsn(Math.max(0, flushed.bits() - TORN_RECORD_BYTES))
-        : flushed;
   }
 }

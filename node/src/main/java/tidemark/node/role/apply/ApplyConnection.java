@@ -307,7 +307,9 @@ final class ApplyConnection {
     synchronized (this) {
       if (activity.equals(slow)) {
         for (AssignedChannel channel : slow.get().channels()) {
-          channel.setProblem(delay.kind(), delay.reason());
+          if (channel.lockHolders.isNews(delay.blocked()) || channel.problem.isEmpty()) {
+            channel.setProblem(delay.kind(), delay.reason());
+          }
         }
       }
     }

@@ -12,6 +12,7 @@ import tidemark.core.log.QueueEnd;
 import tidemark.core.publish.ResolvedLsn;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.ChannelPosition;
+import tidemark.node.io.replica.LockHolders;
 
 /**
  * One channel on this node. The {@link ChannelScheduler} and the apply connections access it one at
@@ -58,6 +59,7 @@ final class AssignedChannel {
   private volatile long finishedBytes;
   private volatile double effortPerByte = 1.0 / 64;
   volatile Optional<ChannelProblem> problem = Optional.empty();
+  final LockHolders lockHolders = new LockHolders();
 
   boolean onConnection;
 

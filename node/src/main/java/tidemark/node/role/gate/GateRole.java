@@ -124,7 +124,7 @@ public final class GateRole {
         open = Optional.of(new Open(scope, term, statusBuilder, pause));
         notifyAll();
       }
-      scope.spawnWithRetry(new Retry("watching the lag"), unused -> statusBuilder.keepObserving());
+      statusBuilder.start(scope);
       if (config.sites().stream().anyMatch(Site::waitsForClosedTables)) {
         SchemaHistory schemaHistory = new SchemaHistory(zooKeeper, setup);
         scope.spawnWithRetry(
@@ -244,11 +244,14 @@ public final class GateRole {
     Optional<Leading> confirmed = confirmedLead();
     Optional<Open> ready = open;
     if (confirmed.isEmpty() || ready.isEmpty()) {
-      return confirmed.map(now -> new StatusPoster.StatusUpdate(0, now.poller().preparing()));
+      return confirmed.map(
+          now -> new StatusPoster.StatusUpdate(0, now.poller().preparing(), false));
     }
     long queues = ready.get().term().setup().queues();
+    StatusBuilder diagnosis = ready.get().diagnosis();
     return Optional.of(
-        new StatusPoster.StatusUpdate(queues, ready.get().diagnosis().status(site, withChannels)));
+        new StatusPoster.StatusUpdate(
+            queues, diagnosis.status(site, withChannels), diagnosis.failsReaders(site)));
   }
 
   private void serve(Scope scope, NodeLink link, Message hello) throws Exception {

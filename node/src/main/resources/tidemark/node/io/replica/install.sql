@@ -396,6 +396,17 @@ BEGIN
 END $$;
 
 {storage}
+
+-- For the status: the LSNs and the epoch that a shard would serve to a head, whatever the table.
+CREATE VIEW tidemark_data.served AS
+SELECT collected AS lowest, tidemark.lsn() AS highest, trusted_fence.fence
+FROM tidemark_data.shard, tidemark_data.trusted_fence;
+
+-- For the status: the relations whose views refuse a reader below the LSN.
+CREATE VIEW tidemark_data.changed AS
+SELECT unnest(touched) AS relation, lsn FROM tidemark_data.catalog
+WHERE shown OR NOT EXISTS (SELECT FROM tidemark_data.view_deferral);
+
 {status}
 {restore}
 {make_private}

@@ -38,6 +38,7 @@ public final class ReaderEviction {
   private final Database database;
   private final Duration limit;
   private OptionalLong blockedNanos = OptionalLong.empty();
+  private OptionalLong elsewhereNanos = OptionalLong.empty();
 
   public ReaderEviction(Database database, Duration limit) {
     this.database = database;
@@ -51,10 +52,18 @@ public final class ReaderEviction {
     blockedNanos = OptionalLong.empty();
   }
 
+  /** The limit counts from this time, at which the same change began to wait on another server. */
+  public synchronized void waitedElsewhereSince(OptionalLong nanos) {
+    elsewhereNanos = nanos;
+  }
+
   /** Whether the limit has passed. */
   public synchronized boolean isDue() {
-    return blockedNanos.isPresent()
-        && System.nanoTime() - blockedNanos.getAsLong() >= limit.toNanos();
+    return blockedNanos.isPresent() && (isOverLimit(blockedNanos) || isOverLimit(elsewhereNanos));
+  }
+
+  private boolean isOverLimit(OptionalLong since) {
+    return since.isPresent() && System.nanoTime() - since.getAsLong() >= limit.toNanos();
   }
 
   /** To be held open around one try. If the limit has passed, it ends that session's blockers. */

@@ -72,9 +72,14 @@ public record HeadLayout(
     List<Copy> copies =
         site.copies().stream().filter(copy -> copy.shard().number() == shard).toList();
     return ForeignServer.create(
-        ForeignServer.nameOf(shard),
-        SchemaMarker.ready(replicator, copies.get(0).place()),
-        copies.size() > 1);
+            ForeignServer.nameOf(shard),
+            SchemaMarker.ready(replicator, copies.get(0).place()),
+            copies.size() > 1)
+        + "\n"
+        + Sql.template(
+            HeadLayout.class,
+            "observed.sql",
+            Map.of("shard", Integer.toString(shard), "server", ForeignServer.nameOf(shard)));
   }
 
   /** For a promotion: the head may have got further than the LSN, or not yet as far. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import tidemark.core.ProblemException;
@@ -202,6 +203,11 @@ public final class HeadSession {
   public void actFor(long token, long epoch) throws SQLException {
     gateToken = token;
     update("UPDATE tidemark.consistent SET epoch = ? WHERE gate_token = ?", epoch, token);
+  }
+
+  /** Readers get no new time here for a schema change that has already waited on a copy. */
+  public void setHeldOnCopySince(OptionalLong nanos) {
+    eviction.waitedElsewhereSince(nanos);
   }
 
   /** Says which catalog the site's readers are at. It takes effect when the head next follows. */

@@ -1,14 +1,13 @@
 package tidemark.node.role.apply.write;
 
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Optional;
 import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.CopyNotBuiltException;
+import tidemark.node.io.replica.LockHolders;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 
@@ -16,8 +15,6 @@ import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 public final class ReplicaBackends {
   /** Why a batch is slow. It is {@code blocked} if it waits for a lock. */
   public record Delay(ChannelProblem.Kind kind, String reason, boolean blocked) {}
-
-  private static final String BLOCKERS = Sql.load(ReplicaBackends.class, "blockers.sql");
 
   private final Session session;
   private final SchemaChangeBarriers barriers;
@@ -48,7 +45,7 @@ public final class ReplicaBackends {
 
   /** Why one of our server processes is slow, if a lock or a schema change is the cause. */
   public Optional<Delay> explain(int pid) throws SQLException {
-    List<String> holders = session.texts(BLOCKERS, pid, pid);
+    Optional<String> holders = LockHolders.of(session, pid);
     Optional<String> change =
         barriers.currentChange().map(what -> "a schema change (" + what + ") is ");
     ChannelProblem.Kind kind =
@@ -56,8 +53,7 @@ public final class ReplicaBackends {
     if (holders.isEmpty()) {
       return change.map(subject -> new Delay(kind, subject + "being made", false));
     }
-    String reason = change.orElse("") + "blocked by a lock held by " + String.join(", ", holders);
-    return Optional.of(new Delay(kind, reason, true));
+    return Optional.of(new Delay(kind, change.orElse("") + holders.get(), true));
   }
 
   /** How far the server has durably applied all its channels. */

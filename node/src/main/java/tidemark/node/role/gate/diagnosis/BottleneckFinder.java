@@ -34,6 +34,7 @@ import tidemark.node.status.Status.Wait;
 record BottleneckFinder(
     ClusterSnapshot.Watermarks watermarks,
     ClusterSnapshot.Site site,
+    SiteReaders readers,
     RebuildProgress rebuilds,
     UpstreamState upstream,
     PipelineDelays delays,
@@ -49,13 +50,18 @@ record BottleneckFinder(
     return paused()
         .or(this::brokenReplica)
         .or(() -> closedTables.flatMap(this::waitingForClosedTables))
-        .or(() -> stuck && delays.isApplyHolding() ? notApplied(lag) : Optional.empty())
+        .or(
+            () ->
+                stuck && delays.isApplyHolding()
+                    ? notApplied(lag).map(this::notingRefusal)
+                    : Optional.empty())
         .or(() -> stuck ? walsenderWait() : Optional.empty())
         .or(this::brokenCapture)
         .or(() -> stuck ? beforeTheGate(lagMillis) : Optional.empty())
         .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest().map(this::notingRefusal))
         .or(this::closed)
-        .or(() -> unknown(lag));
+        .or(() -> unknown(lag))
+        .or(this::unanswered);
   }
 
   private Optional<Wait> unknown(LagEstimator lag) {
@@ -116,7 +122,11 @@ record BottleneckFinder(
   /** The gate has let through more than the site shows. */
   private Optional<Wait> notApplied(LagEstimator lag) {
     ClusterSnapshot.Copy copy = slowestCopy();
-    if (copy.publishDue() || !lag.consistent().covers(copy.consistent())) {
+    boolean siteTrails = !lag.consistent().covers(copy.consistent());
+    if (siteTrails && site.spec().heads() > 0) {
+      String why = readers.blockerOnHead(site).orElse("publishing the consistent LSN is slow");
+      return waitFor(REPLICA, "the head: " + why);
+    } else if (siteTrails || copy.publishDue()) {
       return waitFor(REPLICA, on(copy, "committing the consistent LSN is slow"));
     }
     // A worker reports any slow batch, so by now the lack of a report means many quick ones.
@@ -226,26 +236,29 @@ record BottleneckFinder(
     return Quantity.showBytes(bytes) + " of WAL have yet to be read";
   }
 
-  /**
-   * A site that is catching up may be refusing its readers meanwhile, which matters more than its
-   * lag.
-   */
+  /** A site that is late may be refusing its readers too, which matters more than its lag. */
   private Wait notingRefusal(Wait wait) {
-    return site.open()
-        ? wait
-        : new Wait(
-            wait.channel(),
-            wait.tables(),
-            wait.reason()
-                + "; readers are refused until the server has all that may have been published",
-            wait.cause(),
-            wait.moving());
+    return readers
+        .problem(site, upstream.nowNanos())
+        .map(
+            why ->
+                new Wait(
+                    wait.channel(),
+                    wait.tables(),
+                    wait.reason() + "; " + why,
+                    wait.cause(),
+                    wait.moving()))
+        .orElse(wait);
   }
 
   private Optional<Wait> closed() {
     return site.open()
         ? Optional.empty()
         : waitFor(REPLICA, "the server has not yet proved that it holds all that was published");
+  }
+
+  private Optional<Wait> unanswered() {
+    return readers.problem(site, upstream.nowNanos()).flatMap(why -> waitFor(REPLICA, why));
   }
 
   private ClusterSnapshot.Copy slowestCopy() {

@@ -27,8 +27,11 @@ final class SpareWarnings {
     }
     for (ClusterSnapshot.Copy copy : site.copies()) {
       if (!site.reads(copy)) {
-        closedBy("the spare copy " + copy.spec().name(), copy.quarantined(), site)
-            .ifPresent(warnings::add);
+        String spare = "the spare copy " + copy.spec().name();
+        closedBy(spare, copy.quarantined(), site).ifPresent(warnings::add);
+        if (copy.failure().isEmpty() && site.heads().unreached().contains(copy.spec().name())) {
+          warnings.add(spare + " cannot take over: the head gets no answer from it");
+        }
       }
     }
     return site.promoted() ? List.of() : warnings;

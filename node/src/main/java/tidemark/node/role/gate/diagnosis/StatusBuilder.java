@@ -18,6 +18,8 @@ import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.role.gate.rebuild.RebuildProgress;
 import tidemark.node.status.ClosedTables;
@@ -25,11 +27,14 @@ import tidemark.node.status.Status;
 import tidemark.node.status.StatusReport;
 
 /**
- * Makes the status from what the gate knows anyway. It only reads, and when no one asks, it looks
- * at one LSN of each site a few times a second.
+ * Makes the status from what the gate knows anyway, and from what a reader gets. It only reads, and
+ * when no one asks, it looks at one LSN of each site a few times a second.
  */
 public final class StatusBuilder {
   private static final long OBSERVE_MILLIS = 200;
+
+  /** From this lag on, a site's server is asked what holds it up. */
+  private static final long LATE_MILLIS = 500;
 
   private final Config config;
   private final Setup setup;
@@ -41,6 +46,7 @@ public final class StatusBuilder {
   private final Map<String, LagEstimator> lags = new HashMap<>();
 
   private final Map<String, PipelineDelays> delays = new HashMap<>();
+  private final Map<String, SiteReaders> readers = new HashMap<>();
   private final LagHistory history = new LagHistory();
   private final LagEpisodeLog lagLog = new LagEpisodeLog();
   private final List<TextColumnWatch> textColumns;
@@ -60,13 +66,19 @@ public final class StatusBuilder {
     this.poller = poller;
     config.sites().forEach(site -> lags.put(site.name(), new LagEstimator(System.nanoTime())));
     config.sites().forEach(site -> delays.put(site.name(), new PipelineDelays()));
+    config.sites().forEach(site -> readers.put(site.name(), new SiteReaders(site)));
     textColumns =
         IntStream.range(0, config.sites().size())
             .mapToObj(i -> new TextColumnWatch(() -> controller.get().sites().get(i)))
             .toList();
   }
 
-  public void keepObserving() throws InterruptedException {
+  public void start(Scope term) {
+    readers.values().forEach(each -> each.start(term));
+    term.spawnWithRetry(new Retry("watching the lag"), unused -> keepObserving());
+  }
+
+  private void keepObserving() throws InterruptedException {
     for (; ; Thread.sleep(OBSERVE_MILLIS)) {
       recordHistory();
     }
@@ -86,6 +98,7 @@ public final class StatusBuilder {
     long now = upstream.nowNanos();
     for (ClusterSnapshot.Site site : cluster.sites()) {
       lag(site).look(now, site.consistent(), upstream.end());
+      readers(site).follow(site, lagMillis(site, upstream) >= LATE_MILLIS);
       delays
           .get(site.spec().name())
           .observe(
@@ -159,6 +172,17 @@ public final class StatusBuilder {
         cluster.sites().stream().flatMap(each -> copies(each, upstream).stream()).toList());
   }
 
+  /** Whether the site with this number is open, and yet a reader's queries fail or hang. */
+  public boolean failsReaders(int number) {
+    ClusterSnapshot cluster = controller.get();
+    ClusterSnapshot.Site site = cluster.sites().get(number);
+    return readers(site).isFailing(site, cluster.nanos());
+  }
+
+  private SiteReaders readers(ClusterSnapshot.Site site) {
+    return readers.get(site.spec().name());
+  }
+
   /** Which tables each channel carries, by their present names. */
   @SuppressWarnings("ReferenceEquality") // Comparing a large catalog costs more than the status.
   private List<List<String>> tables(ClusterSnapshot cluster) {
@@ -194,7 +218,8 @@ public final class StatusBuilder {
       ClusterSnapshot cluster, ClusterSnapshot.Site site, UpstreamState upstream) {
     LagEstimator lag = lag(site);
     long millis = lagMillis(site, upstream);
-    Optional<ClosedTables> closed = closedTables(site);
+    Optional<ClosedTables> closed = closedTables(site, Map.of());
+    Map<String, Lsn> ahead = readers(site).changedAhead(site, upstream.nowNanos());
     OptionalInt active = site.heads().active();
     return new Status.Site(
         site.spec().name(),
@@ -203,22 +228,23 @@ public final class StatusBuilder {
         active.isPresent()
             ? config.site(site.spec().name()).heads().get(active.getAsInt()).toString()
             : null,
-        site.open(),
+        readers(site).problem(site, upstream.nowNanos()).isEmpty(),
         lag.isKnown(System.currentTimeMillis()) ? millis : null,
         new BottleneckFinder(
                 cluster.watermarks(),
                 site,
+                readers(site),
                 rebuilds,
                 upstream,
                 delays.get(site.spec().name()),
                 tables(cluster))
             .find(lag, millis, closed)
             .orElse(null),
-        closed.orElse(null));
+        (ahead.isEmpty() ? closed : closedTables(site, ahead)).orElse(null));
   }
 
   /** Those that refuse the site's readers, or that it waits for. */
-  private Optional<ClosedTables> closedTables(ClusterSnapshot.Site site) {
+  private Optional<ClosedTables> closedTables(ClusterSnapshot.Site site, Map<String, Lsn> ahead) {
     TimedLsn frontier = site.frontier().lsn();
     if (frontier.lsn().equals(Lsn.ZERO)) {
       return Optional.empty();
@@ -232,7 +258,7 @@ public final class StatusBuilder {
     }
     // A table that is closed in the initial sync has never been complete on the replica.
     boolean fromTheStart = whole.equals(Lsn.ZERO) || whole.bits() + 1 == setup.start().bits();
-    return ClosedTables.of(closures, Optional.of(whole).filter(unused -> !fromTheStart));
+    return ClosedTables.of(closures, ahead, Optional.of(whole).filter(unused -> !fromTheStart));
   }
 
   private List<Status.Channel> channels(

@@ -17,8 +17,13 @@ public final class StatusPoster {
   /** The channels are posted as often as this allows: each time for 40, rarely for 1,000. */
   private static final int CHANNEL_BYTES_A_POST = 16 << 10;
 
-  /** {@code queues} is their id, or 0 while there are none. */
-  public record StatusUpdate(long queues, Status status) {}
+  /**
+   * What is posted.
+   *
+   * @param queues their id, or 0 while there are none
+   * @param unanswered whether the site is open, and yet its readers get no answers
+   */
+  public record StatusUpdate(long queues, Status status, boolean unanswered) {}
 
   /** Gives no news while another gate may have taken over. */
   @FunctionalInterface
@@ -56,7 +61,9 @@ public final class StatusPoster {
 
   private void post(StatusTable board) throws SQLException, InterruptedException {
     boolean withChannels = postsUntilChannels-- <= 0;
-    Optional<StatusUpdate> news = supplier.ask(number, withChannels);
+    Optional<String> last = board.lastPost();
+    Optional<StatusUpdate> news =
+        last.isEmpty() ? Optional.empty() : supplier.ask(number, withChannels);
     if (news.isEmpty()) {
       return;
     }
@@ -64,7 +71,13 @@ public final class StatusPoster {
     Optional<String> channels =
         withChannels ? Optional.of(Json.write(status.channels())) : Optional.empty();
     channels.ifPresent(json -> postsUntilChannels = json.length() / CHANNEL_BYTES_A_POST);
-    boolean whole = board.post(news.get().queues(), Json.write(status.withoutChannels()), channels);
+    boolean whole =
+        board.post(
+            last.get(),
+            news.get().queues(),
+            Json.write(status.withoutChannels()),
+            channels,
+            news.get().unanswered());
     Optional<Integer> nowAwaited =
         Optional.ofNullable(status.waitingFor())
             .filter(wait -> !wait.moving())

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.controller.HeadAction;
@@ -179,10 +180,12 @@ public final class HeadConnection {
     if (action instanceof HeadAction.Publish publish) {
       return new HeadEvent.Published(name, session.publish(publish.lsn()));
     } else if (action instanceof HeadAction.PrepareSchema prepare) {
+      session.setHeldOnCopySince(changeHeldNanos());
       session.setPublished(ClusterSpecs.entry(prepare.published()));
       boolean finished = session.prepareAllButLastStep(ClusterSpecs.entry(prepare.target()));
       return new HeadEvent.Migrated(name, finished, session.quarantined());
     } else if (action instanceof HeadAction.FinishSchema finish) {
+      session.setHeldOnCopySince(changeHeldNanos());
       boolean finished =
           session.followAndPublish(ClusterSpecs.entry(finish.target()), finish.next());
       return new HeadEvent.Migrated(name, finished, session.quarantined());
@@ -198,6 +201,15 @@ public final class HeadConnection {
       throw new IOException(((HeadAction.Abandon) action).reason());
     }
     return new HeadEvent.Done(name);
+  }
+
+  private OptionalLong changeHeldNanos() {
+    return controller
+        .snapshot()
+        .sites()
+        .get(term.config().sites().indexOf(site))
+        .heads()
+        .changeHeldNanos();
   }
 
   private void startProbes(Scope scope, DatabaseUri head, long token) {

@@ -48,6 +48,10 @@ BEGIN
   END IF;
 END $$;
 
+-- The copies' views of these names, together. The rows are in foreign tables that inherit from them (observed.sql).
+CREATE TABLE tidemark_data.served (lowest int8, highest int8, fence int8);
+CREATE TABLE tidemark_data.changed (relation int4, lsn int8);
+
 {servers}
 
 CREATE FUNCTION tidemark.lsn() RETURNS int8

@@ -1,13 +1,14 @@
 -- One row: the status as the gate last posted it, in JSON. It is of no use after a crash, so the table is unlogged.
+-- "unanswered" says that the gate's queries as a reader fail, as when a head cannot reach a shard.
 CREATE UNLOGGED TABLE tidemark_data.posted_status (
   one bool PRIMARY KEY DEFAULT true, posted_at timestamptz NOT NULL, pid int NOT NULL, document text NOT NULL,
-  channels_at timestamptz NOT NULL, channels text NOT NULL
+  channels_at timestamptz NOT NULL, channels text NOT NULL, unanswered bool NOT NULL
 ) WITH (vacuum_truncate = off);
 
 -- The posted status counts only while it is fresh by this server's clock, and the session that posted it is still
 -- there.
 CREATE VIEW tidemark_data.fresh_status AS
-SELECT document::json, channels_at, channels FROM tidemark_data.posted_status
+SELECT document::json, channels_at, channels, unanswered FROM tidemark_data.posted_status
 WHERE posted_at > clock_timestamp() - interval '5 s' AND EXISTS (SELECT FROM pg_stat_get_activity(posted_status.pid));
 
 -- Always one row. Without a fresh status its state is "down", and its lag goes on growing.
@@ -17,7 +18,7 @@ CREATE VIEW tidemark.status AS
       WHEN f.document IS NULL THEN 'Tidemark is not reporting to this server.'
       WHEN closed THEN 'This server is not open for reading.'
       ELSE f.document ->> 'summary' END AS summary,
-    readable,
+    readable AND f.unanswered IS NOT TRUE AS readable,
     -- A server that refuses readers may have an old disk, or be a spare head, so its own LSN may be too low.
     CASE
       WHEN readable THEN '0/0'::pg_lsn + nullif(c.lsn, 0)

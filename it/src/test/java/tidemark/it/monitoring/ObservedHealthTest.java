@@ -1,0 +1,228 @@
+package tidemark.it.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.monitoring.StatusPage.TABLE;
+import static tidemark.it.monitoring.StatusPage.awaitAllWell;
+import static tidemark.it.monitoring.StatusPage.awaitWait;
+import static tidemark.it.monitoring.StatusPage.get;
+import static tidemark.it.monitoring.StatusPage.signal;
+import static tidemark.it.monitoring.StatusPage.status;
+
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.CuttableProxy;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.ReplicaLock;
+import tidemark.lab.rig.Site;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.WalPositionProbe;
+import tidemark.node.status.Status;
+
+/** The status says what readers get, also where the gate's own sessions notice nothing. */
+class ObservedHealthTest {
+  private static final String ITEMS =
+      "CREATE TABLE items (id int PRIMARY KEY, v int); INSERT INTO items SELECT generate_series(1, 100), 0";
+
+  @SideBySide
+  @Test
+  void aShardThatTurnsTheHeadAwayIsNotReady() {
+    try (Site site = twoShards();
+        Replication replication = replicate(site)) {
+      URI page = awaitAllWell(replication);
+      Site.Server shard = site.copiesOf(1).get(0);
+      Database other = shard.postgres().createDatabase("other");
+      String allow = "ALTER DATABASE " + shard.database().name() + " ALLOW_CONNECTIONS ";
+
+      other.execute(allow + "false");
+      assertUnreadable(page, "could not connect to server \"tidemark_1\"");
+      eventually(
+          () ->
+              assertThat(replication.replica().value("SELECT state, readable FROM tidemark.status"))
+                  .isEqualTo("waiting|f"));
+      other.execute(allow + "true");
+      awaitAllWell(replication);
+
+      shard.database().execute("UPDATE tidemark_data.shard SET fence = fence + 1");
+      assertThat(refusal(replication.replica(), "TABLE holds")).isEqualTo("40001");
+      assertUnreadable(page, "shard 1 does not accept this head");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aReplicaWhoseReadersHangIsNotReady() {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE);
+    try (Postgres server = Postgres.start();
+        Replication replication = Replication.between(source, server.createDatabase("replica"))) {
+      URI page = awaitAllWell(replication);
+
+      try (ReplicaLock unused = new ReplicaLock(replication.replica(), "LOCK tidemark.serving")) {
+        assertUnreadable(page, "a reader's query");
+      }
+      awaitAllWell(replication);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void tablesThatOneShardHasChangedAreNamed() {
+    try (Site site = twoShards();
+        Replication replication = replicate(site)) {
+      URI page = awaitAllWell(replication);
+
+      try (ReplicaLock unused = ReplicaLock.onTable(site.copiesOf(1).get(0).database(), "items")) {
+        replication.source().execute("UPDATE items SET v = 1", "ALTER TABLE holds ADD note text");
+        assertOnlyHoldsRefuses(replication, page);
+      }
+      awaitAllWell(replication);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatAnUnfinishedTransactionHasChangedIsNamed() {
+    try (Replication replication = Replication.of(TABLE[0], TABLE[1], ITEMS)) {
+      URI page = awaitAllWell(replication);
+
+      try (ReplicaLock unused = ReplicaLock.onTable(replication.replica(), "items")) {
+        replication
+            .source()
+            .execute("BEGIN; ALTER TABLE holds ADD note text; UPDATE items SET v = 1; COMMIT");
+        assertOnlyHoldsRefuses(replication, page);
+      }
+      awaitAllWell(replication);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aHeadThatHoldsItsSiteUpIsNamed() throws Exception {
+    try (Site site = twoShards();
+        Replication replication = replicate(site)) {
+      URI page = awaitAllWell(replication);
+      Database head = replication.replica();
+
+      // This locks the view, but nothing on a copy.
+      try (ReplicaLock reader = new ReplicaLock(head, "PREPARE report AS TABLE holds")) {
+        replication.source().execute("ALTER TABLE holds ADD note text");
+        awaitWait(
+            page, Status.Cause.REPLICA, "head: blocked by a lock held by pid " + reader.pid());
+      }
+      awaitAllWell(replication);
+
+      String gates =
+          head.value("SELECT pid FROM pg_stat_activity WHERE application_name = 'tidemark head'");
+      signal("-STOP", gates);
+      try {
+        replication.source().execute("UPDATE items SET v = 1");
+        awaitWait(page, Status.Cause.REPLICA, "the head: publishing the consistent LSN is slow");
+      } finally {
+        signal("-CONT", gates);
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSpareCopyThatTheHeadCannotReadIsWarnedOf() {
+    try (Site site = Site.start(new Site.Layout(1, 2, 1, true), Site::smallServer);
+        Replication replication = replicate(site)) {
+      URI page = awaitAllWell(replication);
+      CuttableProxy wire = site.copies().get(1).proxy().orElseThrow();
+
+      wire.set(CuttableProxy.Cut.HEADS);
+      eventually(
+          () ->
+              assertThat(status(page).warnings())
+                  .anyMatch(text -> text.matches("the spare copy .* cannot take over.*")));
+      wire.set(CuttableProxy.Cut.NONE);
+      eventually(() -> assertThat(status(page).warnings()).isEmpty());
+    }
+  }
+
+  /** After the commit only the WAL writer flushes, so the flushed WAL ends in a torn record. */
+  @SideBySide
+  @Test
+  void aCommitJustBelowATornRecordIsKnownToBeDue() throws Exception {
+    try (Postgres server = Postgres.start(Map.of("autovacuum", "off"))) {
+      Database source = server.createDatabase("source");
+      source.execute(TABLE);
+      try (Replication replication = Replication.between(source, Servers.newDatabase());
+          Scope scope = new Scope();
+          Connection connection = source.connect();
+          Statement writer = connection.createStatement()) {
+        replication.catchUp();
+        replication.run().kill();
+        String flusher =
+            source.value(
+                "SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'");
+        signal("-STOP", flusher);
+        try {
+          source.execute("UPDATE holds SET v = 1");
+          Lsn commit = Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()"));
+          writer.execute("BEGIN; INSERT INTO holds SELECT generate_series(101, 1000), 0");
+          eventually(
+              () ->
+                  assertThat(source.value("SELECT pg_current_wal_flush_lsn() > '" + commit + "'"))
+                      .isEqualTo("t"));
+
+          WalPositionProbe probe =
+              Source.of(replication.cluster().config()).positionProbe(scope, "");
+          eventually(() -> assertThat(probe.read().sendable()).matches(end -> end.covers(commit)));
+        } finally {
+          signal("-CONT", flusher);
+        }
+      }
+    }
+  }
+
+  private static void assertUnreadable(URI page, String reason) {
+    eventually(
+        () -> {
+          Status status = status(page);
+          assertThat(status.summary()).contains(reason);
+          assertThat(status.sites()).isNotEmpty().noneMatch(Status.Site::readable);
+          assertThat(get(page, "readyz?lag=1h").statusCode()).isEqualTo(503);
+        });
+  }
+
+  private static void assertOnlyHoldsRefuses(Replication replication, URI page) {
+    Database replica = replication.replica();
+    eventually(
+        () -> {
+          assertThat(refusal(replica, "TABLE holds")).isEqualTo("40001");
+          assertThat(replica.rows("SELECT name, cause FROM tidemark.closed_tables"))
+              .containsExactly("public.holds|changed_ahead");
+          assertThat(get(page, "readyz?lag=1h").statusCode()).isEqualTo(503);
+          assertThat(get(page, "readyz?lag=1h&closed=allow").statusCode()).isEqualTo(200);
+        });
+  }
+
+  private static Site twoShards() {
+    return Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
+  }
+
+  private static Replication replicate(Site site) {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE[0], TABLE[1], ITEMS);
+    return Replication.between(
+        source,
+        site,
+        it ->
+            it.channels(2)
+                .plan(Map.of("public.holds", "0-1", "public.items", "1"))
+                .set("apply.evict-after", "1h"));
+  }
+}

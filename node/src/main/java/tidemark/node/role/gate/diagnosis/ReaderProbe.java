@@ -1,0 +1,168 @@
+package tidemark.node.role.gate.diagnosis;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.LockHolders;
+
+/**
+ * Observes what readers get from one server, by asking what they would. On a head that takes the
+ * readers' own way to every shard. While the site is late, it also finds the tables that refuse
+ * because their schema is ahead of it, and who holds up a schema change on a head.
+ */
+final class ReaderProbe {
+  /** What the gate wants to know of the server. */
+  enum Interest {
+    /** It is a spare head, or is not open. */
+    NONE,
+    ANSWERS,
+    DELAYS_TOO
+  }
+
+  /** A relation's last change above the consistent LSN, and since when it has had one. */
+  private record Change(Lsn commit, long seenNanos) {}
+
+  private static final long PAUSE_MILLIS = 400;
+  private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Every schema change makes its table refuse for a moment. */
+  private static final long USUAL_REFUSAL_NANOS = Duration.ofMillis(1500).toNanos();
+
+  /** A new reader has to connect to the shards, so one connection is renewed this often. */
+  private static final int ROUNDS_PER_RENEWAL = 5;
+
+  private static final String REFUSING_SHARD = Sql.load(ReaderProbe.class, "refusing-shard.sql");
+  private static final String RENEWAL = Sql.load(ReaderProbe.class, "renew-connection.sql");
+  private static final String CHANGED =
+      "SELECT relation, max(lsn) FROM tidemark_data.changed WHERE lsn > (SELECT tidemark.lsn()) GROUP BY relation";
+  private static final String GATES_SESSION =
+      "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND usename = current_user"
+          + " AND application_name = 'tidemark head' AND wait_event_type = 'Lock'";
+
+  private final Site site;
+  private final DatabaseUri server;
+  private final ReaderAnswers answers = new ReaderAnswers();
+  private final LockHolders holders = new LockHolders();
+  private Interest interest = Interest.NONE;
+  private volatile Map<Integer, Change> changes = Map.of();
+  private volatile Optional<String> blocker = Optional.empty();
+
+  ReaderProbe(Site site, DatabaseUri server) {
+    this.site = site;
+    this.server = server;
+  }
+
+  void start(Scope term) {
+    term.spawnWithRetry(new Retry("asking " + server + " as a reader"), this::run);
+  }
+
+  synchronized void setInterest(Interest now) {
+    interest = now;
+    notifyAll();
+  }
+
+  ReaderAnswers answers() {
+    return answers;
+  }
+
+  /** Who holds up the gate's session on this head, if anyone does. */
+  Optional<String> blocker() {
+    return blocker;
+  }
+
+  /** The relations that have long refused readers at this LSN, each with the commit it awaits. */
+  Map<Integer, Lsn> changedAbove(Lsn consistent, long nowNanos) {
+    return changes.entrySet().stream()
+        .filter(each -> !consistent.covers(each.getValue().commit()))
+        .filter(each -> nowNanos - each.getValue().seenNanos() > USUAL_REFUSAL_NANOS)
+        .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().commit()));
+  }
+
+  private synchronized Interest awaitInterest() throws InterruptedException {
+    while (interest == Interest.NONE) {
+      wait();
+    }
+    return interest;
+  }
+
+  private void run(Scope scope) throws InterruptedException {
+    for (; ; Thread.sleep(PAUSE_MILLIS)) {
+      awaitInterest();
+      answers.asking(System.nanoTime());
+      try (Scope connection = scope.own(new Scope())) {
+        keepAsking(Database.replica(server).open(connection, "health"));
+      } catch (SQLException e) {
+        answers.failed(Database.firstLine(e));
+      }
+    }
+  }
+
+  /** The session is kept: a server that is full of readers answers them. */
+  private void keepAsking(Session session) throws SQLException, InterruptedException {
+    // A query that hangs would hold a snapshot on the head, and on the other shards.
+    session.withNetworkTimeout(NETWORK_TIMEOUT).execute("SET statement_timeout = '5s'");
+    for (long round = 1; ; round++, Thread.sleep(PAUSE_MILLIS)) {
+      boolean late = awaitInterest() == Interest.DELAYS_TOO;
+      answers.asking(System.nanoTime());
+      try {
+        if (hasShards()) {
+          findBlocker(session, late);
+          if (round % ROUNDS_PER_RENEWAL == 0) {
+            session.execute(session.text(RENEWAL, round / ROUNDS_PER_RENEWAL % site.shards()));
+          }
+        }
+        Optional<String> refusal = ask(session);
+        findChanges(session, late);
+        refusal.ifPresentOrElse(answers::failed, () -> answers.answered(System.nanoTime()));
+      } catch (SQLException e) {
+        if (session.connection().isClosed()) {
+          throw e;
+        }
+        answers.failed(Database.firstLine(e));
+      }
+    }
+  }
+
+  private Optional<String> ask(Session session) throws SQLException {
+    session.call("SELECT tidemark.guard()");
+    return hasShards() ? session.texts(REFUSING_SHARD).stream().findFirst() : Optional.empty();
+  }
+
+  private void findBlocker(Session session, boolean late) throws SQLException {
+    Optional<Integer> waiting =
+        late ? session.first(GATES_SESSION, row -> row.getInt(1)) : Optional.empty();
+    Optional<String> found =
+        waiting.isPresent() ? LockHolders.of(session, waiting.get()) : Optional.empty();
+    if (holders.isNews(found.isPresent())) {
+      blocker = found;
+    }
+  }
+
+  private void findChanges(Session session, boolean late) throws SQLException {
+    Map<Integer, Change> found = new HashMap<>();
+    if (late) {
+      Change first = new Change(Lsn.ZERO, System.nanoTime());
+      for (Map.Entry<Integer, Lsn> each :
+          session.list(CHANGED, row -> Map.entry(row.getInt(1), new Lsn(row.getLong(2))))) {
+        long seenNanos = changes.getOrDefault(each.getKey(), first).seenNanos();
+        found.put(each.getKey(), new Change(each.getValue(), seenNanos));
+      }
+    }
+    changes = found;
+  }
+
+  private boolean hasShards() {
+    return !site.heads().isEmpty();
+  }
+}

@@ -1,0 +1,73 @@
+package tidemark.node.role.gate.diagnosis;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tidemark.core.controller.ClusterSnapshot;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.task.Scope;
+import tidemark.node.role.gate.diagnosis.ReaderProbe.Interest;
+
+/** What a site's readers get, as the {@link ReaderProbe} of the server that serves them finds. */
+final class SiteReaders {
+  private final List<ReaderProbe> probes;
+
+  SiteReaders(Site site) {
+    probes = site.readerEndpoints().stream().map(server -> new ReaderProbe(site, server)).toList();
+  }
+
+  void start(Scope term) {
+    probes.forEach(probe -> probe.start(term));
+  }
+
+  /** Has the server probed that is open now, and no other. */
+  void follow(ClusterSnapshot.Site site, boolean late) {
+    Interest interest = late ? Interest.DELAYS_TOO : Interest.ANSWERS;
+    for (ReaderProbe probe : probes) {
+      boolean serves = site.open() && !site.promoted() && probe.equals(serving(site));
+      probe.setInterest(serves ? interest : Interest.NONE);
+    }
+  }
+
+  /** Empty only if readers are known to get answers. */
+  Optional<String> problem(ClusterSnapshot.Site site, long nowNanos) {
+    return site.open()
+        ? serving(site).answers().problem(nowNanos)
+        : Optional.of("readers are refused until the server has all that may have been published");
+  }
+
+  /** Whether the server is open, and yet is known to give no answers. */
+  boolean isFailing(ClusterSnapshot.Site site, long nowNanos) {
+    return site.open() && serving(site).answers().isFailing(nowNanos);
+  }
+
+  Optional<String> blockerOnHead(ClusterSnapshot.Site site) {
+    return serving(site).blocker();
+  }
+
+  /** The tables that refuse until the site has reached a later commit, by name. */
+  Map<String, Lsn> changedAhead(ClusterSnapshot.Site site, long nowNanos) {
+    Map<Integer, Lsn> changed = serving(site).changedAbove(site.consistent().lsn(), nowNanos);
+    Map<String, Lsn> byName = new TreeMap<>();
+    if (changed.isEmpty()) {
+      return byName;
+    }
+    Catalog catalog = site.publishedCatalog();
+    catalog.tables().stream()
+        .filter(table -> changed.containsKey(table.id()))
+        .forEach(table -> byName.put(table.qualifiedName(), changed.get(table.id())));
+    if (site.spec().heads() == 0) { // A shard has no views of parents.
+      catalog.parents().stream()
+          .filter(parent -> changed.containsKey(parent.id()))
+          .forEach(parent -> byName.put(catalog.nameOf(parent.id()), changed.get(parent.id())));
+    }
+    return byName;
+  }
+
+  private ReaderProbe serving(ClusterSnapshot.Site site) {
+    return probes.get(site.heads().active().orElse(0));
+  }
+}

@@ -1,0 +1,5 @@
+-- One shard's part of the two tables by which the gate observes what readers get. They use the readers' own server.
+CREATE FOREIGN TABLE tidemark_data.served_{shard} () INHERITS (tidemark_data.served) SERVER {server}
+  OPTIONS (schema_name 'tidemark_data', table_name 'served', use_remote_estimate 'false');
+CREATE FOREIGN TABLE tidemark_data.changed_{shard} () INHERITS (tidemark_data.changed) SERVER {server}
+  OPTIONS (schema_name 'tidemark_data', table_name 'changed', use_remote_estimate 'false');
