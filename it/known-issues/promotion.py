@@ -76,3 +76,18 @@ def endless_function_holds_up_a_promotion(rig):
         answers = [attempt(server, "INSERT INTO bystander VALUES (1)") for server in (rig.source, rig.replica)]
         rig.replica.stop()
     assert None in answers, f"neither database takes writes: {answers}"
+
+
+@expected_to_fail("promotion-leaves-out-a-table-that-the-wal-cannot-restore", fails_with="archive gives 42P01")
+@case()
+def promotion_leaves_out_a_rewritten_table(rig):
+    """The site does not wait. No resync can read the rewritten table, and the source is lost."""
+    one = "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1 / %d'"
+    rig.follow(f"CREATE TABLE archive (id int PRIMARY KEY, v int); INSERT INTO archive VALUES (1, 1); {one % 1}; CREATE INDEX ON archive ((id + one()))")
+    rig.source.sql(f"ALTER TABLE archive ALTER v TYPE int8 USING v + 1; {one % 0}")
+    if not rig.caught_up(60):
+        raise TimeoutError("the rewrite")
+    rig.source.stop()
+    promote(rig, "--source-lost")
+    answer = attempt(rig.replica, "TABLE archive")
+    assert answer == [(1, 2)], f"archive gives {answer}"

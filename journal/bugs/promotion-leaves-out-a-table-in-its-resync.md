@@ -1,15 +1,16 @@
-# After a lost source, a promotion leaves out a table that was being resynced
+# After a lost source, a promotion left out a table whose resync had been requested
 
-Open. Lost data.
+Fixed. Lost data.
 
-**How it showed.** Every pass of `it/promise-check` that ends with `--source-lost` has one table in the middle of a resync. The promoted database lacks it, and the report says so.
-Its changes between its closing and the final LSN are lost, although the consistent LSN had passed them.
+**How it showed.** Every pass of `it/promise-check` that ends with `--source-lost` has one table in the middle of a resync. The promoted database lacked it.
+Its changes between its closing and the final LSN were lost, although the consistent LSN had passed them.
 
-**Cause.** A closed table takes no changes until its new rows have arrived, while the other tables go on.
+**Cause.** Workers dropped a closed table's changes, or kept them only for the resync's own snapshot. Its [last whole rows](a-resync-discarded-published-rows.md) could not be brought forward.
 
-**What was tried.** Its [last whole rows are now kept](a-resync-discarded-published-rows.md) in `tidemark_retired_tables`. Under the table's own name they could show half of a transaction,
-and nothing records that a table has not changed since.
+**Fix.** A table that `resync` closes is *intact* in the catalog, until anything happens to it that the channels do not carry: a schema change, a `TRUNCATE`, a row that capture
+drops. Meanwhile each copy stages all its changes, behind a row that shows the stream to be complete. A promotion puts the last whole rows in the place of the resync's, applies those
+changes up to the final LSN on all shards or on none, and converts the table like any other. [Other closed tables](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) are still left out.
 
-**How to avoid it.** Promote a site with `on-closed-table = "wait"`, which ends at an LSN at which every table is whole.
+**Cost.** Until the table opens, its changes take room on each copy, twice while they are also deferred. A promotion copies the table once, before any table opens. The catalog's format has a new field.
 
-**Test.** `promotion_leaves_out_a_table_in_its_resync` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `LastWholeRowsTest.aTableInARequestedResyncComesWithAllItsLaterChanges`, `CatalogUpdaterTest.aTableStaysIntactThroughARequestedResyncAndNothingElse`

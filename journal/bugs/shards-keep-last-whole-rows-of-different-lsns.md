@@ -1,15 +1,15 @@
-# The shards keep a closed table's last whole rows as of different LSNs
+# The shards kept a closed table's last whole rows as of different LSNs
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** One shard rejected its part of an update, and the source was lost before the table was copied again. After the promotion, that shard's
-[last whole rows](a-resync-discarded-published-rows.md) were from before the update, and the other's from after it. Taken together they show half of a transaction.
-The report gives each shard's LSN, and the rows do not get the table's name.
+[last whole rows](a-resync-discarded-published-rows.md) were from before the update, and the other's from after it. Taken together they showed half of a transaction.
 
-**Cause.** Each copy spares old versions only for its own quarantine.
+**Cause.** Each copy spared old versions only for its own quarantine.
 
-**What was tried.** Nothing yet. The gate would have to tell every shard's collector of the site's earliest quarantine of each table.
+**Fix.** The gate tells each collector of the other shards' quarantines, together with its horizon. The collector spares the versions from just before them, and records that in `tidemark_data.spared`.
+A promotion exposes all parts at the lowest of the shards' LSNs. A copy that cannot show that it has those versions, such as one that was built since, names its part `later_…` and not `whole_…`, and the report warns.
 
-**How to avoid it.** Compare the LSNs in the report before you put the shards' parts together.
+**Cost.** The other shards keep at most one more version of each row while the table is closed. The layout has a new table.
 
-**Test.** `shards_keep_last_whole_rows_of_different_lsns` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `LastWholeRowsTest.allShardsKeepThoseOfTheLsnAtWhichOneOfThemClosedTheTable`

@@ -6,9 +6,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import tidemark.core.ProblemException;
+import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
@@ -35,7 +37,7 @@ public final class Batch {
    */
   private static final int REPLACE_EFFORT = 3;
 
-  private record Deferral(int channel, int table) {}
+  private record Deferral(int channel, long stream) {}
 
   private record TableWork(TableBatch rows, Lsn firstCommit) {}
 
@@ -115,6 +117,9 @@ public final class Batch {
   void addToClosed(int channel, Change change, FrameItem.Part part) {
     boolean copied =
         change.kind() == Change.Kind.LOAD || change.kind() == Change.Kind.LOAD_FRAGMENT;
+    if (!copied && catalog.isClosedIntact(change.table())) {
+      defer(channel, StagedChanges.missedStream(change.table()), change, part);
+    }
     if (catalog.isStale(change.table()) || (copied && skips(change.table(), part.commit().lsn()))) {
       if (change.kind() == Change.Kind.HAND_OVER) {
         add(new StagedChanges.LoseHandover(change.handover(), part.commit().lsn()));
@@ -127,11 +132,33 @@ public final class Batch {
       consumed.addAll(change.row().largeValues());
       add(new Change(Change.Kind.INSERT, change.table(), 0, 0, change.row()), part.commit().lsn());
     } else {
-      new FrameItem.Part(part.commit(), part.xid(), FrameItem.NO_STREAM, List.of(change))
-          .writeTo(
-              deferred.computeIfAbsent(
-                  new Deferral(channel, change.table()), key -> new ByteWriter(1024)));
+      defer(channel, StagedChanges.deferredStream(change.table()), change, part);
     }
+  }
+
+  private void defer(int channel, long stream, Change change, FrameItem.Part part) {
+    new FrameItem.Part(part.commit(), part.xid(), FrameItem.NO_STREAM, List.of(change))
+        .writeTo(
+            deferred.computeIfAbsent(new Deferral(channel, stream), key -> new ByteWriter(1024)));
+  }
+
+  /**
+   * The writes that a chunk of a table's missed changes makes up to an LSN. Empty if a key update
+   * there needs the row from another channel.
+   */
+  public static Optional<Batch> ofMissed(Table table, byte[] chunk, Lsn upTo) {
+    Batch batch = new Batch(Catalog.of(List.of(table)), Map.of(table.id(), table));
+    for (ByteReader in = new ByteReader("a chunk of missed changes", chunk); in.remaining() > 0; ) {
+      if (FrameItem.read(in) instanceof FrameItem.Part part && upTo.covers(part.commit().lsn())) {
+        for (Change change : part.changes()) {
+          if (change.kind() == Change.Kind.HAND_OVER || change.kind() == Change.Kind.TAKE_OVER) {
+            return Optional.empty();
+          }
+          batch.add(change, part.commit().lsn());
+        }
+      }
+    }
+    return Optional.of(batch);
   }
 
   /** Returns how many bytes the batch grew by beyond the change's own. */
@@ -236,9 +263,7 @@ public final class Batch {
     List<StagedChanges.Step> all = new ArrayList<>(steps);
     deferred.forEach(
         (key, parts) ->
-            all.add(
-                new StagedChanges.Defer(
-                    key.channel(), StagedChanges.deferredStream(key.table()), parts.toArray())));
+            all.add(new StagedChanges.Defer(key.channel(), key.stream(), parts.toArray())));
     return all;
   }
 

@@ -57,6 +57,14 @@ public interface StagedChanges {
     return -Integer.toUnsignedLong(table);
   }
 
+  /**
+   * The stream of all changes that a table has <em>missed</em> since it was closed intact. Its
+   * chunks are like the deferred ones, but only a promotion reads them.
+   */
+  static long missedStream(int table) {
+    return deferredStream(table) - (1L << Integer.SIZE);
+  }
+
   BarrierState barrierState(long barrier);
 
   /** The stream's first chunk with a number above {@code after}. */

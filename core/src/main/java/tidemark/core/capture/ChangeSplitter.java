@@ -100,7 +100,7 @@ final class ChangeSplitter {
    */
   private void drop(
       int table, WalEvent.Content event, ClosureReason.Cause cause, Transaction into) {
-    if (!schema.routerOf(into).catalog().isStale(table)) {
+    if (!schema.routerOf(into).catalog().ignoresChangesTo(table)) {
       into.dropped().add(table, event.context().savepoint(), cause);
     }
   }

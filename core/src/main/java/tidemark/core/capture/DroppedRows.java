@@ -42,7 +42,7 @@ final class DroppedRows {
     Map<ClosureReason.Cause, List<Integer>> tables = new TreeMap<>();
     byTable.forEach(
         (table, drop) -> {
-          if (catalog.table(table).isPresent() && !catalog.isStale(table)) {
+          if (catalog.table(table).isPresent() && !catalog.ignoresChangesTo(table)) {
             tables.computeIfAbsent(drop.cause(), cause -> new ArrayList<>()).add(table);
           }
         });

@@ -10,7 +10,9 @@ import tidemark.core.gate.RecoveryPolicy;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueEnd;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.Shard;
 
 /**
  * Makes every decision of one term of the gate's leader. It has no thread, clock or I/O: the caller
@@ -85,6 +87,11 @@ public final class Controller {
   /** Up to which LSN the site's copies may remove the row versions that have been replaced. */
   public Lsn rowVersionHorizon(String site) {
     return cluster.site(site).rowVersionHorizon();
+  }
+
+  /** What the copies of a site's other shards have closed by themselves. */
+  public List<QuarantinedRelation> quarantinedBeside(String site, Shard shard) {
+    return cluster.site(site).quarantinedBeside(shard);
   }
 
   /**

@@ -15,6 +15,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.quarantine.ClosedTableHistory;
 import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
 
 /**
@@ -258,6 +259,13 @@ final class SiteState {
    */
   Lsn rowVersionHorizon() {
     return hasHeads() ? expired : Lsn.MAX;
+  }
+
+  List<QuarantinedRelation> quarantinedBeside(Shard shard) {
+    return copies.stream()
+        .filter(copy -> !copy.shard().equals(shard))
+        .flatMap(copy -> copy.quarantined().stream())
+        .toList();
   }
 
   /**

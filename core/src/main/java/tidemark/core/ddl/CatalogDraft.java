@@ -11,10 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ClosureReason.Cause;
@@ -23,6 +23,7 @@ import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.SourceSchemaState;
 import tidemark.core.schema.SourceSchemaState.NameDigest;
+import tidemark.core.schema.SourceSchemaState.Storage;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
@@ -51,7 +52,7 @@ final class CatalogDraft {
   final Map<ObjectKind, NameDigest> names;
 
   private final Set<Integer> emptied = new TreeSet<>();
-  private final TimedLsn incompleteSince;
+  private final Catalog before;
 
   CatalogDraft(Catalog before) {
     before.tables().forEach(table -> relations.put(table.id(), table));
@@ -69,13 +70,17 @@ final class CatalogDraft {
     renamers = new ArrayList<>(before.source().renamers());
     definers = new ArrayList<>(before.source().definers());
     names = new TreeMap<>(before.source().names());
-    incompleteSince = before.incompleteSince();
+    this.before = before;
   }
 
   /** Makes the relation refuse readers, and abandons any resync of it that is under way. */
   void close(int relation, Cause cause, String detail) {
     if (relations.containsKey(relation)) {
-      ClosureReason closure = ClosureReason.of(cause, detail);
+      boolean intact =
+          cause == Cause.REQUESTED
+              && !partitioned.contains(relation)
+              && (!closed.containsKey(relation) || closed.get(relation).intact());
+      ClosureReason closure = ClosureReason.of(cause, detail).withIntact(intact);
       closed.merge(relation, closure, (earlier, next) -> next.withSince(earlier.since()));
       emptied.add(relation);
     }
@@ -85,9 +90,32 @@ final class CatalogDraft {
   void requireResync(int relation, Cause cause) {
     if (isAwaitingResync(relation)) {
       emptied.add(relation);
+      if (cause != Cause.REQUESTED) {
+        endIntact(relation);
+      }
     } else {
       close(relation, cause, "");
     }
+  }
+
+  private void endIntact(int relation) {
+    closed.computeIfPresent(relation, (id, closure) -> closure.withIntact(false));
+  }
+
+  /** The rows that were set aside at the closing follow no later schema change. */
+  private void endIntactOfAltered() {
+    for (int id : List.copyOf(closed.keySet())) {
+      if (closed.get(id).intact()
+          && !(before.table(id).filter(relations.get(id)::hasShapeOf).isPresent()
+              && storage(before.source().relations(), id).equals(storage(tracked, id))
+              && !relations.get(id).uses(before.typesBrokenIn(types)))) {
+        endIntact(id);
+      }
+    }
+  }
+
+  private static Optional<Storage> storage(Map<Integer, TrackedRelation> relations, int id) {
+    return Optional.ofNullable(relations.get(id)).map(TrackedRelation::storage);
   }
 
   /**
@@ -102,7 +130,7 @@ final class CatalogDraft {
     NestedTypes nested = new NestedTypes(types.values());
     for (Table table : relations.values()) {
       if (!partitioned.contains(table.id())
-          && !isAwaitingResync(table.id())
+          && (!isAwaitingResync(table.id()) || closed.get(table.id()).intact())
           && !Collections.disjoint(ObjectKind.printedBy(table, nested), kinds)) {
         requireResync(table.id(), Cause.NAMES_CHANGED);
       }
@@ -125,7 +153,8 @@ final class CatalogDraft {
   /** The table is known to have no rows. A resync that is under way may still bring some. */
   void truncate(int table) {
     emptied.add(table);
-    closed.computeIfPresent(table, (id, closure) -> closure.withToken(Catalog.STALE));
+    closed.computeIfPresent(
+        table, (id, closure) -> closure.withToken(Catalog.STALE).withIntact(false));
   }
 
   void beginResync(int table, long token) {
@@ -148,6 +177,7 @@ final class CatalogDraft {
   }
 
   SchemaChange.Outcome finish() {
+    endIntactOfAltered();
     Map<Integer, Set<Integer>> members = members();
     List<Table> tables = new ArrayList<>();
     List<ParentTable> parents = new ArrayList<>();
@@ -169,7 +199,8 @@ final class CatalogDraft {
     SourceSchemaState source =
         new SourceSchemaState(schemas, tracked, typeChangers, droppers, renamers, definers, names);
     return new SchemaChange.Outcome(
-        new Catalog(tables, parents, List.copyOf(types.values()), closed, incompleteSince, source),
+        new Catalog(
+            tables, parents, List.copyOf(types.values()), closed, before.incompleteSince(), source),
         emptied);
   }
 

@@ -57,6 +57,16 @@ public record Catalog(
     return !closed.isEmpty() && closed.containsKey(table) && closed.get(table).token() == STALE;
   }
 
+  /** See {@link ClosureReason#intact}. */
+  public boolean isClosedIntact(int table) {
+    return !closed.isEmpty() && closed.containsKey(table) && closed.get(table).intact();
+  }
+
+  /** Whether neither a resync nor a promotion has any use for the table's changes. */
+  public boolean ignoresChangesTo(int table) {
+    return isStale(table) && !isClosedIntact(table);
+  }
+
   public boolean isResyncing(int table, long token) {
     return token != STALE && closed.containsKey(table) && closed.get(table).token() == token;
   }

@@ -8,8 +8,11 @@ import tidemark.core.log.TimedLsn;
  * @param detail whole sentences that add to the cause's own reason; may be empty
  * @param since the commit that closed it; {@link TimedLsn#ZERO} until that transaction has ended
  * @param token identifies the resync that is under way; {@link Catalog#STALE} if there is none
+ * @param intact whether the table's rows from before {@code since}, with the changes that the
+ *     channels have carried since, are still all of it. Copies keep those changes for a promotion.
  */
-public record ClosureReason(Cause cause, String detail, TimedLsn since, long token) {
+public record ClosureReason(
+    Cause cause, String detail, TimedLsn since, long token, boolean intact) {
   private static final String WAIT = "Nothing to do: Tidemark resyncs the table automatically.";
 
   /** The kinds of reasons, each with what an operator can do about it. */
@@ -78,7 +81,7 @@ public record ClosureReason(Cause cause, String detail, TimedLsn since, long tok
 
   /** A closure by the transaction at hand, with no resync under way. */
   public static ClosureReason of(Cause cause, String detail) {
-    return new ClosureReason(cause, detail, TimedLsn.ZERO, Catalog.STALE);
+    return new ClosureReason(cause, detail, TimedLsn.ZERO, Catalog.STALE, false);
   }
 
   /** The cause and the detail, for an operator. */
@@ -87,10 +90,14 @@ public record ClosureReason(Cause cause, String detail, TimedLsn since, long tok
   }
 
   public ClosureReason withToken(long other) {
-    return new ClosureReason(cause, detail, since, other);
+    return new ClosureReason(cause, detail, since, other, intact);
   }
 
   public ClosureReason withSince(TimedLsn other) {
-    return new ClosureReason(cause, detail, other, token);
+    return new ClosureReason(cause, detail, other, token, intact);
+  }
+
+  public ClosureReason withIntact(boolean other) {
+    return new ClosureReason(cause, detail, since, token, other);
   }
 }

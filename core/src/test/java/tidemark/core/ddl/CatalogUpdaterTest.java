@@ -88,6 +88,33 @@ class CatalogUpdaterTest {
   }
 
   @Test
+  void aTableStaysIntactThroughARequestedResyncAndNothingElse() {
+    SchemaChange request = new SchemaChange.Close(List.of(LEAF), Cause.REQUESTED, "");
+    start(new Relation(LEAF).value(2205));
+    Catalog requested = request.applyTo(catalog).catalog();
+    Catalog copying =
+        ddl(Origin.COMPARISON, now(), new Relation(LEAF).value(2205))
+            .beginningResync(LEAF, 7)
+            .applyTo(requested)
+            .catalog();
+
+    for (Catalog closed : List.of(requested, copying, request.applyTo(copying).catalog())) {
+      assertThat(closed.isClosedIntact(LEAF)).isTrue();
+      for (SchemaChange other :
+          List.of(
+              new SchemaChange.Truncate(List.of(LEAF)),
+              new SchemaChange.Close(List.of(LEAF), Cause.UNDECODABLE_VALUE, ""),
+              new SchemaChange.NamesChanged(List.of(ObjectKind.RELATION), 1),
+              ddl(Origin.TRIGGER, now(), new Relation(LEAF).value(2205).storage(2, 2)),
+              ddl(Origin.COMPARISON, now(), new Relation(LEAF).value(2205).publishedAs(8)))) {
+        Catalog after = other.applyTo(closed).catalog();
+        assertThat(after.isClosedIntact(LEAF)).as("%s", other).isFalse();
+        assertThat(request.applyTo(after).catalog().isClosedIntact(LEAF)).isFalse();
+      }
+    }
+  }
+
+  @Test
   void theSameFileIsFollowedOnlyForTypesThatReadAlike() {
     start(new Relation(LEAF).value(TypeOid.VARCHAR));
     apply(Origin.TRIGGER, now(), new Relation(LEAF).value(TypeOid.TEXT));

@@ -201,6 +201,10 @@ final class StageTables implements StagedChanges {
   }
 
   void collect(Lsn consistent) {
+    if (catalogAt(consistent).catalog().closed().isEmpty()) {
+      find(id -> id.stream() <= StagedChanges.missedStream(0))
+          .forEach(id -> disk.remove(chunks, id));
+    }
     for (long name : List.copyOf(handovers.keySet())) {
       if (consistent.covers(handovers.get(name).commit())) {
         disk.remove(handovers, name);

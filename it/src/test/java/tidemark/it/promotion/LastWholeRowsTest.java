@@ -73,9 +73,7 @@ class LastWholeRowsTest {
         // What an earlier resync kept gives way to what came after it.
         finish(replication.cluster().command("resync", "public.postings"), 0);
         replication.assertSameAfter("UPDATE ledger SET v = v + 1");
-        List<String> postings = source.rows("TABLE postings");
         List<String> holds = source.rows("TABLE holds");
-        Lsn whole = replication.sourceLsn();
 
         // An open writer keeps the table from being resynced.
         writer.execute("BEGIN; INSERT INTO postings VALUES (0, 0)");
@@ -114,17 +112,101 @@ class LastWholeRowsTest {
           // chosen.
           copies.get(1).execute("DELETE FROM tidemark_data.last_whole");
         }
+        List<String> ledger = source.rows("TABLE ledger");
         server.halt();
 
         PromotionReport report = promote(replication.cluster(), "--source-lost");
 
-        assertThat(exposed(report, "postings", copies, whole, closed))
-            .containsExactlyInAnyOrderElementsOf(postings);
         assertThat(exposed(report, "reservations", copies, closed, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(holds);
-        assertThat(refusal(replication.replica(), "TABLE postings")).isEqualTo("42P01");
+        assertThat(refusal(replication.replica(), "TABLE reservations")).isEqualTo("42P01");
+        assertThat(replication.replica().rows("TABLE ledger"))
+            .containsExactlyInAnyOrderElementsOf(ledger);
         assertThat(replication.replica().rows("TABLE later")).hasSize(101);
         assertThat(report.leftOut().toString()).doesNotContain("removing", "last whole rows");
+      }
+    }
+  }
+
+  /** Not so one in which the key of a row with a TOASTed value has changed. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void aTableInARequestedResyncComesWithAllItsLaterChanges(Pairing pairing) throws SQLException {
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          SCHEMA,
+          """
+          CREATE TABLE keyless (v int, twice int GENERATED ALWAYS AS (v * 2) STORED); INSERT INTO keyless VALUES (1), (1), (2);
+          CREATE TABLE documents (k int PRIMARY KEY, body text); ALTER TABLE documents ALTER body SET STORAGE EXTERNAL;
+          INSERT INTO documents VALUES (1, repeat('x', 9000)); CREATE TABLE moved (LIKE documents INCLUDING ALL);
+          INSERT INTO moved TABLE documents
+          """);
+      try (Pairing.Running running =
+              pairing.start(source, cluster -> cluster.plan(Map.of("public.holds", "0-3")));
+          Connection open = source.connect();
+          Statement writer = open.createStatement()) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        writer.execute("BEGIN; LOCK holds, keyless, documents, moved IN ROW EXCLUSIVE MODE");
+        writer.execute("INSERT INTO holds VALUES (0); INSERT INTO keyless VALUES (0)");
+        writer.execute("INSERT INTO documents VALUES (0); INSERT INTO moved VALUES (0)");
+        finish(
+            replication
+                .cluster()
+                .command("resync", "holds", "keyless", "documents", "moved", "--no-wait"),
+            0);
+        source.execute(
+            "DELETE FROM holds WHERE k < 10; UPDATE holds SET s = 'credit' WHERE k < 50",
+            "UPDATE holds SET k = k + 1000 WHERE k > 90; INSERT INTO holds VALUES (5, 'debit', 'again')",
+            "UPDATE keyless SET v = 3 WHERE v = 1; DELETE FROM keyless WHERE v = 2",
+            "INSERT INTO documents VALUES (2, repeat('y', 3000000)); UPDATE documents SET k = k",
+            "UPDATE moved SET k = 2");
+        awaitSwept(replication, running.copies());
+        List<String> queries =
+            List.of(
+                "TABLE holds ORDER BY k",
+                "TABLE keyless",
+                "SELECT k, md5(body) FROM documents ORDER BY k");
+        List<List<String>> rows = queries.stream().map(source::rows).toList();
+        server.halt();
+
+        PromotionReport report = promote(replication.cluster(), "--source-lost");
+
+        assertThat(queries.stream().map(replication.replica()::rows)).isEqualTo(rows);
+        assertThat(refusal(replication.replica(), "INSERT INTO holds VALUES (5)"))
+            .isEqualTo("23505");
+        assertThat(Promotions.whatIsLeftOut(report)).containsExactly("table public.moved");
+        assertThat(exposed(report, "moved", running.copies(), Lsn.ZERO, Lsn.MAX)).hasSize(1);
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void allShardsKeepThoseOfTheLsnAtWhichOneOfThemClosedTheTable() {
+    try (Postgres server = Servers.small(Postgres.Version.OLDEST)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Pairing.Running running =
+          Pairing.OLD_TO_NEW_SHARDS.start(
+              source, cluster -> cluster.plan(Map.of("public.rates", "0-3")))) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        List<String> rates = source.rows("TABLE rates");
+        Lsn whole = replication.sourceLsn();
+        Database first = running.copies().get(0);
+        first.execute("ALTER TABLE %s ADD CHECK (v = 1)".formatted(currentTable(first, "rates")));
+        source.execute("BEGIN; UPDATE rates SET v = 2; %s; COMMIT".formatted(UNREADABLE));
+        Lsn closed = replication.sourceLsn();
+        awaitSwept(replication, running.copies());
+        server.halt();
+
+        PromotionReport report = promote(replication.cluster(), "--source-lost");
+
+        assertThat(exposed(report, "rates", running.copies(), whole, closed))
+            .containsExactlyInAnyOrderElementsOf(rates);
       }
     }
   }
@@ -261,6 +343,7 @@ class LastWholeRowsTest {
 
         replication.awaitOpen();
         eventually(() -> assertThat(replica.rows(RETIRED)).isEmpty());
+        eventually(() -> assertThat(replica.rows("SELECT FROM tidemark_data.stage")).isEmpty());
       }
     }
   }

@@ -126,7 +126,8 @@ class PromotionTest {
 
   @SideBySide
   @Test
-  void aTableThatIsBeingResyncedIsWaitedForOrLeftOutAndOtherSitesGoOn() throws SQLException {
+  void aTableThatIsBeingResyncedIsWaitedForOrBroughtUpToDateAndOtherSitesGoOn()
+      throws SQLException {
     try (Postgres server = Site.smallServer()) {
       Database source = server.createDatabase("source");
       source.execute(
@@ -151,8 +152,8 @@ class PromotionTest {
 
         PromotionReport report = promote(cluster, "--source-lost", "--site=spare");
 
-        assertThat(report.leftOut().toString()).contains("public.a", "not been resynced");
-        assertThat(refusal(spare, "TABLE a")).isEqualTo("42P01");
+        assertThat(report.text()).contains("The resync of public.a had not finished");
+        assertThat(spare.rows("TABLE a")).containsExactly("1|1");
         spare.execute("INSERT INTO b VALUES (2)");
         ChildProcess planned = cluster.command("promote", "--yes", "--site=replica");
         eventually(() -> assertThat(planned.log()).contains("waiting for [public.a]"));

@@ -1,9 +1,11 @@
 package tidemark.node.command.promote;
 
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
@@ -63,6 +65,10 @@ final class PromotionPlanner {
     for (SiteServer copy : chosen.copies()) {
       catalog = new QuarantineTable(copy.session()).closeIn(catalog, lsn);
     }
+    Catalog shown = catalog;
+    ClosedTableRecovery recovery = new ClosedTableRecovery(chosen.copies(), lsn);
+    catalog = recovery.reopenIn(shown);
+    Map<Integer, Lsn> lastWhole = recovery.lastWhole(catalog);
     ReservedWords reserved =
         ReservedWords.of(chosen.all().stream().map(SiteServer::session).toList());
     DefinitionChoice definitions =
@@ -81,13 +87,18 @@ final class PromotionPlanner {
     for (SiteServer server : chosen.all()) {
       if (server.stored("notes", String[].class).isEmpty()) {
         server.begin("planning the steps", true);
-        ConversionSteps steps = plan(server, definitions, setup.plan(), logins);
+        ConversionSteps steps = plan(server, definitions, setup.plan(), logins, lastWhole);
+        for (int table : Sets.difference(shown.closed().keySet(), catalog.closed().keySet())) {
+          steps.note(
+              "The resync of %s had not finished. The table has the replica's rows from before it, with all changes since."
+                  .formatted(shown.nameOf(table)));
+        }
         server.session().execute("BEGIN; " + Sql.load(getClass(), "step-functions.sql"));
         server.session().execute(OwnerCheck.runAsFunctions());
         server.session().execute(SourceNames.checkFunction());
         server.session().execute(ReaderSchema.pinSearchPath());
         if (server.isHead()) {
-          headLayout(setup).revertTo(server.session(), catalog, lsn);
+          headLayout(setup).revertTo(server.session(), shown, lsn);
         }
         steps.store(server.session());
         server.session().execute("COMMIT");
@@ -116,7 +127,11 @@ final class PromotionPlanner {
   }
 
   private ConversionSteps plan(
-      SiteServer server, DefinitionChoice definitions, RoutingPlan plan, ShardLogins logins)
+      SiteServer server,
+      DefinitionChoice definitions,
+      RoutingPlan plan,
+      ShardLogins logins,
+      Map<Integer, Lsn> lastWhole)
       throws SQLException {
     PromotedTables promotedTables = definitions.outline();
     PromotedRole role = chosen.decision().roles().get(server.token());
@@ -133,7 +148,7 @@ final class PromotionPlanner {
     TableShards tableShards =
         new TableShards(plan, (server.isHead() ? chosen.copies().get(0) : server).shard());
     new ConversionPlanner(server.session(), role, promotedTables, tableShards, logins, steps)
-        .plan();
+        .plan(lastWhole);
     if (role == PromotedRole.SHARD) {
       logins.createOn(server.shard(), steps);
     } else {

@@ -133,6 +133,11 @@ final class StepRunner {
         && "exec_stmt_raise".equals(reported.getServerErrorMessage().getRoutine());
   }
 
+  static boolean isTemporary(SQLException failure) {
+    return Objects.toString(failure.getSQLState(), "").matches(TEMPORARY_ERRORS)
+        && !isRaised(failure);
+  }
+
   private static boolean isUnavailable(SQLException failure) {
     return Database.isUnavailable(failure) && !isRaised(failure);
   }
@@ -171,7 +176,7 @@ final class StepRunner {
   private boolean failed(Step step, OnFailure meaning, SQLException failure) throws SQLException {
     String state = Objects.toString(failure.getSQLState(), "");
     String reason = Database.firstLine(failure).replace("ERROR: ", "");
-    if (meaning == OnFailure.STOP || (state.matches(TEMPORARY_ERRORS) && !isRaised(failure))) {
+    if (meaning == OnFailure.STOP || isTemporary(failure)) {
       throw new ProblemException(
           "the promotion has stopped at %s, on %s".formatted(step.subject(), server.uri()),
           failure.getMessage(),

@@ -26,6 +26,9 @@ CREATE TABLE tidemark_data.shard AS
 -- For each closed table, the storage that has all its rows as of an earlier LSN (see LastWholeRows).
 CREATE TABLE tidemark_data.last_whole (relation int4 PRIMARY KEY, lsn int8 NOT NULL, storage regclass NOT NULL);
 
+-- For a table that another shard has quarantined: the storage that keeps its row versions of the LSN just before.
+CREATE TABLE tidemark_data.spared (relation int4, lsn int8, storage regclass NOT NULL, PRIMARY KEY (relation, lsn));
+
 -- What the copy held before it was last emptied, until its new state is published (see FormerState). At most one row.
 -- It can give any LSN from "lowest" to "resolved".
 CREATE TABLE tidemark_data.former (setup text NOT NULL, lowest int8 NOT NULL, resolved int8 NOT NULL,

@@ -6,7 +6,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
@@ -29,8 +28,6 @@ final class ClosedTableSteps {
   private final Lsn finalLsn;
   private final String schema;
   private final String where;
-  private final Set<Integer> closedHere;
-  private final Map<Integer, LastWholeRows.Kept> kept;
 
   /** For a copy that has been rewound to the final LSN. */
   ClosedTableSteps(Session session, PromotedRole role, ConversionSteps steps) throws SQLException {
@@ -46,30 +43,31 @@ final class ClosedTableSteps {
         role == PromotedRole.SHARD
             ? " on " + session.text("SELECT place FROM tidemark_data.setup")
             : "";
-    closedHere = new LastWholeRows(session).closedAt(finalLsn);
-    kept = new LastWholeRows(session).all();
   }
 
-  void add(List<Table> tables) throws SQLException {
+  void add(List<Table> tables, Map<Integer, Lsn> lastWhole) throws SQLException {
     if (!tables.isEmpty()) {
       session.execute(PrivateObjects.createSchema(schema)); // Before another role can.
     }
     for (Table table : tables) {
-      add(table);
+      add(table, lastWhole.getOrDefault(table.id(), finalLsn));
     }
   }
 
-  private void add(Table table) throws SQLException {
+  private void add(Table table, Lsn common) throws SQLException {
     TableLayout layout = new TableLayout(table);
     long present =
         session.number("SELECT coalesce(to_regclass(?)::oid::int8, 0)", layout.versions());
-    // It may be closed only on another shard, or for a child.
-    Optional<LastWholeRows.Kept> whole =
-        closedHere.contains(table.id()) || present == 0
-            ? Optional.ofNullable(kept.get(table.id()))
-            : Optional.of(new LastWholeRows.Kept(finalLsn, present));
+    LastWholeRows kept = new LastWholeRows(session);
+    Optional<LastWholeRows.Kept> whole = kept.latest(table.id(), finalLsn);
     if (whole.isPresent()) {
-      exposeWhole(layout, whole.get());
+      Optional<LastWholeRows.Kept> inCommon = kept.earlier(table.id(), whole.get(), common);
+      exposeWhole(layout, inCommon.orElse(whole.get()), inCommon.isPresent() ? "whole" : "later");
+      if (inCommon.isEmpty()) {
+        steps.note(
+            "WARNING: the rows of %s%s cannot be had as of LSN %s, like another shard's. Together they may show half of a transaction."
+                .formatted(table.qualifiedName(), where, common));
+      }
     } else {
       steps.note("There is no whole state of %s%s.".formatted(table.qualifiedName(), where));
     }
@@ -79,7 +77,7 @@ final class ClosedTableSteps {
   }
 
   /** The rows are first put out of the way of tidying up, in case the second step fails. */
-  private void exposeWhole(TableLayout layout, LastWholeRows.Kept rows) {
+  private void exposeWhole(TableLayout layout, LastWholeRows.Kept rows, String kind) {
     String table = layout.table().qualifiedName();
     String storage = Long.toString(rows.storage());
     steps.require(
@@ -95,7 +93,7 @@ final class ClosedTableSteps {
             storage,
             Long.toString(rows.lsn().bits()),
             schema,
-            layout.name("whole")));
+            layout.name(kind)));
     steps.note(
         "The last whole rows of %s%s, as of LSN %s, are in %s.%s.%s"
             .formatted(
@@ -103,7 +101,7 @@ final class ClosedTableSteps {
                 where,
                 rows.lsn(),
                 schema,
-                layout.name("whole"),
+                layout.name(kind),
                 rows.lsn().equals(finalLsn)
                     ? ""
                     : " They lack the table's changes above that LSN, which the other tables have."));

@@ -4,9 +4,11 @@ import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
@@ -69,7 +71,8 @@ public final class ConversionPlanner {
     return session.connection().getMetaData().getDatabaseMajorVersion() >= VIRTUAL_COLUMNS_SINCE;
   }
 
-  public void plan() throws SQLException {
+  /** {@code lastWhole} has, for the closed tables, the LSN at which all shards had them whole. */
+  public void plan(Map<Integer, Lsn> lastWhole) throws SQLException {
     steps.require(
         ConversionPhase.OPEN,
         "the end of skipping validation",
@@ -79,7 +82,7 @@ public final class ConversionPlanner {
     add(Stage.FUNCTION);
     tables.setAsideIncomplete();
     if (role != PromotedRole.HEAD) {
-      new ClosedTableSteps(session, role, steps).add(promotedTables.incomplete());
+      new ClosedTableSteps(session, role, steps).add(promotedTables.incomplete(), lastWhole);
     }
     List<List<Relation>> families = promotedTables.families();
     for (List<Relation> family : families) {

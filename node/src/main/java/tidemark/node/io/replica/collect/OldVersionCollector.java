@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.collect;
 
+import com.google.common.collect.SetMultimap;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -52,8 +53,10 @@ public final class OldVersionCollector {
   /**
    * Further limits, beside the copy's own consistent LSN, on removing old row versions and moved
    * rows (those passed to another channel by a key update).
+   *
+   * @param elsewhere what the site's other shards have quarantined
    */
-  public record Bounds(Lsn versions, Lsn handovers) {}
+  public record Bounds(Lsn versions, Lsn handovers, List<QuarantinedRelation> elsewhere) {}
 
   private final Session session;
   private final CatalogVersions catalogVersions;
@@ -94,6 +97,7 @@ public final class OldVersionCollector {
       Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);
       Bounds bounds = allowed.get();
       Lsn versions = bounds.versions().min(removableUpTo(consistent));
+      Map<Integer, String> removable = removableWhileQuarantined(bounds.elsewhere(), versions);
       readStatistics();
       snapshotWatch.observe(session, statistics);
       List<?> state =
@@ -111,7 +115,6 @@ public final class OldVersionCollector {
       collect("inserted", versions, ANY_VERSION);
       collect("handover", bounds.handovers().min(consistent), ANY_VERSION);
       collect("fragment", bounds.handovers().min(consistent), ANY_VERSION);
-      Map<Integer, String> removable = removableWhileQuarantined();
       for (Table table : catalogNumber.catalog().tables()) {
         maintain(new TableLayout(table), versions, removable.getOrDefault(table.id(), ANY_VERSION));
       }
@@ -140,16 +143,24 @@ public final class OldVersionCollector {
   }
 
   /**
-   * By table, a condition that spares the versions which were current just before its quarantine.
-   * They are its {@link LastWholeRows}, and workers that have not failed go on replacing them. Call
-   * this after reading the consistent LSN, which reaches a quarantine only once that is committed.
+   * By table, a condition that spares the versions which were current just before its quarantine,
+   * here or on another shard. They are its {@link LastWholeRows}, and workers that have not failed
+   * go on replacing them. Call this after reading the consistent LSN, which reaches a quarantine
+   * only once that is committed.
    */
-  private Map<Integer, String> removableWhileQuarantined() throws SQLException {
-    Map<Integer, String> conditions = new HashMap<>();
+  private Map<Integer, String> removableWhileQuarantined(
+      List<QuarantinedRelation> elsewhere, Lsn horizon) throws SQLException {
+    SetMultimap<Integer, Lsn> spared = new LastWholeRows(session).spare(elsewhere, horizon);
     for (QuarantinedRelation each : new QuarantineTable(session).inForce()) {
-      conditions.put(
-          each.id(), "(_tm_from >= %1$d OR _tm_to < %1$d)".formatted(each.since().lsn().bits()));
+      spared.put(each.id(), new Lsn(each.since().lsn().bits() - 1));
     }
+    Map<Integer, String> conditions = new HashMap<>();
+    spared.forEach(
+        (table, lsn) ->
+            conditions.merge(
+                table,
+                "(_tm_from > %1$d OR _tm_to <= %1$d)".formatted(lsn.bits()),
+                "%s AND %s"::formatted));
     return conditions;
   }
 

@@ -184,6 +184,7 @@ public final class CopyMigrator {
     quarantine.end(released.stream().filter(id -> !failedAgain.contains(id)).toList(), commit);
     quarantine.addReductions(made, commit);
     discardDeferredChanges(outcome);
+    new MissedChanges(session).begin(before.source(), outcome.catalog(), commit);
   }
 
   /**

@@ -1,14 +1,18 @@
 package tidemark.node.io.replica.ddl;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ClosureHistory;
+import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
@@ -47,6 +51,72 @@ public record LastWholeRows(Session session) {
     return kept;
   }
 
+  /**
+   * Notes where tables are whole on the other shards, each just before a quarantine there. Returns
+   * all the LSNs, by table, whose row versions must be spared so that the shards have one in
+   * common. Call it before removing versions up to {@code horizon}.
+   */
+  public SetMultimap<Integer, Lsn> spare(List<QuarantinedRelation> elsewhere, Lsn horizon)
+      throws SQLException {
+    List<QuarantinedRelation> open =
+        elsewhere.stream().filter(each -> !horizon.covers(each.until())).toList();
+    for (QuarantinedRelation each : open) {
+      Lsn whole = new Lsn(each.since().lsn().bits() - 1);
+      // Until the horizon is there, the copy may have yet to reach the storage of that LSN.
+      if (horizon.covers(whole) && !storageSparedAt(each.id(), whole).isPresent()) {
+        for (Kept kept : withStorage(Map.of(each.id(), whole)).values()) {
+          session.call(
+              "INSERT INTO tidemark_data.spared SELECT ?, ?, ?::oid FROM tidemark_data.shard WHERE collected <= ? ON CONFLICT DO NOTHING",
+              each.id(),
+              whole.bits(),
+              kept.storage(),
+              whole.bits());
+        }
+      }
+    }
+    // Storage that has been retired is no longer collected, and keeps its row until it is dropped.
+    session.call(
+        """
+        DELETE FROM tidemark_data.spared WHERE lsn <= ? AND NOT EXISTS (
+          SELECT FROM pg_class c WHERE c.oid = storage AND (relation = ANY (?) OR relnamespace <> 'tidemark_data'::regnamespace))
+        """,
+        horizon.bits(),
+        open.stream().mapToInt(QuarantinedRelation::id).toArray());
+    SetMultimap<Integer, Lsn> spared = HashMultimap.create();
+    session.list(
+        "SELECT relation, lsn FROM tidemark_data.spared",
+        row -> spared.put(row.getInt(1), new Lsn(row.getLong(2))));
+    return spared;
+  }
+
+  /**
+   * For a copy that has been rewound to {@code now}: the last whole rows of a table that may be
+   * closed only on another shard, or for a child.
+   */
+  public Optional<Kept> latest(int table, Lsn now) throws SQLException {
+    return Optional.ofNullable(
+        (closedAt(now).contains(table) ? all() : withStorage(Map.of(table, now))).get(table));
+  }
+
+  /** The same rows as of an earlier LSN, if their storage still has those. */
+  public Optional<Kept> earlier(int table, Kept rows, Lsn lsn) throws SQLException {
+    boolean spared =
+        rows.lsn().equals(lsn)
+            || storageSparedAt(table, lsn).equals(Optional.of(rows.storage()))
+            || (lsn.covers(new Lsn(session.number("SELECT collected FROM tidemark_data.shard")))
+                && new Kept(lsn, rows.storage())
+                    .equals(withStorage(Map.of(table, lsn)).get(table)));
+    return spared ? Optional.of(new Kept(lsn, rows.storage())) : Optional.empty();
+  }
+
+  private Optional<Long> storageSparedAt(int table, Lsn lsn) throws SQLException {
+    return session.first(
+        "SELECT storage::oid::int8 FROM tidemark_data.spared WHERE (relation, lsn) = (?, ?)",
+        row -> row.getLong(1),
+        table,
+        lsn.bits());
+  }
+
   /** The statement that records a table's storage, given by name or OID. */
   public static String recording(int table, Lsn lsn, String storage) {
     return """
@@ -82,6 +152,7 @@ public record LastWholeRows(Session session) {
     }
     Set<Integer> closed = history.closedAt(lsn);
     keep(history.lastWhole(closed, lsn));
+    new MissedChanges(session).forgetEnded(new CatalogVersions(session).at(lsn).source(), lsn);
     session.call(
         "WITH gone AS (DELETE FROM tidemark_data.last_whole WHERE relation <> ALL (?) RETURNING 1)"
             + " UPDATE tidemark_data.shard SET examined = ?, sweep_is_due = sweep_is_due OR EXISTS (TABLE gone)",

@@ -202,6 +202,7 @@ public final class CopyConnection {
         state ->
             new OldVersionCollector.Bounds(
                 state.rowVersionHorizon(site.name()),
-                state.movedRowHorizon(site.name(), System.nanoTime())));
+                state.movedRowHorizon(site.name(), System.nanoTime()),
+                state.quarantinedBeside(site.name(), copy.shard())));
   }
 }

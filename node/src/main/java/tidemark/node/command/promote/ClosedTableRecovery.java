@@ -1,0 +1,76 @@
+package tidemark.node.command.promote;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.TableFailureException;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.io.replica.ddl.LastWholeRows;
+import tidemark.node.io.replica.ddl.MissedChanges;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+
+/** Makes the most of the tables that are closed at the final LSN, on all shards alike. */
+record ClosedTableRecovery(List<SiteServer> copies, Lsn lsn) {
+  /**
+   * Brings the tables that were closed intact up to the final LSN, and returns the catalog in which
+   * they are open. It can be repeated until the first step has run.
+   */
+  Catalog reopenIn(Catalog catalog) throws SQLException {
+    Map<Integer, ClosureReason> closed = new TreeMap<>(catalog.closed());
+    for (Table table : catalog.tables()) {
+      if (catalog.isClosedIntact(table.id()) && catchUp(table)) {
+        closed.remove(table.id());
+      }
+    }
+    return catalog.withClosed(closed);
+  }
+
+  private boolean catchUp(Table table) throws SQLException {
+    boolean whole = true;
+    for (SiteServer copy : copies) {
+      copy.begin("bringing %s up to %s".formatted(table.qualifiedName(), lsn), true);
+      copy.session().execute("BEGIN");
+      whole = whole && catchUp(copy, table);
+      copy.endWatch();
+    }
+    for (SiteServer copy : copies) {
+      copy.session().execute(whole ? "COMMIT" : "ROLLBACK");
+    }
+    return whole;
+  }
+
+  /** The rows may be damaged, which may be why the resync was asked for. */
+  private boolean catchUp(SiteServer copy, Table table) throws SQLException {
+    try {
+      return !new QuarantineTable(copy.session()).closeIn(Catalog.EMPTY, lsn).isClosed(table.id())
+          && new MissedChanges(copy.session()).catchUp(table, lsn);
+    } catch (TableFailureException e) {
+      return false;
+    } catch (SQLException e) {
+      if (Database.isUnavailable(e) || StepRunner.isTemporary(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** For each of the tables, the last LSN at which all shards that have its rows had them whole. */
+  Map<Integer, Lsn> lastWhole(Catalog catalog) throws SQLException {
+    Map<Integer, Lsn> common = new HashMap<>();
+    for (Table table : catalog.tables()) {
+      for (SiteServer copy : catalog.isClosed(table.id()) ? copies : List.<SiteServer>of()) {
+        Optional<LastWholeRows.Kept> kept =
+            new LastWholeRows(copy.session()).latest(table.id(), lsn);
+        kept.ifPresent(rows -> common.merge(table.id(), rows.lsn(), Lsn::min));
+      }
+    }
+    return common;
+  }
+}
