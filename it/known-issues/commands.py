@@ -3,14 +3,14 @@ import struct
 from runner import *
 
 
-@expected_to_fail("superuser-can-write-on-the-old-source", fails_with="has committed on the old source")
+@expected_to_fail("superuser-can-still-change-the-old-source", fails_with="has committed on the old source")
 @case()
-def superuser_commits_on_the_old_source(rig):
+def superuser_creates_a_table_on_the_old_source(rig):
     """After a planned promotion, a superuser connects to the old source and overrides its read-only default."""
     rig.follow()
     code, said = rig.command("promote", "--yes")
     assert code == 0, said
-    failure = attempt(rig.source, "BEGIN READ WRITE; INSERT INTO bystander DEFAULT VALUES; COMMIT")
+    failure = attempt(rig.source, "BEGIN READ WRITE; CREATE TABLE latecomer AS SELECT 1; COMMIT")
     assert isinstance(failure, str), "a superuser has committed on the old source"
 
 
@@ -29,29 +29,6 @@ def local_user_reads_the_queues_of_a_cluster(rig):
             while chunk := bookie.recv(1 << 20):
                 seen += chunk
     assert b"CARD-4111-1111" not in seen, "a client without a secret has read a row"
-
-
-@expected_to_fail("killed-promotion-leaves-the-source-stopped", fails_with="the source is still stopped")
-@case()
-def killed_promotion_leaves_the_source_stopped(rig):
-    """The command is killed between the stop and the fence, where a frozen client holds it. Then the replica goes down."""
-    write = "DELETE FROM bystander WHERE false"
-    rig.follow()
-    client = session(rig.source)
-    frozen = client.get_backend_pid()
-    os.kill(frozen, signal.SIGSTOP)
-    command = subprocess.Popen(["./tidemark", "promote", "--yes", "--config", rig.config], stderr=subprocess.DEVNULL)
-    try:
-        while not str(attempt(rig.source, write)).startswith("25006"):
-            assert command.poll() is None, "the promotion ended before it had stopped the source"
-            time.sleep(0.05)
-    finally:
-        command.kill()
-        command.wait()
-        os.kill(frozen, signal.SIGCONT)
-    rig.replica.stop()
-    rig.command("promote", "--yes")
-    assert attempt(rig.source, write) is None, "the source is still stopped"
 
 
 @expected_to_fail("verify-does-not-read-indexes", fails_with="verify has found no difference")

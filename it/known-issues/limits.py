@@ -4,12 +4,6 @@ from cluster import *
 PLAIN_REPLICA = dict(servers="replica", sites='replica = "postgresql://tidemark_replica@10.77.0.11/bank"', nodes={})
 
 
-def promote(rig):
-    code, said = rig.command("promote", "--yes")
-    if code:
-        raise RuntimeError(said)
-
-
 @expected_to_fail("changed-table-refuses-while-another-shard-is-stalled", fails_with="a reader gets: 40001")
 @case(Cluster, **TWO_SHARDS, config=ON_SHARD_0)
 def changed_table_refuses_while_another_shard_is_stalled(rig):
@@ -49,18 +43,6 @@ def physical_decoders_rows_are_published_unaudited(rig):
     assert rig.reaches(rig.replica, 60), "the replica stands still"
     audited = rig.status()["decoding"]["audited_transactions"] - before
     assert audited, f"50,000 rows were published, and {audited} audited"
-
-
-@expected_to_fail("promoted-shards-are-not-one-database", fails_with="accounts have the same number")
-@case(shards=2)
-def promoted_shards_take_duplicates(rig):
-    """After a promotion of shards, a unique index other than the key holds within each shard only."""
-    rig.follow("CREATE TABLE accounts (id int PRIMARY KEY, number text UNIQUE)")
-    promote(rig)
-    for key in range(20):
-        attempt(rig.replica, f"INSERT INTO accounts VALUES ({key}, 'same')")
-    (count,), = rig.replica.sql("SELECT count(*) FROM accounts")
-    assert count == 1, f"{count} accounts have the same number"
 
 
 @expected_to_fail("password-on-the-command-line-shows-for-a-moment", fails_with="is in the process list", race=True)
@@ -172,16 +154,6 @@ def large_transaction_is_decoded_again_after_a_failover(rig):
     assert rig.caught_up(90), "the replica stands still"
     again = decoded() - before
     assert again < 25, f"the source decoded {again} MB again"
-
-
-@expected_to_fail("waiting-fails-for-good-after-a-promotion", fails_with="wait_for_lsn gives 42")
-@case()
-def waiting_fails_for_good_after_a_promotion(rig):
-    """Readers should get a right answer or an error that they can retry."""
-    rig.follow()
-    promote(rig)
-    answer = attempt(rig.replica, "CALL tidemark.wait_for_lsn('0/1')")
-    assert answer is None or refused(answer), f"wait_for_lsn gives {answer}"
 
 
 @expected_to_fail("update-from-a-replicated-table-fails-on-a-head", fails_with="the UPDATE gives (40001|42703)")

@@ -8,7 +8,7 @@ def promote(rig, *options):
         raise RuntimeError(said)
 
 
-def lose_source_after(rig, statement, table, known):
+def lose_source_after(rig, statement, table, known, replica=None):
     """Once the replica's `table` has the text `known`, a lock keeps it so, as if the source were lost before capture had looked again."""
     deadline = time.monotonic() + 60
     while not rig.replica.sql(f"SELECT 1 FROM {table} WHERE body ~ '{known}'"):
@@ -23,15 +23,18 @@ def lose_source_after(rig, statement, table, known):
         rig.source.stop()
         rig.kill()
         rig.replica.sql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name ~ '^tidemark '")
-    promote(rig, "--source-lost", "--replica", rig.replica.uri)
+    promote(rig, "--source-lost", "--replica", replica or rig.replica.uri)
 
 
-@expected_to_fail("lost-change-of-owner-is-undone-by-a-promotion", fails_with="the former owner reads")
+@expected_to_fail("plain-role-undoes-a-lost-change-of-owner", fails_with="the former owner reads")
 @case()
-def lost_change_of_owner_is_undone(rig):
-    """A table is taken from its owner just before the source is lost."""
+def plain_role_undoes_a_lost_change_of_owner(rig):
+    """A table is taken from its owner just before the source is lost. Tidemark's role on the replica is no superuser."""
+    rig.replica.sql("CREATE ROLE clerk; CREATE ROLE plain LOGIN IN ROLE clerk; ALTER DATABASE postgres OWNER TO plain")
+    plain = rig.replica.uri.replace("postgres@", "plain@")
+    rig.config.write_text(rig.config.read_text().replace(rig.replica.uri, plain))
     rig.follow("CREATE ROLE clerk; CREATE TABLE cards (id int PRIMARY KEY); ALTER TABLE cards OWNER TO clerk")
-    lose_source_after(rig, "ALTER TABLE cards OWNER TO postgres; INSERT INTO cards VALUES (1)", "tidemark.definitions", "clerk")
+    lose_source_after(rig, "ALTER TABLE cards OWNER TO postgres; INSERT INTO cards VALUES (1)", "tidemark.definitions", "clerk", plain)
     assert attempt(rig.replica, "SET ROLE clerk; TABLE cards") != [(1,)], "the former owner reads a later row"
 
 
@@ -45,37 +48,18 @@ def promotion_misses_a_setval_of_the_last_second(rig):
     assert value > 10**15, f"the sequence has gone back to {value}"
 
 
-@expected_to_fail("promotion-runs-a-function-that-a-superusers-calls-by-name", fails_with="ran as a superuser")
+@expected_to_fail("promotion-runs-a-function-whose-name-is-computed", fails_with="ran as a superuser")
 @case()
-def promotion_runs_a_function_that_a_superusers_calls_by_name(rig):
-    """A superuser's index calls a superuser's function, whose body names an ordinary role's."""
+def promotion_runs_a_function_whose_name_is_computed(rig):
+    """A superuser's index calls a superuser's function, which puts the name of an ordinary role's together."""
     rig.follow("""CREATE ROLE mallory; CREATE FUNCTION allowed() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
           IF current_setting('is_superuser')::bool AND current_user = 'postgres' THEN RAISE LOG 'run as a %', 'superuser'; END IF;
           RETURN true; END $$;
         ALTER FUNCTION allowed OWNER TO mallory;
-        CREATE FUNCTION wanted() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.allowed(); END';
+        CREATE FUNCTION wanted() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT public.allo' || 'wed()'; RETURN true; END $$;
         CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1); CREATE INDEX ON accounts (id) WHERE wanted()""")
     promote(rig)
     assert "run as a superuser" not in Path(f"{rig.replica.folder}.log").read_text(), "an ordinary role's code ran as a superuser"
-
-
-@expected_to_fail("endless-function-holds-up-a-promotion", fails_with="neither database takes writes")
-@case()
-def endless_function_holds_up_a_promotion(rig):
-    """An ordinary role's policy has a literal of a domain whose check never returns on the replica."""
-    rig.follow(f"""CREATE ROLE mallory; GRANT CREATE ON SCHEMA public TO mallory; SET ROLE mallory;
-        CREATE FUNCTION nap() RETURNS bool LANGUAGE plpgsql AS
-          'BEGIN PERFORM pg_sleep(1e6) WHERE inet_server_port() = {rig.replica.port}; RETURN true; END';
-        CREATE DOMAIN sleepy AS int CHECK (nap()); CREATE TABLE hers (id int PRIMARY KEY);
-        CREATE POLICY p ON hers USING ('{{1}}'::sleepy[] IS NULL)""")
-    asleep = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND now() - query_start > '10 s'"
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        command = pool.submit(rig.command, "promote", "--yes")
-        while not command.done() and not rig.replica.sql(asleep):
-            time.sleep(0.2)
-        answers = [attempt(server, "INSERT INTO bystander VALUES (1)") for server in (rig.source, rig.replica)]
-        rig.replica.stop()
-    assert None in answers, f"neither database takes writes: {answers}"
 
 
 @expected_to_fail("promotion-leaves-out-a-table-that-the-wal-cannot-restore", fails_with="archive gives 42P01")
@@ -91,3 +75,19 @@ def promotion_leaves_out_a_rewritten_table(rig):
     promote(rig, "--source-lost")
     answer = attempt(rig.replica, "TABLE archive")
     assert answer == [(1, 2)], f"archive gives {answer}"
+
+
+@expected_to_fail("promoted-shards-are-not-one-database", fails_with="half of a transaction")
+@case(shards=2, config='channels = 4\nplan."public.accounts" = "0-3"')
+def promoted_shards_commit_half_a_transaction(rig):
+    """One shard fails as a transaction commits. Each has its turn, since the order of the commits is not defined."""
+    rig.follow("CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts SELECT k, 0 FROM generate_series(1, 20) k")
+    promote(rig)
+    for copy in rig.copies:
+        with contextlib.closing(connect(copy)) as shard:
+            ask(shard, """CREATE FUNCTION public.fail() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
+                CREATE CONSTRAINT TRIGGER fail AFTER UPDATE ON public.accounts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION public.fail()""")
+            attempt(rig.replica, "UPDATE accounts SET balance = balance + 1")
+            ask(shard, "DROP FUNCTION public.fail CASCADE")
+        balances = rig.replica.sql("SELECT DISTINCT balance FROM accounts")
+        assert len(balances) == 1, f"the shards have committed half of a transaction: {balances}"

@@ -1,16 +1,14 @@
-# A user's function that never returns holds up a promotion behind the fence
+# A user's function that never returned held up a promotion behind the fence
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** An ordinary role of the source has a policy whose literal runs a domain's check, which sleeps on the replica. The
-conversion waits in that step, and neither database takes writes. The progress lines name the step. A function that makes its
-transaction read-only and then writes stops the conversion too, with 25006; that was seen in plain SQL only.
+**How it showed.** An ordinary role of the source had a policy whose literal ran a domain's check, which slept on the replica. The conversion waited in that step, and neither database took writes.
 
-**Cause.** All tables open together after the last step, and no step has a time limit.
+**Cause.** All tables opened together after the last step, and no step had a time limit.
 
-**What was tried.** [Errors](users-error-stopped-a-promotion-behind-the-fence.md) of such a function no longer stop a promotion. A time
-limit was not added, since a step may rightly scan a large table. A fix needs to open each table as soon as its own steps are done.
+**Fix.** Until the tables are open, a step that runs as another role gets 5 s, and one more for each MB of the tables that it has locked. Then it is *put off*: its session is ended, since a function can catch a
+cancellation, and the command resumes without it. Its own table stays closed. When all else is done, it runs again with no limit, so the timer loses nothing. A step that makes itself read-only is left out like any that fails.
 
-**How to avoid it.** End the command and its session on the replica, replace the function there, and promote again.
+**Cost.** A step that rightly takes that long starts over once. The command still does not end while such a function runs, and each such step delays the other tables by its limit.
 
-**Test.** `endless_function_holds_up_a_promotion` in `it/known-issues`.
+**Test.** `UsersCodeTest.aFunctionThatDoesNotReturnKeepsOnlyItsOwnTableClosed`

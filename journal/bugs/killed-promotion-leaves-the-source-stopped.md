@@ -1,15 +1,14 @@
-# A promotion that is killed leaves the source stopped, if the next attempt cannot get as far
+# A promotion that was killed left the source stopped, if the next attempt could not get as far
 
-Open. Harm to the source.
+Fixed. Harm to the source.
 
-**How it showed.** `promote` is killed after it has stopped the source, and then the replica goes down. The next attempt fails,
-and neither database takes writes. The same if that attempt fails in its first checks, as for a slot that is lost. Nothing is lost.
+**How it showed.** `promote` was killed after it had stopped the source, and then the replica went down. The next attempt failed, and neither database took writes.
 
-**Cause.** An attempt undoes an earlier one's stop only once it has found the site unfenced, and the source to be the one that is followed.
+**Cause.** Only the site knew how the source had been, and whether it had been fenced.
 
-**What was tried.** Nothing was built. Without the site it cannot be done safely: the killed attempt may have opened the replica, and
-opening the source too would leave two writable databases.
+**Fix.** The source itself now holds both (`SourceStop`): a note of how it was, and a mark, committed just before the fence, that the stop is final. An attempt that fails for any reason undoes a stop that is not final.
+Only one attempt at a time works on a source. From the mark on the source stays stopped, as it does behind the fence: without the site, nobody can tell the two apart.
 
-**How to avoid it.** Bring the replica back and run `promote` again. Or, if it takes no writes, run the statements that the first attempt printed.
+**Cost.** A schema on the source while it is stopped. `tidemark_data.source_access` is gone from the layout.
 
-**Test.** `killed_promotion_leaves_the_source_stopped` in `it/known-issues/commands.py`
+**Test.** `StoppedSourceTest.oneThatCannotReachTheSiteGivesBackWhatAKilledOneHadStopped`

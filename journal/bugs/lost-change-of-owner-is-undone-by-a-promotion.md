@@ -1,16 +1,14 @@
-# A change of owner in the source's last moments is undone by a promotion
+# A change of owner in the source's last moments was undone by a promotion
 
-Open. Security.
+Fixed. Security.
 
-**How it showed.** A table is taken from its owner, and the source is lost before the definitions are read again. After `promote
---source-lost` the former owner has the table, with its later rows. The report says that the definitions are out of date, and [the grants
-are withheld](promotion-made-a-grant-that-had-been-revoked.md).
+**How it showed.** A table was taken from its owner, and the source was lost before the definitions were read again. After `promote --source-lost` the former owner had the table, with its later rows.
 
-**Cause.** Owners are set as they were last read.
+**Cause.** [The grants were withheld](promotion-made-a-grant-that-had-been-revoked.md), but owners were set as they were last read.
 
-**What was tried.** No code. Leaving the tables Tidemark's until the operator agrees would run their owners' index functions with Tidemark's
-rights, and revoking an owner's privileges does not help, since it can grant them again. A fix needs the owner to travel with the rows.
+**Fix.** Owners now wait for `--accept-old-grants` too. Meanwhile each ordinary role's objects belong to a stand-in, which has that role's rights and no members, so that their index functions do not run with Tidemark's.
+That [takes a superuser](plain-role-undoes-a-lost-change-of-owner.md).
 
-**How to avoid it.** If the report says that the definitions are out of date, repeat the missing DDL before you let clients in.
+**Cost.** If the source's last DDL was lost, an application that connects as its tables' owner waits for the second command, as all others do.
 
-**Test.** `lost_change_of_owner_is_undone` in `it/known-issues`.
+**Test.** `LastRevokeTest.soDoTheOwners`

@@ -1,18 +1,14 @@
-# A promotion runs an ordinary role's function that a superuser's calls by name
+# A promotion ran an ordinary role's function that a superuser's called by name
 
-Open. Security.
+Fixed. Security.
 
-**How it showed.** A superuser's index calls a superuser's function, whose body names an ordinary role's. The promotion runs that one as a
-superuser, as `REINDEX` or `ANALYZE` does on the source. Two lesser gaps are of the same kind. During a step, a role's code can read the
-tables that are lent to it, and without a superuser's event trigger it can run DDL on them. And an extension's function that the source
-keeps from `PUBLIC` has the extension's own privileges until the conversion has made the revocations.
+**How it showed.** A superuser's index called a superuser's function, whose body named an ordinary role's. The promotion ran that one as a superuser.
 
 **Cause.** PostgreSQL builds an index as the table's owner, and records no dependency for a body in a string.
 
-**What was tried.** [The sync](a-sync-ran-a-function-that-a-superusers-calls-by-name.md) reads such a table in a sandbox. A promotion
-cannot: the function has to run, and nothing tells which role to lend the table to.
+**Fix.** The reading of the definitions takes each name in a trusted function's body for a dependency: a function, view or domain with its schema, or in a schema of the function's own `search_path`.
+The table is then lent to that role for its steps, as for any recorded dependency. [A name that is computed](promotion-runs-a-function-whose-name-is-computed.md) is not found.
 
-**How to avoid it.** Let no superuser's table or function call a function that an ordinary role owns. Keep untrusted users out of the
-replica while it is promoted.
+**Cost.** A reading scans the bodies of trusted functions, if ordinary roles have any code.
 
-**Test.** `promotion_runs_a_function_that_a_superusers_calls_by_name` in `it/known-issues`.
+**Test.** `UsersCodeTest.aFunctionThatASuperusersCallsByNameRunsAsItsOwner`

@@ -1,13 +1,13 @@
-# After a promotion, `wait_for_lsn` and `fan_out` fail with errors that cannot be retried
+# After a promotion, `wait_for_lsn` and `fan_out` failed with errors that could not be retried
 
-Open. Status.
+Fixed. Status.
 
-**How it showed.** They give 42883.
+**How it showed.** They gave 42883.
 
-**Cause.** The promotion removes them.
+**Cause.** The promotion removed them.
 
-**What was tried.** Nothing yet. The plan: leave forms of both that work on an ordinary database.
+**Fix.** Both stay. `fan_out` runs its query once, over the whole table. `wait_for_lsn` returns for an LSN up to the final one, and times out for any other.
 
-**How to avoid it.** Stop calling them after a promotion.
+**Cost.** None.
 
-**Test.** `waiting_fails_for_good_after_a_promotion` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `Promotions.assertWritable`, in `PromotionTest` and `ShardedPromotionTest`

@@ -58,7 +58,8 @@ class MismatchTest {
       String runFile = Files.readString(one.cluster().dataFolder("run").resolve("run.json"));
       List<Object> before = state(one, other);
 
-      for (String command : with(COMMANDS, "promote --yes --source-lost", "wait")) {
+      for (String command :
+          with(COMMANDS, "promote --yes --source-lost", "wait", "wait --lsn 0/1")) {
         assertThat(refused(scratch, command, file, directory))
             .contains("name different databases", one.replica().name(), other.replica().name());
       }

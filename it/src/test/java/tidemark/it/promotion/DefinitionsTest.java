@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.command.promote.PromotionReport;
@@ -165,5 +166,32 @@ class DefinitionsTest {
         .contains(
             List.of("days", "NOT NULL on public.loosened", "constraint positive", "policy but"))
         .containsPattern("public.unfit, why=the table was closed.* cannot be replicated");
+  }
+
+  @SideBySide
+  @Test
+  void theRarerDetailsOfADumpAreMadeOrReported() {
+    Promotions.onOneServer(
+        """
+        CREATE DOMAIN amount AS int NOT NULL;
+        CREATE TABLE parent (a int, b text) WITH (toast.autovacuum_enabled = off); CREATE TABLE child (b text) INHERITS (parent);
+        CREATE TABLE numbered (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY); ALTER SEQUENCE numbered_id_seq SET UNLOGGED;
+        CREATE MATERIALIZED VIEW texts AS SELECT b FROM parent; ALTER TABLE texts ALTER b SET COMPRESSION pglz
+        """,
+        replication -> {
+          String details =
+              """
+              SELECT (SELECT t.reloptions FROM pg_class c JOIN pg_class t ON t.oid = c.reltoastrelid WHERE c.relname = 'parent'),
+                ARRAY(SELECT attislocal FROM pg_attribute WHERE attrelid = 'child'::regclass AND attname IN ('a', 'b') ORDER BY attname),
+                (SELECT relpersistence FROM pg_class WHERE relname = 'numbered_id_seq'),
+                (SELECT attcompression FROM pg_attribute WHERE attrelid = 'texts'::regclass AND attname = 'b')
+              """;
+
+          assertThat(Promotions.promote(replication.cluster()).text())
+              .contains("in the place of NOT NULL: public.amount", "REPLICA IDENTITY FULL");
+
+          assertThat(replication.replica().rows(details))
+              .isEqualTo(replication.source().rows(details));
+        });
   }
 }

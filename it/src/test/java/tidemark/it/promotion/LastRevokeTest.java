@@ -7,6 +7,7 @@ import static tidemark.it.promotion.Promotions.promote;
 import static tidemark.it.promotion.Promotions.whatIsLeftOut;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +15,8 @@ import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 import tidemark.node.command.promote.PromotionReport;
 
 /** The source and capture are lost together, before the replica has a new reading of the grants. */
@@ -71,6 +74,39 @@ class LastRevokeTest {
               replication, "DROP TABLE again; CREATE TABLE again (id int PRIMARY KEY)");
 
       assertThat(whatIsLeftOut(report)).doesNotContain("table public.again");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void soDoTheOwners() throws SQLException {
+    try (Postgres server = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          SCHEMA,
+          """
+          CREATE ROLE "the clerk"; CREATE SCHEMA hers AUTHORIZATION "the clerk"; ALTER TABLE cards OWNER TO "the clerk"; SET ROLE "the clerk";
+          CREATE DOMAIN hers.positive AS int CHECK (VALUE > 0); CREATE SEQUENCE hers.tickets;
+          CREATE FUNCTION hers.twice(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END';
+          CREATE TABLE hers.notes (id serial PRIMARY KEY, card int REFERENCES cards, v hers.positive UNIQUE);
+          CREATE INDEX ON hers.notes (hers.twice(id)); INSERT INTO hers.notes (v) VALUES (1);
+          CREATE MATERIALIZED VIEW hers.total AS SELECT count(*) FROM hers.notes; REVOKE DELETE ON hers.notes FROM "the clerk"
+          """);
+      Database replica = server.createDatabase("replica");
+      try (Replication replication = Replication.between(source, replica)) {
+        promoteAfterUnread(replication, "ALTER TABLE cards OWNER TO postgres");
+
+        for (String use :
+            List.of("TABLE cards", "SELECT nextval('hers.tickets')", "DROP SCHEMA hers CASCADE")) {
+          assertThat(refusal(replica, "SET ROLE \"the clerk\"; " + use)).as(use).isEqualTo("42501");
+        }
+        assertThat(refusal(replica, "INSERT INTO hers.notes (card) VALUES (2)")).isEqualTo("23503");
+        assertThat(promote(replication.cluster(), "--source-lost", "--accept-old-grants").leftOut())
+            .isEmpty();
+        replica.execute("ALTER TABLE cards OWNER TO postgres");
+        Promotions.assertSameSchema(replica, source);
+        assertThat(replica.rows("SELECT FROM pg_roles WHERE rolname ~ 'stand_in'")).isEmpty();
+      }
     }
   }
 

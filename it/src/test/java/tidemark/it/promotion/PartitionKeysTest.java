@@ -63,6 +63,21 @@ class PartitionKeysTest {
       """;
 
   @SideBySide
+  @Test
+  void aKeyMayNameACollationThatNoColumnHas() {
+    Promotions.onOneServer(
+        """
+        CREATE SCHEMA sorting; CREATE COLLATION sorting.bytes (LOCALE = 'C');
+        CREATE TABLE words (word text) PARTITION BY RANGE (word COLLATE sorting.bytes);
+        CREATE TABLE early PARTITION OF words FOR VALUES FROM ('a') TO ('n'); INSERT INTO words VALUES ('bank')
+        """,
+        replication -> {
+          assertThat(Promotions.promote(replication.cluster()).leftOut()).isEmpty();
+          assertThat(replication.replica().rows("TABLE words")).containsExactly("bank");
+        });
+  }
+
+  @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "OLD_TO_NEW_SHARDS"})
   void aParentThatCannotBeMadeIsListedAndItsPartitionsTakeWrites(Pairing pairing) {

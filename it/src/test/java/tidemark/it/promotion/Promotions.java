@@ -131,6 +131,11 @@ final class Promotions {
         .isEqualTo("1|1");
     assertThat(promoted.value("SELECT count(DISTINCT id) = count(*) FROM orders")).isEqualTo("t");
     assertThat(promoted.value("SELECT sum(count) FROM moods")).isEqualTo("100");
+    promoted.execute("CALL tidemark.wait_for_lsn('0/1')");
+    assertThat(
+            promoted.value(
+                "SELECT sum(n) = (SELECT count(*) FROM orders) FROM tidemark.fan_out('orders', 'SELECT count(*) FROM shard') f(n int8)"))
+        .isEqualTo("t");
     assertThat(
             Stream.of(
                     "UPDATE customers SET email = '1@shop' WHERE email <> '1@shop'",

@@ -10,8 +10,11 @@ import static tidemark.it.promotion.Promotions.promote;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.ClusterShape;
@@ -65,6 +68,58 @@ class ShardedPromotionTest {
         assertWritable(head);
         assertKeysAndRightsHoldThroughTheHead(head);
       }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void uniqueIndexesHoldAcrossTheShards() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        """
+        CREATE TABLE accounts (id int PRIMARY KEY, number text UNIQUE, mail text, opened timestamptz, during int4range,
+          place int UNIQUE DEFERRABLE INITIALLY DEFERRED, EXCLUDE USING gist (during WITH &&));
+        CREATE UNIQUE INDEX ON accounts (lower(mail), opened) WHERE id > 0;
+        INSERT INTO accounts SELECT k, k, 'M' || k, '2020-01-01 +0', int4range(k, k + 1), k FROM generate_series(1, 8) k;
+        ALTER TABLE accounts OWNER TO pg_monitor;
+        CREATE DOMAIN code AS int; ALTER DOMAIN code OWNER TO pg_monitor;
+        CREATE TABLE coded (id int PRIMARY KEY, c code UNIQUE, v int); ALTER TABLE coded OWNER TO pg_monitor; INSERT INTO coded VALUES (1, 1, 1)
+        """);
+    try (Pairing.Running running =
+        Pairing.OLD_TO_NEW_SHARDS.start(
+            source,
+            cluster -> cluster.plan(Map.of("public.accounts", "0-3", "public.coded", "0-3")))) {
+      Database head = running.replication().replica();
+      running.replication().catchUp();
+      for (Database shard : running.copies()) {
+        shard.execute(
+            "COPY (VALUES ('local all all trust'), ('host all postgres all trust'), ('host all all all scram-sha-256')) TO '%s'"
+                .formatted(shard.value("SHOW hba_file")),
+            "SELECT pg_reload_conf()");
+      }
+
+      PromotionReport report = promote(running.replication().cluster());
+
+      assertThat(Promotions.whatIsLeftOut(report))
+          .as(report::text)
+          .containsExactly("index public.coded_c_key across the shards");
+      for (int key : List.of(1, 2, 3, 4, 5, 6, 7, 8)) {
+        assertThat(
+                Stream.of(
+                        "(id, number) VALUES (9, %d)",
+                        "(id, mail, opened) VALUES (9, 'm%d', '2020-01-01 +0')",
+                        "(id, place) VALUES (9, %d)",
+                        "(id, during) VALUES (9, '[%1$d, %1$d]')")
+                    .map(row -> refusal(head, "INSERT INTO accounts " + row.formatted(key))))
+            .containsExactly("23505", "23505", "23505", "23P01");
+      }
+      head.execute(
+          "SET ROLE pg_monitor; SET TimeZone = 'Asia/Tokyo'; UPDATE accounts SET place = 9 - place",
+          "DELETE FROM accounts WHERE id = 1; UPDATE accounts SET number = '1' WHERE id = 2",
+          "INSERT INTO accounts VALUES (9, '2', 'm1', '2020-01-01 +0', '[1, 1]', 8), (10, NULL, NULL, NULL, NULL, NULL)",
+          "TRUNCATE accounts; INSERT INTO accounts (id, number) VALUES (1, '3')",
+          "UPDATE coded SET v = 2");
+      assertThat(refusal(head, "INSERT INTO coded VALUES (2, 1)")).isEqualTo("0A000");
     }
   }
 

@@ -53,6 +53,8 @@ class StoppedSourceTest {
 
   private static final String WRITE = "DELETE FROM postings WHERE false";
 
+  private static final String LEFTOVERS = "SELECT tgname FROM pg_trigger WHERE tgname ~ 'tidemark'";
+
   /** What the command says, in this order. It is killed some time after one of these. */
   private static final List<String> STAGES =
       List.of("To be promoted", "catching up", "making the source read-only", "turning the views");
@@ -92,16 +94,92 @@ class StoppedSourceTest {
 
   @SideBySide
   @Test
+  void aSuperuserCannotWriteUntilTheStopIsUndone() {
+    try (Postgres server = Site.smallServer();
+        Replication replication = replicate(server);
+        StubbornWriters writers = new StubbornWriters(replication.source(), "postgres", 0)) {
+      Database source = replication.source();
+      String write =
+          "BEGIN READ WRITE; SET LOCAL session_replication_role = replica; %s; COMMIT"
+              .formatted(WRITE);
+      writers.awaitCommits();
+
+      assertThat(promote(replication.cluster()).leftOut()).isEmpty();
+
+      assertThat(refusal(source, write)).isEqualTo("25006");
+      writers.stop();
+      assertThat(writers.acknowledged()).isSubsetOf(replication.replica().rows("TABLE postings"));
+      source.execute(
+          "BEGIN READ WRITE; ALTER DATABASE source RESET default_transaction_read_only; COMMIT");
+      assertThat(refusal(source, write)).isEmpty();
+      replication.run().kill();
+      finish(replication.cluster().command("destroy", "--yes"), 0);
+      assertThat(
+              source.rows(
+                  LEFTOVERS
+                      + " UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ 'tidemark'"))
+          .isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void oneThatCannotReachTheSiteGivesBackWhatAKilledOneHadStopped() throws Exception {
+    try (Postgres server = Site.smallServer();
+        Postgres other = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Replication replication = Replication.between(source, other.createDatabase("replica"))) {
+        replication.catchUp();
+        List<String> access = source.rows(ACCESS);
+        holdAfterTheStop(replication, ChildProcess::kill);
+        other.stop();
+
+        finish(replication.cluster().command("promote", "--yes"), 1);
+
+        assertThat(source.rows(ACCESS)).isEqualTo(access);
+        assertThat(refusal(source, WRITE)).isEmpty();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSourceThatIsStoppedForOneSiteServesNoOtherAndIsNotGivenBack() {
+    try (Postgres server = Site.smallServer();
+        Postgres other = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Database spare = other.createDatabase("spare");
+      try (Replication replication =
+          Replication.between(
+              source,
+              Servers.newDatabase(),
+              cluster -> cluster.set("sites.spare.replica", spare.uri()))) {
+        LocalCluster cluster = replication.cluster();
+        replication.catchUp();
+        eventually(() -> assertThat(refusal(spare, "TABLE postings")).isEmpty());
+        promote(cluster, "--site=spare");
+
+        assertThat(finish(cluster.command("promote", "--yes", "--site=replica"), 1))
+            .contains("site spare has been promoted already", "two writable databases");
+        other.stop();
+        finish(cluster.command("promote", "--yes", "--site=replica"), 1);
+        finish(cluster.command("promote", "--yes", "--site=spare"), 1);
+
+        assertKeepsOut(source);
+        assertThat(refusal(replication.replica(), WRITE)).isNotEmpty();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
   void aWriterThatCannotBeKeptOutMakesItRefuse() throws Exception {
     try (Postgres server = Postgres.start(Map.of("max_prepared_transactions", "1"));
         Replication replication = replicate(server)) {
       Database source = replication.source();
       List<String> access = source.rows(ACCESS);
-      try (StubbornWriters writers = new StubbornWriters(source, "postgres", 0)) {
-        writers.awaitCommits();
-        assertRefused(replication, access, "is still being written to");
-      }
-
       String reopen = "BEGIN READ WRITE; GRANT CONNECT ON DATABASE source TO teller; COMMIT";
       assertThat(finish(holdAfterTheStop(replication, unused -> source.execute(reopen)), 1))
           .contains("opened the source to its clients again");
@@ -123,8 +201,13 @@ class StoppedSourceTest {
 
   @SideBySide
   @ParameterizedTest
-  @ValueSource(strings = {"SELECT nextval('numbers')", "INSERT INTO drafts DEFAULT VALUES"})
-  void soDoesOneOfWhatIsNotReplicated(String write) throws Exception {
+  @ValueSource(
+      strings = {
+        "SELECT nextval('numbers')",
+        "ALTER TABLE drafts DISABLE TRIGGER ALL; INSERT INTO drafts DEFAULT VALUES",
+        "ALTER TABLE postings DISABLE TRIGGER ALL; INSERT INTO postings VALUES (gen_random_uuid())"
+      })
+  void soDoesOneOfASequenceOrOneThatDisablesTheTriggers(String write) throws Exception {
     try (Postgres server = Site.smallServer();
         Replication replication = replicate(server)) {
       Database source = replication.source();
@@ -140,6 +223,8 @@ class StoppedSourceTest {
               return !command.isAlive();
             });
         assertThat(finish(command, 1)).contains("is still being written to");
+        assertThat(refusal(source, WRITE)).isEmpty();
+        assertThat(source.rows(LEFTOVERS)).isEmpty();
       }
     }
   }

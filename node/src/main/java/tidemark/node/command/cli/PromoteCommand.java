@@ -19,9 +19,11 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
+import tidemark.node.command.promote.OtherSites;
 import tidemark.node.command.promote.Promotion;
 import tidemark.node.command.promote.PromotionInputs;
 import tidemark.node.command.promote.PromotionReport;
+import tidemark.node.command.promote.StepPutOffException;
 import tidemark.node.role.LocalNodes;
 import tidemark.node.role.SameReplicatorCheck;
 
@@ -70,12 +72,32 @@ final class PromoteCommand implements Callable<Integer> {
         replica.isPresent() ? Optional.empty() : Optional.of(replicator.databases());
     List<DatabaseUri> servers =
         config
-            .map(this::servers)
+            .map(known -> servers(site(known)))
             .orElseGet(() -> Promotion.serversBehind(OptionConverters.replica(replica.get())));
     Optional<String> id = config.flatMap(this::checkBelongsTogether);
+    try {
+      while (!attempt(config, id, servers)) {
+        System.err.println("going on with the other steps");
+      }
+      return 0;
+    } catch (ConfigException e) {
+      throw e;
+    } catch (ProblemException e) {
+      if (!sourceLost && config.filter(PromoteCommand::canBePlanned).isPresent()) {
+        Promotion.giveSourceBack((DatabaseUri) config.get().source(), id, System.err::println);
+      }
+      throw e;
+    }
+  }
+
+  /** Returns whether it has finished. Putting a step off costs it its session. */
+  private boolean attempt(Optional<Config> config, Optional<String> id, List<DatabaseUri> servers)
+      throws Exception {
     try (Scope scope = new Scope()) {
       scope.runInterruptibly("promote", () -> promote(scope, config, id, servers));
-      return 0;
+      return true;
+    } catch (StepPutOffException e) {
+      return false;
     } catch (SQLException e) {
       throw new ProblemException(
           "the promotion was interrupted",
@@ -130,6 +152,9 @@ final class PromoteCommand implements Callable<Integer> {
           "",
           "Give --data-dir or --config. If the source is gone, add --source-lost.");
     }
+    if (given.isPresent()) {
+      OtherSites.warnings(given.get(), site(given.get())).forEach(System.err::println);
+    }
     boolean withQueues = !sourceLost || given.filter(LocalNodes::mayHaveQueues).isPresent();
     Optional<PromotionInputs> former = promotion.ofFormerState(sourceLost, withQueues);
     if (former.isPresent()) {
@@ -154,7 +179,10 @@ final class PromoteCommand implements Callable<Integer> {
       AtomicReference<PromotionInputs> basis = new AtomicReference<>();
       Task task =
           () ->
-              basis.set(sourceLost ? promotion.drainQueues(config) : promotion.drainSource(config));
+              basis.set(
+                  sourceLost
+                      ? promotion.drainQueues(config)
+                      : promotion.drainSource(config, site(config).name()));
       scope.runInterruptibly("drain", task);
       return basis.get();
     }
@@ -171,14 +199,17 @@ final class PromoteCommand implements Callable<Integer> {
         "nothing was changed");
   }
 
-  private List<DatabaseUri> servers(Config config) {
+  private Site site(Config config) {
     if (site.isEmpty() && config.sites().size() > 1) {
       throw new ConfigException(
           "there are several sites",
           "The sites are: " + config.sites().stream().map(Site::name).toList() + ".",
           "Give --site one of those.");
     }
-    Site chosen = site.map(config::site).orElse(config.sites().get(0));
+    return site.map(config::site).orElse(config.sites().get(0));
+  }
+
+  private static List<DatabaseUri> servers(Site chosen) {
     return Stream.concat(chosen.heads().stream(), chosen.copies().stream().map(Copy::uri)).toList();
   }
 }

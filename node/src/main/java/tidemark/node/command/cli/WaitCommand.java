@@ -81,8 +81,12 @@ final class WaitCommand implements Callable<Integer> {
             .map(known -> site.map(known::site).orElse(known.sites().get(0)))
             .orElseGet(
                 () -> Site.ofOneServer(Site.DEFAULT, OptionConverters.replica(replica.get())));
-    if (lsn.isEmpty()) {
-      SameReplicatorCheck.ofAll(config.orElseThrow().withSites(List.of(chosen)));
+    if (config.isPresent()) {
+      SameReplicatorCheck check =
+          SameReplicatorCheck.ofReplica(config.get().withSites(List.of(chosen)));
+      if (lsn.isEmpty()) {
+        check.andSource();
+      }
     }
     Lsn target = lsn.isPresent() ? lsn.get() : endOfWal(config.orElseThrow(), Lsn.ZERO);
     LsnWaiter waiter = LsnWaiter.at(chosen, () -> config.flatMap(replicator::findAgain));

@@ -18,13 +18,14 @@ import tidemark.node.io.sequence.SequenceReading;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceAccess;
 import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.io.source.objects.SourceStop;
 
 /**
  * The source of a planned promotion, which has to stop taking writes. It takes them again when this
  * is closed or the process is told to end, unless the site has been fenced by then.
  *
- * <p>How it was before is noted on the site's copies, for the attempt that follows a {@code kill
- * -9}.
+ * <p>How it was before is noted in its {@link SourceStop}, for the attempt that follows a {@code
+ * kill -9}.
  */
 final class OldSource implements AutoCloseable {
   /**
@@ -60,7 +61,6 @@ final class OldSource implements AutoCloseable {
   private final Database source;
   private final Session session;
   private final String role;
-  private final ReachableServers site;
   private final ProgressListener listener;
   private final Thread onSignal = new Thread(this::interrupted);
   private String stoppedAt = "infinity";
@@ -68,24 +68,27 @@ final class OldSource implements AutoCloseable {
   /** Present while there are changes of ours to undo. */
   private Optional<SourceAccess> before = Optional.empty();
 
+  /** What this attempt has put on the source, or taken over. */
+  private Optional<SourceStop> stop = Optional.empty();
+
+  private String unguarded = "";
   private boolean fenced;
   private boolean released;
 
-  private OldSource(
-      Database source, Session session, ReachableServers site, ProgressListener listener)
+  private OldSource(Database source, Session session, ProgressListener listener)
       throws SQLException {
     this.source = source;
     this.session = session;
-    this.site = site;
     this.listener = listener;
     role = session.text("SELECT session_user::text");
   }
 
-  static OldSource open(
-      Scope scope, DatabaseUri uri, ReachableServers site, ProgressListener listener) {
+  static OldSource open(Scope scope, DatabaseUri uri, ProgressListener listener)
+      throws InterruptedException {
     Database source = Database.source(uri);
     try {
-      OldSource opened = new OldSource(source, source.open(scope, "promote"), site, listener);
+      OldSource opened = new OldSource(source, source.open(scope, "promote"), listener);
+      PromotionLock.acquireOnSource(opened.session, uri);
       Runtime.getRuntime().addShutdownHook(opened.onSignal);
       return scope.own(opened);
     } catch (SQLException e) {
@@ -100,13 +103,54 @@ final class OldSource implements AutoCloseable {
     return session;
   }
 
-  /** Takes on what an attempt that was killed has changed, to undo it if this one fails too. */
-  synchronized void adoptEarlierStop() throws SQLException {
+  /** Undoes the stop of an attempt that was killed before it could have fenced its site. */
+  static void giveBackIfAbandoned(
+      DatabaseUri uri, Optional<String> replicator, ProgressListener listener)
+      throws InterruptedException {
+    try (Scope scope = new Scope()) {
+      if (SourceStop.isProvisional(
+          Database.source(uri).open(scope, "promote").withNetworkTimeout(DDL_TIMEOUT))) {
+        OldSource source = open(scope, uri, listener);
+        if (SourceStop.isProvisional(source.session)) {
+          source.adopt(
+              SourceStop.find(source.session)
+                  .filter(found -> replicator.equals(Optional.of(found.note().replicator()))));
+        }
+      }
+    } catch (SQLException | ProblemException e) {
+      // The source is away, or another attempt is at work on it.
+    }
+  }
+
+  /**
+   * For a site that is not fenced: takes on what an attempt that was killed has changed, to undo it
+   * if this one fails too. Fails if the source was stopped for another site.
+   */
+  void adoptEarlierStop(String replicator, String site) throws SQLException {
+    Optional<SourceStop> earlier = SourceStop.find(session);
+    if (earlier.isPresent()
+        && SourceAccess.read(session).readOnly() == SourceAccess.Setting.ON
+        && !SourceStop.isProvisional(session)) {
+      SourceStop.Note note = earlier.get().note();
+      if (!note.replicator().equals(replicator) || !note.site().equals(site)) {
+        throw new ProblemException(
+            "the source has been stopped for the promotion of site %s, of replicator %s"
+                .formatted(note.site(), note.replicator()),
+            "Promoting this site too would leave two writable databases.",
+            "Finish that promotion, and use its database. If you have given that site up, open the source again first: "
+                + inTransaction(change(SourceAccess.read(session), note.before())));
+      }
+    }
+    adopt(earlier);
+  }
+
+  private synchronized void adopt(Optional<SourceStop> earlier) throws SQLException {
     SourceAccess now = SourceAccess.read(session);
+    stop = earlier;
     before =
-        site.notedSourceAccess()
-            .map(earlier -> now.undoneTo(earlier, role))
-            .filter(earlier -> !earlier.equals(now));
+        earlier
+            .map(found -> now.undoneTo(found.note().before(), role))
+            .filter(access -> !access.equals(now));
   }
 
   private boolean isStopped() throws SQLException {
@@ -176,15 +220,16 @@ final class OldSource implements AutoCloseable {
    * Keeps new clients out, and then terminates those that are there. Returns whether any of those
    * could come back.
    */
-  boolean stopWrites() throws SQLException {
+  boolean stopWrites(String replicator, String site) throws SQLException {
     checkCanEndAll();
-    keepClientsOut();
+    keepClientsOut(replicator, site);
     stoppedAt = awaitConnecting(session);
     List<String> privileged =
         session.texts(
             EARLIER + " AND has_database_privilege(usesysid, datid, 'CONNECT')", stoppedAt);
     endEarlierSessions();
     checkOnlyClientsWrite();
+    guardTables();
     return !privileged.isEmpty();
   }
 
@@ -203,20 +248,43 @@ final class OldSource implements AutoCloseable {
     }
   }
 
-  private synchronized void keepClientsOut() throws SQLException {
+  /** A role that may not do so finds the source stopped by an administrator. */
+  private synchronized void keepClientsOut(String replicator, String site) throws SQLException {
     checkNotReleased();
     SourceAccess now = SourceAccess.read(session);
-    if (!now.isStoppedFor(role)) {
-      SourceAccess original = before.orElse(now);
-      site.noteSourceAccess(Optional.of(original));
-      before = Optional.of(original);
-      listener.say(
-          "If this command is killed, run it again. Or, to give up before the replica takes writes, run on the source: "
-              + undo());
-      // A statement that we had given up on could still stop the source later.
-      session.withNetworkTimeout(DDL_TIMEOUT).execute("SET lock_timeout = '10s'");
-      session.execute(inTransaction(change(now, SourceAccess.stopped(role))));
-      session.withNetworkTimeout(Duration.ZERO).execute("SET lock_timeout = 0");
+    if (now.isStoppedFor(role) && !mayStopWriters()) {
+      return;
+    }
+    SourceStop.Note note = new SourceStop.Note(replicator, site, before.orElse(now));
+    stop =
+        Optional.of(
+            stop.map(earlier -> new SourceStop(earlier.schema(), note))
+                .orElseGet(() -> SourceStop.of(note)));
+    before = Optional.of(note.before());
+    listener.say(
+        "If this command is killed, run it again. Or, to give up before the replica takes writes, run on the source: "
+            + undo());
+    alter(
+        stop.get().recording()
+            + change(now, SourceAccess.stopped(role))
+            + SourceStop.marking(source.uri().database(), true));
+  }
+
+  /** A statement that we had given up on could still stop the source later. */
+  private void alter(String statements) throws SQLException {
+    session.withNetworkTimeout(DDL_TIMEOUT).execute("SET lock_timeout = '10s'");
+    session.execute(inTransaction(statements));
+    session.withNetworkTimeout(Duration.ZERO).execute("SET lock_timeout = 0");
+  }
+
+  private synchronized void guardTables() throws SQLException {
+    checkNotReleased();
+    if (stop.isPresent() && session.queryBoolean("SELECT current_setting('is_superuser')::bool")) {
+      List<String> locked = stop.get().guard(session);
+      unguarded =
+          locked.isEmpty() ? "" : "to " + String.join(", ", locked) + ", which could not be locked";
+    } else {
+      unguarded = "there, since Tidemark's role is no superuser";
     }
   }
 
@@ -255,10 +323,7 @@ final class OldSource implements AutoCloseable {
   /** Fails if clients have been let in again, or a transaction has written and may yet commit. */
   void checkStillStopped() throws SQLException {
     if (!isStopped()) {
-      throw new ProblemException(
-          "somebody has opened the source to its clients again",
-          "The database's read-only default or its CONNECT privileges have been changed.",
-          "Find out what changed them, and try again.");
+      throw opened();
     } else if (!session.texts(CLIENTS + "AND backend_xid IS NOT NULL").isEmpty()) {
       throw stillWrites();
     }
@@ -277,6 +342,13 @@ final class OldSource implements AutoCloseable {
         """);
   }
 
+  private static ProblemException opened() {
+    return new ProblemException(
+        "somebody has opened the source to its clients again",
+        "The database's read-only default or its CONNECT privileges have been changed.",
+        "Find out what changed them, and try again.");
+  }
+
   ProblemException stillWrites() {
     return new ProblemException(
         "the source is still being written to, and those commits would be lost",
@@ -285,10 +357,22 @@ final class OldSource implements AutoCloseable {
         "Stop that writer, and try again.");
   }
 
-  /** Called just before the site is fenced: from then on there is no way back. */
-  synchronized void keepStopped() {
+  /**
+   * Called just before the site is fenced: from then on there is no way back. It takes the {@link
+   * SourceAccess#version} that was proved to have stopped, and returns the new one.
+   */
+  synchronized String keepStopped(String proved) throws SQLException {
     checkNotReleased();
+    if (!SourceAccess.version(session).equals(proved)) {
+      throw opened();
+    } else if (before.isPresent()) {
+      alter(
+          "SET LOCAL synchronous_commit = on; "
+              + SourceStop.marking(source.uri().database(), false));
+    }
+    String version = SourceAccess.version(session);
     fenced = true;
+    return version;
   }
 
   /** For a fence that is known to have failed. */
@@ -327,12 +411,22 @@ final class OldSource implements AutoCloseable {
     // The failure may have been that of our session.
     try (Scope scope = new Scope()) {
       Session own = source.open(scope, "promote").withNetworkTimeout(DDL_TIMEOUT);
+      Optional<SourceStop> found = SourceStop.find(own);
+      if (found.isPresent()
+          && !found.get().note().site().equals(stop.orElseThrow().note().site())) {
+        return; // Our session was lost, and the promotion of another site has taken over.
+      }
+      try {
+        stop.orElseThrow().removeTriggers(own); // While no client waits for the tables.
+      } catch (SQLException e) {
+        // They do nothing once the source is open.
+      }
       own.execute(inTransaction(change(SourceAccess.read(own), before.get())));
       before = Optional.empty();
       listener.say("Nothing was promoted, and the source takes writes as it did before.");
       // A session keeps the default that it began with.
       SiteServer.end(own, own.texts(EARLIER, awaitConnecting(own)));
-      site.noteSourceAccess(Optional.empty());
+      stop.get().remove(own);
     } catch (SQLException e) {
       listener.say(
           "WARNING: %s.%s"
@@ -348,7 +442,10 @@ final class OldSource implements AutoCloseable {
   synchronized String describeStop() {
     return "The source is read-only by default now, and only superusers and members of role %s may connect to it.%s"
             .formatted(role, before.isEmpty() ? "" : " This undoes that: " + undo())
-        + " \"tidemark destroy\" removes its slot, which retains WAL until then.";
+        + (unguarded.isEmpty()
+            ? " While it is stopped, triggers refuse their writes too."
+            : " WARNING: those can still write " + unguarded + ".")
+        + " \"tidemark destroy\" removes its slot, which retains WAL until then, and any such triggers.";
   }
 
   private String undo() {

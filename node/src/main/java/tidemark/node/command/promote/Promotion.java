@@ -52,6 +52,16 @@ public final class Promotion {
     }
   }
 
+  /**
+   * For a planned promotion that has failed, however early. If an attempt before it was killed with
+   * the source stopped and no site fenced, the source takes writes again.
+   */
+  public static void giveSourceBack(
+      DatabaseUri source, Optional<String> replicator, ProgressListener listener)
+      throws InterruptedException {
+    OldSource.giveBackIfAbandoned(source, replicator, listener);
+  }
+
   /** For a site that is not fenced yet. */
   public void checkBelongsTo(String replicator) throws SQLException {
     reachable.checkBelongTo(replicator);
@@ -120,10 +130,10 @@ public final class Promotion {
    * Stops the source, and applies all that it committed. Unless {@link #run} then fences the site,
    * the source takes writes again when the scope ends.
    */
-  public PromotionInputs drainSource(Config config)
+  public PromotionInputs drainSource(Config config, String site)
       throws IOException, SQLException, InterruptedException {
-    source = Optional.of(OldSource.open(scope, (DatabaseUri) config.source(), reachable, listener));
-    return new ReplicationDrain(config, reachable, listener).everything(scope, source.get());
+    source = Optional.of(OldSource.open(scope, (DatabaseUri) config.source(), listener));
+    return new ReplicationDrain(config, reachable, listener).everything(scope, source.get(), site);
   }
 
   /**
@@ -190,8 +200,10 @@ public final class Promotion {
     return fenced;
   }
 
-  private void fence(PromotionInputs inputs) throws SQLException {
-    source.ifPresent(OldSource::keepStopped);
+  /** Returns the inputs as they are stored. */
+  private PromotionInputs fence(PromotionInputs given) throws SQLException {
+    PromotionInputs inputs =
+        source.isPresent() ? given.withStop(source.get().keepStopped(given.stop())) : given;
     try {
       for (SiteServer server : reachable.servers()) {
         server.fence(inputs);
@@ -205,6 +217,7 @@ public final class Promotion {
       }
       throw e;
     }
+    return inputs;
   }
 
   /**
@@ -226,7 +239,10 @@ public final class Promotion {
       reachable.check(best, inputs.gate());
       new PreFenceChecks(best).beforeFencing(inputs);
     }
-    fence(inputs);
+    return convert(fence(inputs), started);
+  }
+
+  private PromotionReport convert(PromotionInputs inputs, long started) throws Exception {
     ChosenServers chosen = ChosenServers.among(reachable, decide(inputs));
     for (SiteServer server : chosen.retired()) {
       if (server.isHead()) {
@@ -249,6 +265,21 @@ public final class Promotion {
     double conversion = (System.nanoTime() - started) / 1e9;
     listener.say(
         "%s takes writes, from LSN %s on".formatted(chosen.readerEndpoint().uri(), lsn(chosen)));
+    finish(chosen, runners);
+    boolean putOff = false;
+    for (StepRunner runner : runners.values()) {
+      putOff |= runner.becomePatient();
+    }
+    if (putOff) {
+      listener.say("running the steps that were put off; their tables refuse writes until then");
+      run(ConversionPhase.CONVERT, chosen, runners);
+      run(ConversionPhase.OPEN, chosen, runners);
+      finish(chosen, runners);
+    }
+    return chosen.report(inputs, conversion);
+  }
+
+  private void finish(ChosenServers chosen, Map<SiteServer, StepRunner> runners) throws Exception {
     // The conversion comes again for what had to wait for an index, such as its comment.
     for (ConversionPhase phase :
         List.of(
@@ -261,7 +292,6 @@ public final class Promotion {
             ConversionPhase.TIDY)) {
       run(phase, chosen, runners);
     }
-    return chosen.report(inputs, conversion);
   }
 
   private static Lsn lsn(ChosenServers chosen) {

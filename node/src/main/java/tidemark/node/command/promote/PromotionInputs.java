@@ -48,6 +48,10 @@ public record PromotionInputs(
         seconds);
   }
 
+  PromotionInputs withStop(String version) {
+    return new PromotionInputs(gate, definitions, sequences, version, notes, seconds);
+  }
+
   boolean sourceLost() {
     return stop.isEmpty();
   }

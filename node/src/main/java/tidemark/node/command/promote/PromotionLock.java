@@ -21,17 +21,29 @@ final class PromotionLock {
 
   private static final String OTHER_PROMOTIONS =
       """
-      SELECT pid::text FROM pg_stat_activity, pg_namespace
+      SELECT pid::text FROM pg_stat_activity
       WHERE datname = current_database() AND pid <> pg_backend_pid() AND application_name = current_setting('application_name')
-        AND nspname = 'tidemark' AND pg_has_role(usesysid, nspowner, 'USAGE')
+        AND (pg_has_role(usesysid, current_user, 'USAGE')
+          OR pg_has_role(usesysid, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark' AND ?), 'USAGE'))
       """;
 
   private PromotionLock() {}
 
-  static void acquire(Session session, DatabaseUri uri) throws SQLException, InterruptedException {
+  static void acquire(Session replica, DatabaseUri uri) throws SQLException, InterruptedException {
+    acquire(replica, uri, true);
+  }
+
+  /** So that two sites are not promoted at once. */
+  static void acquireOnSource(Session source, DatabaseUri uri)
+      throws SQLException, InterruptedException {
+    acquire(source, uri, false);
+  }
+
+  private static void acquire(Session session, DatabaseUri uri, boolean replica)
+      throws SQLException, InterruptedException {
     for (long since = System.nanoTime(); ; ) {
       session.execute("SET application_name = 'tidemark promote steps'");
-      List<String> rivals = session.texts(OTHER_PROMOTIONS);
+      List<String> rivals = session.texts(OTHER_PROMOTIONS, replica);
       if (rivals.isEmpty()) {
         return;
       }

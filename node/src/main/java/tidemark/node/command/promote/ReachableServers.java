@@ -15,7 +15,6 @@ import tidemark.core.ProblemException;
 import tidemark.core.election.HeadEpoch;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
-import tidemark.node.Json;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
@@ -24,7 +23,6 @@ import tidemark.node.base.task.Task;
 import tidemark.node.command.promote.SiteServer.CopyContents;
 import tidemark.node.command.promote.convert.PromotedRole;
 import tidemark.node.io.replica.Installation;
-import tidemark.node.io.source.objects.SourceAccess;
 
 /** The servers of a site that answer, and the best state that they can give together. */
 final class ReachableServers {
@@ -94,25 +92,6 @@ final class ReachableServers {
                 .formatted(copy.getValue().replicator(), replicator),
             "Check --config, --data-dir and the URIs. Nothing was changed.");
       }
-    }
-  }
-
-  /** How the source was before an attempt that has not undone its changes there. */
-  Optional<SourceAccess> notedSourceAccess() throws SQLException {
-    List<String> notes = new ArrayList<>();
-    for (SiteServer copy : contents().keySet()) {
-      notes.addAll(copy.session().texts("TABLE tidemark_data.source_access"));
-    }
-    return notes.stream().findFirst().map(json -> Json.read(json, SourceAccess.class));
-  }
-
-  void noteSourceAccess(Optional<SourceAccess> access) throws SQLException {
-    for (SiteServer copy : contents().keySet()) {
-      copy.session()
-          .call(
-              "WITH old AS (DELETE FROM tidemark_data.source_access)"
-                  + " INSERT INTO tidemark_data.source_access SELECT body FROM nullif(?, '') body WHERE body IS NOT NULL",
-              access.map(Json::write).orElse(""));
     }
   }
 

@@ -54,12 +54,13 @@ final class ReplicationDrain {
   }
 
   /** Stops the source's writers, and applies all that they committed. */
-  PromotionInputs everything(Scope scope, OldSource source)
+  PromotionInputs everything(Scope scope, OldSource source, String site)
       throws IOException, SQLException, InterruptedException {
-    Source.Slot slot =
-        Setup.on(new Installation(reachable.best().shards().get(0).session())).orElseThrow().slot();
+    Setup setup =
+        Setup.on(new Installation(reachable.best().shards().get(0).session())).orElseThrow();
+    Source.Slot slot = setup.slot();
     Source.of(config).released(scope, slot);
-    source.adoptEarlierStop();
+    source.adoptEarlierStop(setup.id(), site);
     checkNotBehind(source);
     source.checkCanStop();
     listener.say("catching up with the source, which is still taking writes");
@@ -69,7 +70,7 @@ final class ReplicationDrain {
     source.checkIsRead(slot);
     new PreFenceChecks(reachable.best()).beforeStopping((DatabaseUri) config.source());
     listener.say("making the source read-only, and ending its sessions");
-    Duration watch = source.stopWrites() ? WATCH_FOR_RECONNECTS : WATCH;
+    Duration watch = source.stopWrites(setup.id(), site) ? WATCH_FOR_RECONNECTS : WATCH;
     Lsn end = awaitWithResyncs(source.endOfWal());
     String definitions = source.definitions();
     SequenceReading sequences = source.sequences();
@@ -84,9 +85,9 @@ final class ReplicationDrain {
   }
 
   /**
-   * Nothing can keep a superuser out. So this watches the source for a moment, and fails if any
-   * commit above {@code end} has changed a table. What capture does not carry shows in the
-   * sequences and the statistics. Returns how far it has looked.
+   * Nothing keeps a superuser from DDL and sequences. So this watches the source for a moment, and
+   * fails if any commit above {@code end} has changed a table. What capture does not carry shows in
+   * the sequences and the statistics. Returns how far it has looked.
    */
   private Lsn proveStopped(OldSource source, Lsn end, SequenceReading sequences, Duration watch)
       throws SQLException, InterruptedException {

@@ -4,22 +4,32 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import tidemark.node.base.postgres.Session;
 
 /**
- * Watches a promotion's session from a second one. It reports the progress of a long step, and
- * terminates the sessions that block an urgent one.
+ * Watches a promotion's session from a second one. It reports the progress of a long step,
+ * terminates the sessions that block an urgent one, and puts off one whose user's code holds up the
+ * others.
  */
 final class SessionMonitor {
   private static final long POLL_MILLIS = 200;
   private static final long REPORT_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private record Watched(String subject, boolean urgent, long sinceNanos) {}
+  /** A step that can be put off gets this long, and a second more for each MB of its tables. */
+  private static final long LEAST_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final String MEGABYTES =
+      "SELECT coalesce(sum(relpages), 0) / 128 FROM pg_class WHERE oid IN (SELECT relation FROM pg_locks WHERE pid = ?)";
+
+  /** {@code step} is its number, if it can be put off. */
+  private record Watched(String subject, boolean urgent, OptionalInt step, long sinceNanos) {}
 
   private final Session session;
   private final int pid;
   private final ProgressListener listener;
   private volatile Optional<Watched> watched = Optional.empty();
+  private volatile boolean hasPutOff;
 
   SessionMonitor(Session session, int pid, ProgressListener listener) {
     this.session = session;
@@ -27,8 +37,12 @@ final class SessionMonitor {
     this.listener = listener;
   }
 
-  void watch(String subject, boolean urgent) {
-    watched = Optional.of(new Watched(subject, urgent, System.nanoTime()));
+  void watch(String subject, boolean urgent, OptionalInt step) {
+    watched = Optional.of(new Watched(subject, urgent, step, System.nanoTime()));
+  }
+
+  boolean hasPutOff() {
+    return hasPutOff;
   }
 
   void endWatch() {
@@ -37,6 +51,7 @@ final class SessionMonitor {
 
   void run() throws SQLException, InterruptedException {
     List<String> earlier = List.of();
+    long blockedNanos = System.nanoTime();
     for (long reportedNanos = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
       Optional<Watched> step = watched;
       if (step.isEmpty()) {
@@ -48,6 +63,11 @@ final class SessionMonitor {
       }
       earlier = blockers;
       long now = System.nanoTime();
+      blockedNanos = blockers.isEmpty() ? blockedNanos : now;
+      if (isOverdue(step.get(), Math.min(now - blockedNanos, now - step.get().sinceNanos()))) {
+        putOff(step.get());
+        return;
+      }
       if (now - reportedNanos > REPORT_NANOS && now - step.get().sinceNanos() > REPORT_NANOS) {
         reportedNanos = now;
         listener.say(
@@ -58,6 +78,24 @@ final class SessionMonitor {
                     blockers.isEmpty() ? indexProgress() : ": waiting for process " + blockers));
       }
     }
+  }
+
+  private boolean isOverdue(Watched step, long nanos) throws SQLException {
+    return step.step().isPresent()
+        && nanos > LEAST_NANOS
+        && nanos - LEAST_NANOS > Duration.ofSeconds(session.number(MEGABYTES, pid)).toNanos();
+  }
+
+  /** A function can catch a cancellation, but not the end of its session. */
+  private void putOff(Watched step) throws SQLException {
+    listener.say(
+        "  %s takes long, and is put off until the other tables are open"
+            .formatted(step.subject()));
+    session.call(
+        "UPDATE tidemark.promotion_step SET put_off = true WHERE number = ?",
+        step.step().getAsInt());
+    hasPutOff = true;
+    session.call("SELECT pg_terminate_backend(?)", pid);
   }
 
   private String indexProgress() throws SQLException {

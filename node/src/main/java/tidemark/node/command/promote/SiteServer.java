@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tidemark.core.ProblemException;
@@ -307,8 +308,18 @@ final class SiteServer {
   }
 
   void begin(String subject, boolean urgent) {
+    begin(subject, urgent, OptionalInt.empty());
+  }
+
+  /** {@code step} is the number of a step that is to be put off if it takes long. */
+  void begin(String subject, boolean urgent, OptionalInt step) {
     listener.begin(subject + " on " + uri);
-    monitor.watch(subject, urgent);
+    monitor.watch(subject, urgent, step);
+  }
+
+  /** If so, the session is gone. */
+  boolean hasPutOffAStep() {
+    return monitor.hasPutOff();
   }
 
   void endWatch() {

@@ -6,14 +6,22 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.postgresql.util.PSQLException;
 import tidemark.core.ProblemException;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.command.promote.convert.ConversionPhase;
+import tidemark.node.command.promote.convert.ConversionStep;
 import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
 
-/** Runs the steps that are stored in one server, each in the transaction that marks it as done. */
+/**
+ * Runs the steps that are stored in one server, each in the transaction that marks it as done.
+ *
+ * <p>A user's function may never return. So until all tables are open, a step that runs as another
+ * role is <em>put off</em> if it takes long. Its table stays closed, and it gets all the time that
+ * it needs when the other steps are through.
+ */
 final class StepRunner {
   /** SQLSTATEs of temporary failures, which say nothing about the statement itself. */
   private static final String TEMPORARY_ERRORS = "(08|40|53|57)...|XX00[12]|58030|25006";
@@ -22,12 +30,22 @@ final class StepRunner {
   private static final long PAUSE_MILLIS = 200;
 
   private record Step(
-      int number, String phase, String subject, List<String> provides, List<String> needs) {}
+      int number,
+      String phase,
+      String subject,
+      boolean putOff,
+      List<String> provides,
+      List<String> needs) {}
 
-  private record Script(String guard, String sql, String clear, OnFailure onFailure) {}
+  private record Script(String guard, String sql, String clear, OnFailure onFailure) {
+    boolean mayRunUsersCode() {
+      return sql.contains("tidemark.run_as(") || sql.contains("tidemark.try_step(");
+    }
+  }
 
   private final SiteServer server;
   private final Session session;
+  private boolean patient;
 
   StepRunner(SiteServer server) throws SQLException {
     this.server = server;
@@ -42,21 +60,52 @@ final class StepRunner {
         phase.name());
   }
 
+  /** From now on no step is put off. Returns whether any has been. */
+  boolean becomePatient() throws SQLException {
+    patient = true;
+    return unfinished().stream().anyMatch(Step::putOff);
+  }
+
   /**
    * Tries all unfinished steps, and repeats as long as that makes progress: a view may be listed
    * before the one that it reads.
    */
   void run(ConversionPhase phase, boolean urgent) throws SQLException, InterruptedException {
+    try {
+      runUnfinished(phase, urgent);
+    } catch (SQLException e) {
+      if (server.hasPutOffAStep()) {
+        throw new StepPutOffException(e);
+      }
+      throw e;
+    }
+  }
+
+  private void runUnfinished(ConversionPhase phase, boolean urgent)
+      throws SQLException, InterruptedException {
     session.execute("SET synchronous_commit = off");
     for (boolean helped = true; helped; ) {
       helped = false;
       List<Step> unfinished = unfinished();
       Multimap<String, Step> lacking = LinkedHashMultimap.create();
-      unfinished.forEach(step -> step.provides().forEach(fact -> lacking.put(fact, step)));
       for (Step step : unfinished) {
-        if (step.phase().equals(phase.name()) && tryOnce(step, lacking, urgent)) {
+        step.provides().stream()
+            .filter(fact -> step.putOff() || !ConversionStep.lacksOnlyWhilePutOff(fact))
+            .forEach(fact -> lacking.put(fact, step));
+      }
+      for (Step step : unfinished) {
+        if (!step.phase().equals(phase.name())) {
+          continue;
+        }
+        if (step.putOff() && !patient) {
+          session.call(
+              "UPDATE tidemark.promotion_step SET failure = 'it was put off' WHERE number = ?",
+              step.number());
+        } else if (tryOnce(step, lacking, urgent)) {
           helped = true;
           step.provides().forEach(fact -> lacking.remove(fact, step));
+        } else {
+          helped |= step.putOff(); // It no longer keeps its table closed.
         }
       }
     }
@@ -66,12 +115,13 @@ final class StepRunner {
 
   private List<Step> unfinished() throws SQLException {
     return session.list(
-        "SELECT number, phase, subject, provides, needs FROM tidemark.promotion_step WHERE NOT done ORDER BY number",
+        "SELECT number, phase, subject, provides, needs, put_off FROM tidemark.promotion_step WHERE NOT done ORDER BY number",
         row ->
             new Step(
                 row.getInt(1),
                 row.getString(2),
                 row.getString(3),
+                row.getBoolean(6),
                 List.of((String[]) row.getArray(4).getArray()),
                 List.of((String[]) row.getArray(5).getArray())));
   }
@@ -89,7 +139,12 @@ final class StepRunner {
       leaveOut(step, "it needs %s, which was left out".formatted(awaited.get().subject()));
       return false;
     }
-    server.begin(step.subject(), urgent);
+    boolean limited =
+        !patient
+            && script.get().mayRunUsersCode()
+            && ConversionPhase.valueOf(step.phase()).compareTo(ConversionPhase.UNIQUE_INDEXES) <= 0;
+    server.begin(
+        step.subject(), urgent, limited ? OptionalInt.of(step.number()) : OptionalInt.empty());
     return finish(step, script.get(), urgent);
   }
 
@@ -119,7 +174,7 @@ final class StepRunner {
         }
         session.execute("ROLLBACK");
         if (isRaised(e) || !Database.isLockWait(e)) {
-          return failed(step, script.onFailure(), e);
+          return failed(step, script, e);
         }
         Thread.sleep(PAUSE_MILLIS);
       }
@@ -173,10 +228,13 @@ final class StepRunner {
   }
 
   /** Returns whether the step counts as done all the same. */
-  private boolean failed(Step step, OnFailure meaning, SQLException failure) throws SQLException {
+  private boolean failed(Step step, Script script, SQLException failure) throws SQLException {
+    OnFailure meaning = script.onFailure();
     String state = Objects.toString(failure.getSQLState(), "");
     String reason = Database.firstLine(failure).replace("ERROR: ", "");
-    if (meaning == OnFailure.STOP || isTemporary(failure)) {
+    // A function can make its own transaction read-only.
+    boolean usersDoing = state.equals("25006") && script.mayRunUsersCode();
+    if (meaning == OnFailure.STOP || (isTemporary(failure) && !usersDoing)) {
       throw new ProblemException(
           "the promotion has stopped at %s, on %s".formatted(step.subject(), server.uri()),
           failure.getMessage(),
@@ -193,6 +251,8 @@ final class StepRunner {
 
   private void leaveOut(Step step, String reason) throws SQLException {
     session.call(
-        "UPDATE tidemark.promotion_step SET failure = ? WHERE number = ?", reason, step.number());
+        "UPDATE tidemark.promotion_step SET failure = ?, put_off = false WHERE number = ?",
+        reason,
+        step.number());
   }
 }

@@ -9,7 +9,8 @@ INSERT INTO tidemark.promotion (place, basis) VALUES ({place}, {basis});
 CREATE TABLE tidemark.promotion_step (
   number int PRIMARY KEY, phase text NOT NULL, subject text NOT NULL, guard text NOT NULL, sql text NOT NULL,
   clear text NOT NULL, on_failure text NOT NULL, provides text[] NOT NULL, needs text[] NOT NULL,
-  done bool NOT NULL DEFAULT false, failure text, seconds float8 NOT NULL DEFAULT 0);
+  done bool NOT NULL DEFAULT false, put_off bool NOT NULL DEFAULT false,
+  failure text, seconds float8 NOT NULL DEFAULT 0);
 SELECT tidemark.make_private('tidemark.promotion', 'tidemark.promotion_step');
 
 CREATE FUNCTION tidemark.refuse_feeding() RETURNS trigger LANGUAGE plpgsql AS $$

@@ -296,3 +296,68 @@ EXCEPTION WHEN connection_exception THEN
   RAISE 'the head cannot log in. Admit +% in the shard''s pg_hba.conf, and promote again. %', heads, detail
     USING ERRCODE = '28000';
 END $$;
+
+-- Runs a statement that reads the shards. A login that is refused says nothing about the head's own connection.
+CREATE FUNCTION tidemark.read_shards(statement text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE statement;
+EXCEPTION WHEN connection_exception THEN
+  RAISE 'the shards cannot be read: %', sqlerrm USING ERRCODE = '28000';
+END $$;
+
+CREATE FUNCTION tidemark.digest_of(columns record) RETURNS bytea LANGUAGE plpgsql STABLE
+  SET search_path = pg_catalog, pg_temp SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'postgres'
+  SET extra_float_digits = 3 SET bytea_output = 'hex' SET lc_monetary = 'C' AS $$
+BEGIN
+  RETURN sha256(convert_to(columns::text, current_setting('server_encoding')));
+END $$;
+GRANT EXECUTE ON FUNCTION tidemark.digest_of TO PUBLIC;
+
+-- On a head: has triggers on the table keep its indexed columns in the table of that name. They run as the table's
+-- owner, who can change what a column's value calls.
+CREATE FUNCTION tidemark.keep_across_shards(target regclass, name name, body text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  owner regrole := (SELECT relowner FROM pg_class WHERE oid = target);
+BEGIN
+  EXECUTE format(
+    'CREATE INDEX ON tidemark.%1$s (_tm_digest); SELECT tidemark.make_private(''tidemark.%1$s'');
+     CREATE FUNCTION tidemark.%1$s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+       SET search_path = pg_catalog, pg_temp AS %3$L;
+     REVOKE ALL ON FUNCTION tidemark.%1$s FROM PUBLIC;
+     CREATE TRIGGER _tm_%1$s AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW EXECUTE FUNCTION tidemark.%1$s();
+     CREATE TRIGGER _tm_%1$s_truncate AFTER TRUNCATE ON %2$s EXECUTE FUNCTION tidemark.%1$s()', name, target, body);
+  IF NOT pg_has_role(owner, current_user, 'USAGE') THEN
+    EXECUTE format(
+      'GRANT CREATE ON SCHEMA tidemark TO %2$s; ALTER TABLE tidemark.%1$s OWNER TO %2$s;
+       ALTER FUNCTION tidemark.%1$s OWNER TO %2$s; REVOKE CREATE ON SCHEMA tidemark FROM %2$s', name, owner);
+  END IF;
+END $$;
+
+CREATE FUNCTION tidemark.refuse_unchecked() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'index % cannot be enforced across the shards', tg_argv[0] USING ERRCODE = '0A000',
+    HINT = pg_catalog.format(
+      'Copy the rows into one server. Or drop trigger %I, and have each shard enforce it among its own rows.', tg_name);
+END $$;
+
+-- The name of the role that holds a role's objects while the owners may be out of date (see StandIns).
+CREATE FUNCTION tidemark.stand_in(role name) RETURNS name LANGUAGE sql STABLE
+RETURN (SELECT 'tidemark_stand_in_' || left(md5(token || role), 16) FROM tidemark.promotion);
+
+-- Gives an object to its owner's stand-in, unless the operator has accepted the definitions.
+CREATE FUNCTION tidemark.hold_back(role name, alter_owner_to text, accepted text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM tidemark.promotion_step WHERE accepted = ANY (provides) AND done) THEN
+    IF to_regrole(tidemark.stand_in(role)) IS NULL THEN
+      EXECUTE format('CREATE ROLE %I NOLOGIN IN ROLE %I', tidemark.stand_in(role), role);
+    END IF;
+    EXECUTE alter_owner_to || tidemark.stand_in(role);
+  END IF;
+END $$;
+
+CREATE FUNCTION tidemark.hand_back(role name) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF to_regrole(tidemark.stand_in(role)) IS NOT NULL THEN
+    EXECUTE format('REASSIGN OWNED BY %1$I TO %2$I; DROP OWNED BY %1$I; DROP ROLE %1$I', tidemark.stand_in(role), role);
+  END IF;
+END $$;

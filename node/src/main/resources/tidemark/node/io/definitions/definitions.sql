@@ -24,7 +24,7 @@ WITH locked AS MATERIALIZED (
   UNION ALL SELECT oid FROM busy WHERE oid IS NOT NULL
 ), space AS MATERIALIZED (
   SELECT oid, nspname, nspowner, nspacl FROM pg_namespace
-  WHERE nspname !~ '^(pg_|information_schema$|tidemark$|tidemark_data$|tidemark_[0-9a-f]+_[0-9]+$|tidemark_grants_)'
+  WHERE nspname !~ '^(pg_|information_schema$|tidemark$|tidemark_data$|tidemark_[0-9a-f]+_[0-9]+$|tidemark_grants_|tidemark_stop_[0-9a-f]+$)'
     AND nspname !~ '^tidemark_(retired_|portions$)'
 ), rel AS MATERIALIZED (
   SELECT c.oid, c.oid::regclass::text AS name, relkind, relpersistence, relowner, relacl, relispartition, relpartbound,
@@ -126,6 +126,27 @@ WITH locked AS MATERIALIZED (
   FROM typ
   UNION ALL SELECT 'pg_proc'::regclass, oid, proowner, bare_name, 'ROUTINE', name, true, parsed OR has_defaults
   FROM routine WHERE NOT by_superuser
+), called_by_name(caller, catalog, id) AS MATERIALIZED (
+  -- PostgreSQL records no dependency for a body in a string. So this takes each name in a trusted function's body for a
+  -- call, with its schema or in one that the function's own search_path has.
+  SELECT DISTINCT p.oid, named.catalog, named.id
+  FROM routine JOIN pg_proc p USING (oid),
+    regexp_matches(prosrc, '(?:("[^"]+"|[\w$]+)\s*\.\s*)?("[^"]+"|[\w$]+)', 'g') word,
+    LATERAL (
+      SELECT CASE WHEN word[1] ^@ '"' THEN btrim(word[1], '"') ELSE lower(word[1]) END,
+        CASE WHEN word[2] ^@ '"' THEN btrim(word[2], '"') ELSE lower(word[2]) END) used(schema, name),
+    LATERAL (
+      SELECT tableoid, oid, pronamespace FROM pg_proc WHERE proname = used.name::name
+      UNION ALL SELECT tableoid, oid, relnamespace FROM pg_class WHERE relname = used.name::name AND relkind = 'v'
+      UNION ALL SELECT tableoid, oid, typnamespace FROM pg_type WHERE typname = used.name::name AND typtype = 'd')
+      named(catalog, id, space_id)
+    JOIN space ON space.oid = space_id
+  WHERE NOT parsed AND p.prokind <> 'a' AND pg_has_role(p.proowner, current_user, 'USAGE')
+    AND (SELECT lanpltrusted FROM pg_language WHERE oid = prolang)
+    AND EXISTS (SELECT FROM object WHERE has_code AND NOT pg_has_role(role, current_user, 'USAGE'))
+    AND (nspname = used.schema
+      OR used.schema IS NULL
+        AND EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting ^@ 'search_path=' AND strpos(setting, nspname) > 0))
 ), used_code AS (
   -- Each object that may run a function, a view or a domain's check of a less privileged role, however indirectly.
   WITH RECURSIVE reached(catalog, id, role) AS (
@@ -141,6 +162,8 @@ WITH locked AS MATERIALIZED (
           AND (classid <> 'pg_constraint'::regclass OR catalog <> 'pg_class'::regclass)
         UNION ALL
         SELECT refclassid, refobjid FROM pg_depend WHERE classid = catalog AND objid = id AND deptype IN ('a', 'i')
+        UNION ALL
+        SELECT 'pg_proc'::regclass, caller FROM called_by_name c WHERE (c.catalog, c.id) = (reached.catalog, reached.id)
         OFFSET 0) next
   )
   TABLE reached
@@ -346,6 +369,24 @@ WITH locked AS MATERIALIZED (
   SELECT 'TUNING', oid, oid, 'the options of ' || name, format('ALTER TABLE %s SET (%s)', name, options) FROM rel
   WHERE relkind = 'r' AND options IS NOT NULL
   UNION ALL
+  SELECT 'TUNING', r.oid, r.oid, 'the TOAST options of ' || name,
+    format(
+      'ALTER TABLE %s SET (%s)', name,
+      (SELECT string_agg(format('toast.%I = %L', option_name, option_value), ', ') FROM pg_options_to_table(t.reloptions)))
+  FROM rel r JOIN pg_class c USING (oid) JOIN pg_class t ON t.oid = c.reltoastrelid WHERE t.reloptions IS NOT NULL
+  UNION ALL
+  -- A table that is made to inherit keeps its columns as its own too, so its parent could not drop them.
+  SELECT 'COMMENT', oid, oid, format('that columns of %s are only inherited', name),
+    format(
+      'UPDATE pg_attribute SET attislocal = false WHERE attrelid = %L::regclass AND attname = ANY (%L) AND attinhcount > 0',
+      name, array_agg(attname ORDER BY attnum))
+  FROM rel JOIN pg_attribute ON attrelid = oid WHERE NOT relispartition AND NOT attislocal AND NOT attisdropped
+  GROUP BY oid, name
+  UNION ALL
+  SELECT 'COMMENT', s.oid, s.oid, 'the persistence of ' || s.name,
+    format('ALTER SEQUENCE %s SET %s', s.name, CASE s.relpersistence WHEN 'u' THEN 'UNLOGGED' ELSE 'LOGGED' END)
+  FROM seq s JOIN rel r ON r.oid = of WHERE deptype = 'i' AND s.relpersistence <> r.relpersistence
+  UNION ALL
   SELECT 'TUNING', oid, oid, 'the replica identity of ' || name,
     format(
       'ALTER TABLE %s REPLICA IDENTITY %s', name,
@@ -367,7 +408,7 @@ WITH locked AS MATERIALIZED (
           || CASE storage
             WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' WHEN 'x' THEN 'EXTENDED' END,
         'COMPRESSION ' || CASE attcompression WHEN 'l' THEN 'lz4' WHEN 'p' THEN 'pglz' END]) setting
-  WHERE relkind IN ('r', 'p') AND (num_nonnulls(statistics, options, storage) > 0 OR attcompression <> '')
+  WHERE relkind IN ('r', 'p', 'm') AND (num_nonnulls(statistics, options, storage) > 0 OR attcompression <> '')
     AND setting IS NOT NULL
   UNION ALL
   SELECT 'TUNING', r.oid, x.oid, 'the options of ' || x.oid::regclass, sql

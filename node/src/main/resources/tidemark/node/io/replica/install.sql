@@ -27,7 +27,9 @@ CREATE TABLE tidemark_data.shard AS
 CREATE TABLE tidemark_data.last_whole (relation int4 PRIMARY KEY, lsn int8 NOT NULL, storage regclass NOT NULL);
 
 -- For a table that another shard has quarantined: the storage that keeps its row versions of the LSN just before.
-CREATE TABLE tidemark_data.spared (relation int4, lsn int8, storage regclass NOT NULL, PRIMARY KEY (relation, lsn));
+-- Storage that has been retired keeps those of all LSNs from one "onward".
+CREATE TABLE tidemark_data.spared (
+  relation int4 NOT NULL, lsn int8, storage regclass, onward bool, PRIMARY KEY (storage, lsn, onward));
 
 -- What the copy held before it was last emptied, until its new state is published (see FormerState). At most one row.
 -- It can give any LSN from "lowest" to "resolved".
@@ -156,9 +158,6 @@ CREATE TABLE tidemark.definitions (
 
 -- Also for promotion: the values of the source's sequences when its WAL had reached "lsn". At most one row.
 CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int8 NOT NULL, body text NOT NULL);
-
--- While a planned promotion has stopped the source: its setting and grants as they were (see OldSource).
-CREATE TABLE tidemark_data.source_access (body text NOT NULL);
 
 -- The catalog as of each commit that changed it (see CatalogVersions and CatalogStore).
 -- "revert" is the SQL that takes the storage back to the previous catalog, until the commit is published.

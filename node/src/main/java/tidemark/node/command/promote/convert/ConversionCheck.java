@@ -11,6 +11,8 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.Definitions.Column;
 import tidemark.node.command.promote.convert.Definitions.Name;
 import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.command.promote.convert.Definitions.Stage;
+import tidemark.node.command.promote.convert.Definitions.Statement;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /** Finds what would go wrong in one server's conversion, while the promotion can still refuse. */
@@ -46,6 +48,7 @@ public record ConversionCheck(Session session, PromotedTables promotedTables) {
       }
       session.execute("BEGIN");
       try {
+        provideFor(family);
         rehearse(family);
       } catch (SQLException e) {
         if (Database.isUnavailable(e)) {
@@ -82,6 +85,24 @@ public record ConversionCheck(Session session, PromotedTables promotedTables) {
     return family.stream()
         .filter(Relation::isPartitionedByExpression)
         .anyMatch(relation -> !SqlText.qualifiedNames(relation.partitionKey()).isEmpty());
+  }
+
+  /** A key may name a collation or an operator class that only the conversion would create. */
+  private void provideFor(List<Relation> family) throws SQLException {
+    if (family.stream().allMatch(each -> SqlText.qualifiedNames(each.partitionKey()).isEmpty())) {
+      return;
+    }
+    for (Statement statement : promotedTables.all(Statement.class)) {
+      if (statement.stage() == Stage.FOUNDATION
+          && statement.sql().matches("(?s)CREATE (SCHEMA|EXTENSION|COLLATION) .*")) {
+        // What fails is missed by the rehearsal, if that needs it.
+        session.execute(
+            "DO "
+                + Sql.literal(
+                    "BEGIN EXECUTE %s; EXCEPTION WHEN OTHERS THEN NULL; END"
+                        .formatted(Sql.literal(statement.sql()))));
+      }
+    }
   }
 
   /** Partitions empty temporary tables in the same way, and tests the real rows by their bounds. */

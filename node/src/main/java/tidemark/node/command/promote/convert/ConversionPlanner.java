@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
@@ -39,6 +41,7 @@ public final class ConversionPlanner {
   private final RowProofs proofs;
   private final SharedSchemas sharedSchemas;
   private final GrantReach reach;
+  private final StandIns standIns;
 
   public ConversionPlanner(
       Session session,
@@ -59,6 +62,7 @@ public final class ConversionPlanner {
             ? new ForeignTables(session, tableShards, rights, logins)
             : new LocalTables(session, tableShards);
     sharedSchemas = new SharedSchemas(session, promotedTables);
+    standIns = new StandIns(session, promotedTables, steps);
     reach = new GrantReach(promotedTables);
     proofs = RowProofs.on(session, promotedTables);
     tables = new TableSteps(promotedTables, tableConversion, rights, proofs, steps);
@@ -78,6 +82,7 @@ public final class ConversionPlanner {
         "the end of skipping validation",
         "UPDATE tidemark.promotion SET trusted = false");
     steps.require(ConversionPhase.CONVERT, "the list of owners", rights.register());
+    sharedSchemas.protectOwnObjects(steps);
     add(Stage.FOUNDATION);
     add(Stage.FUNCTION);
     tables.setAsideIncomplete();
@@ -97,9 +102,15 @@ public final class ConversionPlanner {
     List.of(Stage.PROTECTION, Stage.POLICY, Stage.RULE, Stage.TUNING, Stage.COMMENT)
         .forEach(this::add);
     // Privileges come last: a step that runs as an owner may need one that the source has revoked.
-    List.of(Stage.LATE_OWNER, Stage.REVOCATION, Stage.GRANT, Stage.SECURITY_DEFINER)
-        .forEach(this::add);
-    openLast.forEach(family -> tables.open(family, ConversionPhase.UNIQUE_INDEXES));
+    add(Stage.LATE_OWNER);
+    standIns.addSteps();
+    List.of(Stage.REVOCATION, Stage.GRANT, Stage.SECURITY_DEFINER).forEach(this::add);
+    for (List<Relation> family : openLast) {
+      ConversionStep step = tables.open(family, ConversionPhase.UNIQUE_INDEXES);
+      foreignKeys().stream()
+          .filter(key -> family.stream().anyMatch(each -> each.owner() == key.owner()))
+          .forEach(key -> step.needs(Fact.SETTLED, key.referenced()));
+    }
     for (Relation relation : families.stream().map(family -> family.get(0)).toList()) {
       if (relation.isPartitioned() && role != PromotedRole.HEAD) {
         steps
@@ -138,6 +149,9 @@ public final class ConversionPlanner {
     List<List<Relation>> openLast = new ArrayList<>();
     for (List<Relation> family : families) {
       boolean late = holds(family.get(0).owner()) && indexes.addFor(family);
+      if (role == PromotedRole.HEAD) {
+        late |= new CrossShardIndexes(promotedTables, tableShards, rights, steps).addFor(family);
+      }
       if (family.stream().anyMatch(relation -> awaitingKeys.contains(relation.owner()))) {
         openLast.add(family);
       } else {
@@ -204,8 +218,14 @@ public final class ConversionPlanner {
       step.onFailure(OnFailure.ACCEPT_DUPLICATE);
     }
     switch (statement.stage()) {
-      case OWNER, LATE_OWNER -> step.handsOver(object);
-      case PROTECTION, RULE, REVOCATION -> step.provides(Fact.PROTECTED, object);
+      case OWNER, LATE_OWNER -> standIns.follow(statement, step.handsOver(object));
+      case PROTECTION, RULE -> step.provides(Fact.PROTECTED, object);
+      case REVOCATION -> {
+        step.provides(Fact.PROTECTED, object);
+        if (standIns.isFromOwner(statement)) {
+          step.needs(Fact.ACCEPTED, ConversionSteps.DEFINITIONS);
+        }
+      }
       case GRANT -> {
         step.needs(Fact.ACCEPTED, ConversionSteps.DEFINITIONS);
         reach.protectorsOf(object).forEach(each -> step.needs(Fact.PROTECTED, each));
@@ -333,17 +353,37 @@ public final class ConversionPlanner {
   private void reportWhatCannotBe() {
     promotedTables.omissions().forEach(steps::leaveOut);
     promotedTables.emptied().ifPresent(steps::note);
-    for (Index index : promotedTables.all(Index.class)) {
-      promotedTables
-          .table(index.owner())
-          .filter(table -> tableShards.onlyShard(table).isEmpty())
-          .filter(
-              table -> index.exclusion() || (index.unique() && !TableShards.isByKey(table, index)))
-          .ifPresent(
-              table ->
-                  steps.note(
-                      "Each shard enforces %s among its own rows only."
-                          .formatted(index.qualifiedName())));
+    noteAny(
+        "These domains have a check in the place of NOT NULL: %s.",
+        promotedTables.all(Constraint.class).stream()
+            .filter(
+                each ->
+                    each.kind() == Constraint.Kind.DOMAIN
+                        && each.definition().equals("CHECK (VALUE IS DISTINCT FROM NULL)"))
+            .map(Constraint::target));
+    noteAny(
+        "These columns have the type text, unlike the source's: %s.",
+        promotedTables.families().stream()
+            .flatMap(List::stream)
+            .flatMap(relation -> promotedTables.table(relation.owner()).stream())
+            .flatMap(
+                table ->
+                    table.columns().stream()
+                        .filter(Table.Column::isKeptAsText)
+                        .map(column -> table.qualifiedName() + "." + column.name())));
+    if (promotedTables.all(Statement.class).stream()
+        .anyMatch(
+            each ->
+                each.stage() == Stage.TUNING && each.sql().endsWith(" REPLICA IDENTITY FULL"))) {
+      steps.note(
+          "Tables keep the REPLICA IDENTITY FULL that Tidemark has given them on the source.");
+    }
+  }
+
+  private void noteAny(String sentence, Stream<String> names) {
+    String list = names.collect(Collectors.joining(", "));
+    if (!list.isEmpty()) {
+      steps.note(sentence.formatted(list));
     }
   }
 }

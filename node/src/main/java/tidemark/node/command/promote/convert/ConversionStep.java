@@ -22,6 +22,10 @@ public final class ConversionStep {
     OWNED,
     /** It has its row security, triggers, rules and revocations. */
     PROTECTED,
+    /** None of its steps has been put off. One that has failed does not count. */
+    SETTLED,
+    /** A head enforces its unique indexes across the shards. */
+    ENFORCED,
     /** Of the definitions as a whole: the operator takes them although they lack some DDL. */
     ACCEPTED;
 
@@ -84,7 +88,11 @@ public final class ConversionStep {
   /** The step alters this object, and so needs it. */
   public ConversionStep of(int id) {
     object = id;
-    return needs(Fact.MADE, id);
+    return needs(Fact.MADE, id).provides(Fact.SETTLED, id);
+  }
+
+  public static boolean lacksOnlyWhilePutOff(String fact) {
+    return fact.startsWith(Fact.SETTLED.of(""));
   }
 
   ConversionStep creates(int id) {

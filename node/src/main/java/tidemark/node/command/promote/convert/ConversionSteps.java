@@ -20,15 +20,17 @@ public final class ConversionSteps {
   private final List<String> notes = new ArrayList<>();
   private final Certainty certainty;
   private final SourceNames names;
+  private final boolean hasAllDdl;
 
   public ConversionSteps(DefinitionChoice definitions) {
     certainty = definitions.certainty();
     names = new SourceNames(definitions.outline());
-    if (!definitions.hasAllDdl()) {
+    hasAllDdl = definitions.hasAllDdl();
+    if (!hasAllDdl) {
       add(ConversionPhase.NEVER, "the proof that the grants are up to date", "")
           .provides(Fact.ACCEPTED, DEFINITIONS)
           .leaveOut(
-              "the source's last DDL was not read, and may have revoked one. To have them, keep clients out,"
+              "the source's last DDL was not read, and may have revoked one, or changed an owner. To have them, keep clients out,"
                   + " promote again with --accept-old-grants, and then repeat that DDL");
     }
   }
@@ -38,6 +40,10 @@ public final class ConversionSteps {
     session.call(
         "UPDATE tidemark.promotion_step SET done = true, failure = NULL WHERE ? = ANY (provides)",
         Fact.ACCEPTED.of(DEFINITIONS));
+  }
+
+  boolean hasAllDdl() {
+    return hasAllDdl;
   }
 
   /** Whether the rows are known to obey the checks and NOT NULL constraints of the definitions. */

@@ -2,11 +2,13 @@ package tidemark.node.command.promote.convert;
 
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.ConversionStep.Fact;
 import tidemark.node.command.promote.convert.Definitions.Name;
 import tidemark.node.command.promote.convert.Definitions.Statement;
 
@@ -18,6 +20,9 @@ final class SharedSchemas {
   private record Shared(Name schema, String ownObject) {}
 
   private final Map<Integer, Shared> byId = new HashMap<>();
+
+  /** The statements that keep a schema's new users from what only its present ones can reach. */
+  private final Map<Name, List<String>> narrowings = new LinkedHashMap<>();
 
   SharedSchemas(Session session, PromotedTables promotedTables) throws SQLException {
     List<List<String>> names =
@@ -32,6 +37,22 @@ final class SharedSchemas {
               .filter(name -> name.size() == 2 && name.get(0).equals(called))
               .map(name -> name.get(1))
               .toArray(String[]::new);
+      narrowings.put(
+          schema,
+          session.texts(
+              Sql.load(getClass(), "narrow-public.sql"),
+              called,
+              promotedTables.names().stream()
+                  .filter(
+                      name ->
+                          name.kind() == Name.Namespace.ROUTINE
+                              && SqlText.parts(name.name()).get(0).equals(called))
+                  .map(
+                      name ->
+                          "%s(%s) %s"
+                              .formatted(
+                                  SqlText.parts(name.name()).get(1), name.arguments(), name.role()))
+                  .toArray(String[]::new)));
       session
           .first(
               Sql.load(getClass(), "own-objects.sql"),
@@ -41,6 +62,24 @@ final class SharedSchemas {
               inside)
           .ifPresent(object -> byId.put(schema.owner(), new Shared(schema, object)));
     }
+  }
+
+  /** To come before any role is let into such a schema. */
+  void protectOwnObjects(ConversionSteps steps) {
+    narrowings.forEach(
+        (schema, statements) -> {
+          if (!statements.isEmpty()) {
+            steps
+                .add(
+                    ConversionPhase.CONVERT,
+                    "protecting the replica's own objects in schema " + schema.name(),
+                    String.join(";\n", statements))
+                .provides(Fact.PROTECTED, schema.owner());
+            steps.note(
+                "What the replica's own objects in schema %s granted to PUBLIC, they now grant to the roles that could use that schema before."
+                    .formatted(schema.name()));
+          }
+        });
   }
 
   /** Whether the statement would hand such a schema over. If so, other steps take its place. */
@@ -62,7 +101,8 @@ final class SharedSchemas {
             "a grant on " + schema.name(),
             "GRANT USAGE, CREATE ON SCHEMA %s TO %s"
                 .formatted(schema.name(), Sql.name(schema.role())))
-        .of(schema.owner());
+        .of(schema.owner())
+        .needs(Fact.PROTECTED, schema.owner());
     return true;
   }
 }

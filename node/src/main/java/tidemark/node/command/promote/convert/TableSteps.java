@@ -48,7 +48,9 @@ record TableSteps(
               ConversionPhase.CONVERT,
               hasRows(family.get(0)) ? "the inheritance from " + root : "table " + root,
               join);
-      withRows.forEach(relation -> step.needs(Fact.MADE, relation.owner()));
+      withRows.forEach(
+          relation ->
+              step.needs(Fact.MADE, relation.owner()).provides(Fact.SETTLED, relation.owner()));
       for (Relation relation : others) {
         step.creates(relation.owner()).uses(empty(relation));
       }
@@ -141,7 +143,7 @@ record TableSteps(
     }
   }
 
-  void open(List<Relation> family, ConversionPhase phase) {
+  ConversionStep open(List<Relation> family, ConversionPhase phase) {
     ConversionStep step =
         steps.add(
             phase,
@@ -150,6 +152,9 @@ record TableSteps(
                 .map(relation -> "DROP TRIGGER IF EXISTS _tm_closed ON " + relation.name())
                 .collect(Collectors.joining("; ")));
     family.stream().filter(this::hasRows).forEach(each -> step.needs(Fact.MADE, each.owner()));
+    family.forEach(
+        each -> step.needs(Fact.SETTLED, each.owner()).needs(Fact.ENFORCED, each.owner()));
+    return step;
   }
 
   private Optional<String> join(Relation child, Relation parent) {

@@ -58,33 +58,38 @@ public record LastWholeRows(Session session) {
    */
   public SetMultimap<Integer, Lsn> spare(List<QuarantinedRelation> elsewhere, Lsn horizon)
       throws SQLException {
-    List<QuarantinedRelation> open =
-        elsewhere.stream().filter(each -> !horizon.covers(each.until())).toList();
-    for (QuarantinedRelation each : open) {
+    Lsn collected = new Lsn(session.number("SELECT collected FROM tidemark_data.shard"));
+    for (QuarantinedRelation each : elsewhere) {
       Lsn whole = new Lsn(each.since().lsn().bits() - 1);
       // Until the horizon is there, the copy may have yet to reach the storage of that LSN.
-      if (horizon.covers(whole) && !storageSparedAt(each.id(), whole).isPresent()) {
-        for (Kept kept : withStorage(Map.of(each.id(), whole)).values()) {
-          session.call(
-              "INSERT INTO tidemark_data.spared SELECT ?, ?, ?::oid FROM tidemark_data.shard WHERE collected <= ? ON CONFLICT DO NOTHING",
-              each.id(),
-              whole.bits(),
-              kept.storage(),
-              whole.bits());
-        }
+      if (horizon.covers(whole) && whole.covers(collected)) {
+        noteSpared(Map.of(each.id(), whole), false);
       }
     }
-    // Storage that has been retired is no longer collected, and keeps its row until it is dropped.
+    // The horizon can pass a quarantine and its end at once. Retired storage is left as it is.
+    noteSpared(
+        session
+            .list(
+                "SELECT DISTINCT unnest(renewed) FROM tidemark_data.catalog WHERE lsn > ? AND lsn <= ?",
+                row -> row.getInt(1),
+                collected.bits(),
+                horizon.bits())
+            .stream()
+            .collect(Collectors.toMap(table -> table, table -> collected)),
+        true);
     session.call(
         """
         DELETE FROM tidemark_data.spared WHERE lsn <= ? AND NOT EXISTS (
           SELECT FROM pg_class c WHERE c.oid = storage AND (relation = ANY (?) OR relnamespace <> 'tidemark_data'::regnamespace))
         """,
         horizon.bits(),
-        open.stream().mapToInt(QuarantinedRelation::id).toArray());
+        elsewhere.stream()
+            .filter(each -> !horizon.covers(each.until()))
+            .mapToInt(QuarantinedRelation::id)
+            .toArray());
     SetMultimap<Integer, Lsn> spared = HashMultimap.create();
     session.list(
-        "SELECT relation, lsn FROM tidemark_data.spared",
+        "SELECT relation, lsn FROM tidemark_data.spared WHERE NOT onward",
         row -> spared.put(row.getInt(1), new Lsn(row.getLong(2))));
     return spared;
   }
@@ -102,19 +107,26 @@ public record LastWholeRows(Session session) {
   public Optional<Kept> earlier(int table, Kept rows, Lsn lsn) throws SQLException {
     boolean spared =
         rows.lsn().equals(lsn)
-            || storageSparedAt(table, lsn).equals(Optional.of(rows.storage()))
+            || session.queryBoolean(
+                "SELECT EXISTS (SELECT FROM tidemark_data.spared WHERE storage = ?::oid AND (lsn = ? OR onward AND lsn < ?))",
+                rows.storage(),
+                lsn.bits(),
+                lsn.bits())
             || (lsn.covers(new Lsn(session.number("SELECT collected FROM tidemark_data.shard")))
                 && new Kept(lsn, rows.storage())
                     .equals(withStorage(Map.of(table, lsn)).get(table)));
     return spared ? Optional.of(new Kept(lsn, rows.storage())) : Optional.empty();
   }
 
-  private Optional<Long> storageSparedAt(int table, Lsn lsn) throws SQLException {
-    return session.first(
-        "SELECT storage::oid::int8 FROM tidemark_data.spared WHERE (relation, lsn) = (?, ?)",
-        row -> row.getLong(1),
-        table,
-        lsn.bits());
+  private void noteSpared(Map<Integer, Lsn> lsns, boolean onward) throws SQLException {
+    for (Map.Entry<Integer, Kept> each : withStorage(lsns).entrySet()) {
+      session.call(
+          "INSERT INTO tidemark_data.spared VALUES (?, ?, ?::oid, ?) ON CONFLICT DO NOTHING",
+          each.getKey(),
+          each.getValue().lsn().bits(),
+          each.getValue().storage(),
+          onward);
+    }
   }
 
   /** The statement that records a table's storage, given by name or OID. */

@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.ddl;
 
+import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +33,8 @@ public record RetiredObjects(Lsn since, long number) {
   private static final String IS_IN_USE =
       "SELECT prosrc ~ (? || '\\M') FROM pg_proc WHERE oid = ?::regproc";
 
+  private static final SecureRandom RANDOM = new SecureRandom();
+
   private static final Pattern QUALIFIED =
       Pattern.compile("(\"(?:[^\"]|\"\")+\"|[^.\"]+)\\.(.+)", Pattern.DOTALL);
 
@@ -49,9 +52,10 @@ public record RetiredObjects(Lsn since, long number) {
     }
   }
 
+  /** Another role could guess the rest of the name, and take it first. */
   private String schemaFor(int id) {
-    return "tidemark_retired_%d_%d_%s"
-        .formatted(since.bits(), number, Integer.toUnsignedString(id));
+    return "tidemark_retired_%d_%d_%08x_%s"
+        .formatted(since.bits(), number, RANDOM.nextInt(), Integer.toUnsignedString(id));
   }
 
   /** A new type is not dropped when its commit is taken back: a user's table may use it by then. */

@@ -3,6 +3,7 @@ package tidemark.node.io.source.objects;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import tidemark.core.ProblemException;
 import tidemark.node.base.config.ConfigException;
@@ -23,6 +24,7 @@ public final class SourceCleanup {
   private final List<Found> ours;
   private final List<Found> others;
   private final List<String> delegations;
+  private final Optional<SourceStop> stop;
 
   private SourceCleanup(Session session, Predicate<Found> chosen, boolean keepGrants)
       throws SQLException {
@@ -31,6 +33,12 @@ public final class SourceCleanup {
     ours = all.stream().filter(chosen).toList();
     others = all.stream().filter(chosen.negate()).toList();
     delegations = keepGrants || !others.isEmpty() ? List.of() : DelegatedInstall.usable(session);
+    stop =
+        SourceStop.find(session)
+            .filter(
+                found ->
+                    others.stream()
+                        .noneMatch(other -> other.replicator().equals(found.note().replicator())));
   }
 
   /**
@@ -66,6 +74,12 @@ public final class SourceCleanup {
     ours.forEach(found -> objects.addAll(found.objects()));
     delegations.forEach(
         schema -> objects.add("schema " + schema + ", with the functions of \"tidemark grants\""));
+    stop.ifPresent(
+        found ->
+            objects.add(
+                "schema "
+                    + found.schema()
+                    + ", with the triggers that refuse a superuser's writes"));
     return objects;
   }
 
@@ -75,6 +89,9 @@ public final class SourceCleanup {
   }
 
   public void execute() throws SQLException {
+    if (stop.isPresent()) {
+      stop.get().remove(session);
+    }
     for (Found found : ours) {
       SourceObjects.remove(session, found.name());
     }

@@ -13,12 +13,11 @@ BEGIN
     UNION ALL SELECT 'FOREIGN TABLE', 'tidemark.fence'
     UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest(
       '{guard, guard_planning, lsn, floor, is_long_transaction, refuse_newer_plan, readable, readable_planning,
-        matches_lsn, matches_lsn_planning, uptime, not_quarantined, fan_out, fanned_out, permitted,
+        matches_lsn, matches_lsn_planning, uptime, not_quarantined, permitted,
         permitted_planning, refuse_feeding, holds_here, incarnation}'::text[])
   LOOP
     IF tidemark.users_dependent(kind, target) IS NULL THEN
       PERFORM tidemark.safe_drop(kind, target);
     END IF;
   END LOOP;
-END $$;
-DROP PROCEDURE IF EXISTS tidemark.wait_for_lsn
+END $$

@@ -25,10 +25,10 @@ BEGIN
        WHERE ev_class = whole AND refclassid = 'pg_class'::regclass) members
      LEFT JOIN pg_inherits ON inhparent = versions
      JOIN pg_class remote ON remote.oid = coalesce(inhrelid, versions) AND remote.relkind = 'f'
-       AND remote.relnamespace = 'tidemark_data'::regnamespace
+       AND remote.relnamespace = to_regnamespace('tidemark_data')
      JOIN pg_class portion ON portion.relname = remote.relname
        AND portion.relnamespace = to_regnamespace('tidemark_portions')),
-    -- Not a head. The catalogs may be older in our snapshot than the view is, so only its name is used.
+    -- Not a head, or a promoted one. The catalogs may be older in our snapshot than the view is, so only its name is used.
     format(branch, '*', name, query));
 END $$;
 

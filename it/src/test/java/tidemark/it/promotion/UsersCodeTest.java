@@ -1,0 +1,101 @@
+package tidemark.it.promotion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.promotion.Promotions.assertSameSchema;
+import static tidemark.it.promotion.Promotions.onOneServer;
+import static tidemark.it.promotion.Promotions.promote;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.Database;
+
+/** What a user of the source has made neither holds a promotion up, nor gains her anything. */
+class UsersCodeTest {
+  @SideBySide
+  @Test
+  void aFunctionThatDoesNotReturnKeepsOnlyItsOwnTableClosed() {
+    onOneServer(
+        """
+        CREATE ROLE mallory; GRANT CREATE ON SCHEMA public TO mallory; CREATE TABLE ours (id int PRIMARY KEY, v int UNIQUE);
+        SET ROLE mallory;
+        CREATE FUNCTION nap() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+          WHILE current_database() = 'replica' AND NOT pg_try_advisory_xact_lock(1) LOOP
+            BEGIN PERFORM pg_sleep(0.1); EXCEPTION WHEN query_canceled THEN NULL; END;
+          END LOOP;
+          RETURN true;
+        END $$;
+        CREATE DOMAIN sleepy AS int CHECK (nap()); CREATE TABLE hers (id int PRIMARY KEY);
+        CREATE POLICY p ON hers USING ('{1}'::sleepy[] IS NULL)
+        """,
+        replication -> {
+          Database replica = replication.replica();
+          ChildProcess command;
+          try (OpenTransaction keepsHerAsleep =
+              OpenTransaction.on(replica, "SELECT pg_advisory_lock(1)")) {
+            command = replication.cluster().command("promote", "--yes");
+            eventually(
+                () -> assertThat(command.log()).contains("running the steps that were put off"));
+
+            assertThat(refusal(replica, "INSERT INTO ours VALUES (1, 1)")).isEmpty();
+            assertThat(
+                    replica.rows(
+                        "SELECT tgrelid::regclass FROM pg_trigger WHERE tgname = '_tm_closed'"))
+                .containsExactly("hers");
+          } catch (SQLException e) {
+            throw new AssertionError(e);
+          }
+
+          assertThat(finish(command, 0)).doesNotContain("Left out");
+          assertSameSchema(replica, replication.source());
+        });
+  }
+
+  @SideBySide
+  @Test
+  void aFunctionThatASuperusersCallsByNameRunsAsItsOwner() {
+    onOneServer(
+        """
+        CREATE ROLE mallory;
+        CREATE FUNCTION allowed() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+          IF current_database() = 'replica' AND current_user <> 'mallory' THEN RAISE 'sprung'; END IF;
+          RETURN true;
+        END $$;
+        ALTER FUNCTION allowed OWNER TO mallory;
+        CREATE FUNCTION inner_one() RETURNS bool IMMUTABLE LANGUAGE sql SET search_path = public AS 'SELECT Allowed()';
+        CREATE FUNCTION wanted() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN "public" . inner_one(); END';
+        CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1); CREATE INDEX ON accounts (id) WHERE wanted()
+        """,
+        replication -> assertThat(promote(replication.cluster()).leftOut()).isEmpty());
+  }
+
+  @SideBySide
+  @Test
+  void aSchemaWithTheNameOfOneOfTheReplicasOpensNothingInIt() {
+    onOneServer(
+        "CREATE ROLE mallory; CREATE ROLE analyst; CREATE SCHEMA reports AUTHORIZATION mallory; CREATE TABLE t (id int PRIMARY KEY)",
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute(
+              """
+              CREATE SCHEMA IF NOT EXISTS reports; GRANT USAGE ON SCHEMA reports TO analyst;
+              CREATE FUNCTION reports.total() RETURNS int SECURITY DEFINER RETURN 42;
+              CREATE TABLE reports.pay (amount int); GRANT SELECT (amount) ON reports.pay TO PUBLIC
+              """);
+
+          promote(replication.cluster());
+
+          for (String use : List.of("SELECT reports.total()", "SELECT amount FROM reports.pay")) {
+            assertThat(refusal(replica, "SET ROLE mallory; " + use)).isEqualTo("42501");
+            assertThat(refusal(replica, "SET ROLE analyst; " + use)).isEmpty();
+          }
+          replica.execute("SET ROLE mallory; CREATE TABLE reports.hers ()");
+        });
+  }
+}

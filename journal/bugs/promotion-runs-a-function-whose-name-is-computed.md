@@ -1,0 +1,15 @@
+# A promotion runs an ordinary role's function whose name a superuser's function computes
+
+Open. Security.
+
+**How it showed.** A superuser's index calls a superuser's function, which puts the name of an ordinary role's together and executes that. The promotion runs it as a superuser, as `REINDEX` does on the source.
+Two lesser gaps are of the same kind. During a step, a role's code can read the tables that are lent to it, and without a superuser's event trigger it can run DDL on them. And an extension's function that the source
+keeps from `PUBLIC` has the extension's own privileges until the conversion has made the revocations.
+
+**Cause.** PostgreSQL builds an index as the table's owner.
+
+**What was tried.** [Names that a body spells out](promotion-runs-a-function-that-a-superusers-calls-by-name.md) are now found. Nothing tells beforehand what dynamic SQL will call.
+
+**How to avoid it.** Let no superuser's table or function call a function that an ordinary role owns. Keep untrusted users out of the replica while it is promoted.
+
+**Test.** `promotion_runs_a_function_whose_name_is_computed` in `it/known-issues`.

@@ -1,0 +1,113 @@
+package tidemark.node.command.promote.convert;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.ConversionStep.Fact;
+import tidemark.node.command.promote.convert.Definitions.Column;
+import tidemark.node.command.promote.convert.Definitions.Index;
+import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/**
+ * A head's steps for the unique indexes and exclusion constraints that no shard can enforce alone.
+ * The head keeps the indexed columns of all rows in a table of its own, which has that index.
+ */
+record CrossShardIndexes(
+    PromotedTables outline, TableShards tableShards, OwnerRights rights, ConversionSteps steps) {
+  /** Returns whether the family has any, and so has to refuse writes until they are built. */
+  boolean addFor(List<Relation> family) {
+    boolean any = false;
+    for (Relation relation : family) {
+      for (Table table :
+          outline
+              .table(relation.owner())
+              .filter(each -> tableShards.onlyShard(each).isEmpty())
+              .stream()
+              .toList()) {
+        for (Index index : outline.all(Index.class)) {
+          if (index.owner() == table.id()
+              && (index.exclusion() || (index.unique() && !TableShards.isByKey(table, index)))) {
+            add(relation, table, index);
+            any = true;
+          }
+        }
+      }
+    }
+    return any;
+  }
+
+  private void add(Relation relation, Table table, Index index) {
+    List<String> words = SqlText.parts(index.method());
+    List<Column> columns =
+        relation.columns().stream().filter(column -> words.contains(column.unquoted())).toList();
+    String text =
+        index.method()
+            + columns.stream().map(Column::type).collect(Collectors.joining(" ", " ", ""));
+    String name = "across_shards_" + steps.nextNumber();
+    String sql;
+    if (columns.isEmpty()
+        || (rights.hasOtherOwner(table.id()) && !SqlText.qualifiedNames(text).isEmpty())) {
+      sql =
+          "CREATE TRIGGER _tm_%s BEFORE INSERT OR UPDATE %s ON %s EXECUTE FUNCTION tidemark.refuse_unchecked(%s)"
+              .formatted(
+                  name,
+                  columns.isEmpty()
+                          || columns.stream().anyMatch(column -> !column.generated().isEmpty())
+                      ? ""
+                      : "OF " + names(columns, ""),
+                  relation.name(),
+                  Sql.literal(index.qualifiedName()));
+      steps.leaveOut(
+          "index %s across the shards".formatted(index.qualifiedName()),
+          "it uses a user's type or function, or no column. So its table refuses inserts, and updates of what is indexed");
+    } else {
+      sql = enforce(relation, table, index, columns, name);
+    }
+    steps
+        .add(
+            ConversionPhase.UNIQUE_INDEXES,
+            "enforcing %s across the shards".formatted(index.qualifiedName()),
+            sql)
+        .of(table.id())
+        .uses(text)
+        .provides(Fact.ENFORCED, table.id());
+  }
+
+  /** The rows are read from the partitions, which have no row security. */
+  private String enforce(
+      Relation relation, Table table, Index index, List<Column> columns, String name) {
+    String rows =
+        IntStream.range(0, tableShards.shard().count())
+            .mapToObj(
+                shard ->
+                    "SELECT %s FROM tidemark.%s"
+                        .formatted(names(columns, ""), new TableLayout(table).name("on" + shard)))
+            .collect(Collectors.joining(" UNION ALL "));
+    String keep =
+        Sql.template(
+            getClass(),
+            "keep-indexed-columns.sql",
+            Map.of("name", name, "old", names(columns, "old."), "new", names(columns, "new.")));
+    List<String> sql = new ArrayList<>();
+    sql.add(
+        TableSteps.call(
+            "read_shards",
+            "CREATE TABLE tidemark.%s AS SELECT tidemark.digest_of(ROW(%s)) AS _tm_digest, * FROM (%s) indexed"
+                .formatted(name, names(columns, ""), rows)));
+    sql.add(
+        index.constraint().isEmpty()
+            ? "CREATE UNIQUE INDEX ON tidemark.%s USING %s".formatted(name, index.method())
+            : "ALTER TABLE tidemark.%s ADD %s".formatted(name, index.constraint()));
+    sql.add(TableSteps.call("keep_across_shards", relation.name(), name, keep));
+    return String.join(";\n", sql);
+  }
+
+  private static String names(List<Column> columns, String prefix) {
+    return columns.stream().map(column -> prefix + column.name()).collect(Collectors.joining(", "));
+  }
+}
