@@ -11,6 +11,11 @@ since, but a `setval` can go anywhere.
 **What was tried.** The sequence is moved past the values in the columns that name it, where those are quick to search. For other uses the
 replica has nothing to go by.
 
+Capture was then made to hold each commit until a copy had stored a reading from after it, with a reading every 10 ms. With the replica up, the promoted sequence was right. With the replica down for 15 s,
+the commit never reached the queues, and was lost with the source; today it is kept. That is worse, so it was undone. The reading would have to travel in the queues, ahead of the commit. But what capture
+emits must follow from the decoded WAL alone, and a reading that is written to the WAL comes after the commit that it is for. Capture would have to keep every commit back until it has decoded a later reading;
+that was not built.
+
 **How to avoid it.** After `--source-lost`, repeat any `setval` of the last seconds.
 
 **Test.** `promotion_misses_a_setval_of_the_last_second` in `it/known-issues`.
