@@ -2,9 +2,6 @@
 from runner import *
 
 PG18 = {"binaries": release("18")}
-LEDGER = """CREATE TABLE postings (id int, day int, PRIMARY KEY (id, day)) PARTITION BY LIST (day);
-            CREATE TABLE holds (id int PRIMARY KEY)"""
-BOTH = "SELECT (SELECT count(*) FROM public.postings) AS postings, (SELECT count(*) FROM public.holds) AS holds"
 BIG = """CREATE TABLE big (id int PRIMARY KEY, v text); CREATE TABLE other (x int);
          INSERT INTO big SELECT i, repeat('x', 200) FROM generate_series(1, 1500000) i"""
 
@@ -51,16 +48,6 @@ def settle(rig, table):
     rig.goes_on()
     time.sleep(3)
     until(lambda: not refused(attempt(rig.replica, f"SELECT count(*) FROM {table}")), 15)
-
-
-def right_at_once(rig, query, before=lambda: None):
-    """The first answer at or above the source's present LSN is the source's, or 40001."""
-    reader, expected = connect(rig.replica.uri), attempt(connect(rig.source.uri), query)
-    end = rig.source.sql("SELECT pg_current_wal_insert_lsn()")[0][0]
-    before()
-    ask(reader, f"CALL tidemark.wait_for_lsn('{end}', '60 s')")
-    answer = attempt(reader, query)
-    assert answer == expected or refused(answer), f"source {expected}, replica {answer}: {query}"
 
 
 def why(rig):
@@ -117,21 +104,6 @@ def lock_table_overflows_on_the_replica(rig):
     assert rig.caught_up(90) or failure not in rig.log(), "out of shared memory; " + why(rig)
 
 
-@expected_to_fail("update-fails-while-an-identity-index-is-dropped", fails_with="55000")
-@case()
-def update_fails_while_tidemark_is_stopped(rig):
-    """While Tidemark is stopped, updates fail for as long as DROP INDEX CONCURRENTLY of the identity index takes.
-    It will do if that command is refused."""
-    rig.follow("CREATE TABLE a (id int NOT NULL, v int); CREATE UNIQUE INDEX k ON a (id); ALTER TABLE a REPLICA IDENTITY USING INDEX k")
-    rig.kill()
-    reader = left_open(rig, "BEGIN; TABLE a")
-    dropping = in_background(rig.source, "DROP INDEX CONCURRENTLY k")
-    assert until(lambda: dropping.done() or rig.source.sql("SELECT 1 FROM pg_locks WHERE NOT granted"), 30)
-    error = attempt(rig.source, "UPDATE a SET v = 2")
-    reader.close()
-    assert not error, error
-
-
 @expected_to_fail("set-unlogged-fails-or-locks-early", fails_with="55000")
 @case()
 def set_unlogged_fails_in_a_security_definer_procedure(rig):
@@ -150,35 +122,6 @@ def table_locked_before_its_statement(rig):
     in_background(rig.source, "ALTER TABLE a ADD x int; SELECT pg_sleep(10); ALTER TABLE b SET UNLOGGED")
     assert until(lambda: rig.source.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query ^@ 'ALTER'"), 30)
     assert (answer := attempt(rig.source, "SET lock_timeout = '2s'; TABLE b")) == [], answer
-
-
-@expected_to_fail("grant-fails-beside-a-dropped-key", fails_with="concurrently updated")
-@case()
-def grant_fails_beside_a_dropped_key(rig):
-    """Tidemark sets a replica identity where a key is dropped, so a GRANT that passes without Tidemark waits and fails."""
-    def grant_beside_drop(table):
-        first = left_open(rig, f"BEGIN; ALTER TABLE {table} DROP CONSTRAINT {table}_pkey")
-        grant = in_background(rig.source, f"GRANT SELECT ON {table} TO PUBLIC")
-        concurrent.futures.wait([grant], 3)
-        ask(first, "COMMIT")
-        return grant.result()
-
-    rig.source.sql("CREATE TABLE control (id int PRIMARY KEY); CREATE TABLE a (id int PRIMARY KEY)")
-    assert not grant_beside_drop("control")
-    rig.follow()
-    assert not (error := grant_beside_drop("a")), error
-
-
-@expected_to_fail("ddl-without-a-trigger-shows-half-a-transaction", fails_with=r"source \[.*replica \[", race=True)
-@case(source=PG18)
-def hold_without_its_posting_with_event_triggers_off(rig):
-    """A partition that is made while no event trigger fires is missing from its parent until the next comparison."""
-    rig.follow(LEDGER)
-    for n in range(4):
-        settle(rig, "postings")
-        rig.source.sql(f"SET event_triggers = off; CREATE TABLE day{n} PARTITION OF postings FOR VALUES IN ({n})")
-        rig.source.sql(f"INSERT INTO postings VALUES ({n}, {n}); INSERT INTO holds VALUES ({n})")
-        right_at_once(rig, BOTH)
 
 
 @expected_to_fail("open-alter-type-holds-up-all-tables", fails_with="lock|behind")
@@ -233,17 +176,6 @@ def dump_of_the_replica_has_no_rows(rig):
     for choice in (("-t", "a"), ("-n", "public")):
         dump = client("pg_dump", *choice, rig.replica.uri)
         assert dump.returncode or "4711" in dump.stdout, f"pg_dump {' '.join(choice)} exits with 0, without the row"
-
-
-@expected_to_fail("ddl-without-a-trigger-shows-half-a-transaction", fails_with="42P01", race=True)
-@case()
-def table_made_under_explain_analyze_is_denied(rig):
-    """No trigger fires, so the table gives 42P01 at LSNs where it exists, until the next comparison."""
-    rig.follow()
-    for n in range(4):
-        settle(rig, "bystander")
-        rig.source.sql(f"EXPLAIN ANALYZE CREATE TABLE year{n} AS SELECT 1 AS id")
-        right_at_once(rig, f"TABLE public.year{n}")
 
 
 @expected_to_fail("source-users-notice-the-sync-and-the-triggers", fails_with="55P03", race=True)

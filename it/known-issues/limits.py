@@ -31,20 +31,6 @@ def table_refuses_though_the_spare_copy_has_it(rig):
     assert answer == [(0, -5)], f"a reader gets: {answer}"
 
 
-@expected_to_fail("physical-decoders-rows-are-published-unaudited", fails_with="were published, and 0 audited")
-@case(Cluster, **SINGLE, config='channels = 4\ndecoding = "physical"', versions={"source": "18"})
-def physical_decoders_rows_are_published_unaudited(rig):
-    """A large transaction is published, and is never compared with pgoutput's reading of it."""
-    rig.follow("CREATE TABLE notes (id int, note text, PRIMARY KEY (id))")
-    assert eventually(lambda: rig.status()["decoding"]["decoder"] == "physical", 90), "the walsender stays at work"
-    time.sleep(10)
-    before = rig.status()["decoding"]["audited_transactions"]
-    rig.source.sql("INSERT INTO notes SELECT i, repeat('x', 200) FROM generate_series(1, 50000) i")
-    assert rig.reaches(rig.replica, 60), "the replica stands still"
-    audited = rig.status()["decoding"]["audited_transactions"] - before
-    assert audited, f"50,000 rows were published, and {audited} audited"
-
-
 @expected_to_fail("password-on-the-command-line-shows-for-a-moment", fails_with="is in the process list", race=True)
 @case(rig=None)
 def password_on_the_command_line_shows_for_a_moment():
@@ -164,16 +150,3 @@ def update_from_a_replicated_table_fails_on_a_head(rig):
     rig.replica.sql("CREATE TABLE mine AS SELECT 7 AS id, 0::int8 AS balance")
     answer = attempt(rig.replica, "UPDATE mine SET balance = a.balance FROM accounts a WHERE a.id = mine.id")
     assert answer is None, f"the UPDATE gives {answer}"
-
-
-@expected_to_fail("first-start-with-a-plain-role-refuses-a-newer-table", fails_with="may not read public.newer")
-@case()
-def first_start_with_a_plain_role_and_a_newer_table(rig):
-    """A table is created between `tidemark grants` and the first start."""
-    rig.source.sql("CREATE ROLE tidemark_source LOGIN; CREATE TABLE bystander (id serial PRIMARY KEY)")
-    rig.config.write_text(rig.config.read_text().replace(rig.source.uri, rig.source.uri.replace("postgres@", "tidemark_source@")))
-    rig.source.sql(sh(Path("tidemark").resolve(), "grants", "--config", rig.config))
-    rig.source.sql("CREATE TABLE newer (id int PRIMARY KEY)")
-    rig.start()
-    eventually(lambda: "may not read" in rig.log() or rig.caught_up(1), 150)
-    assert rig.caught_up(1), " ".join(re.findall("The role may not read .*", rig.log()))

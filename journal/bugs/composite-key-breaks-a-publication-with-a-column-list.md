@@ -1,14 +1,13 @@
-# A composite key makes the user's own publication refuse updates
+# A composite key made the user's own publication refuse updates
 
-Open. Harm to the source.
+Fixed. Harm to the source.
 
-**How it showed.** A table whose key has a composite type gets `REPLICA IDENTITY FULL`. If a publication of the user's has a column list for
-it, every `UPDATE` fails with 42P10.
+**How it showed.** A table whose key has a composite type got `REPLICA IDENTITY FULL`. If a publication of the user's had a column list for it, every `UPDATE` failed with 42P10.
 
-**Cause.** Such a key counts as none.
+**Cause.** Such a key counted as none.
 
-**What was tried.** Nothing yet. The plan: count it as a key.
+**Fix.** It counts while a publication has a column list for the table, as it does beside a virtual column. `CREATE PUBLICATION` has its tables described again.
 
-**How to avoid it.** Exclude the table, or drop the column list.
+**Cost.** Such a table is resynced when it gets or loses a column list. If `ALTER TYPE` makes two of its keys equal, it stays closed until they differ.
 
-**Test.** `composite_key_in_a_publication_with_a_column_list` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `NeighboursTest.aCompositeKeyCountsBesideAPublicationWithAColumnList`

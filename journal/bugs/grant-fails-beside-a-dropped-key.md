@@ -1,13 +1,13 @@
-# A `GRANT` fails beside a transaction that drops the table's key
+# A `GRANT` failed beside a transaction that dropped the table's key
 
-Open. Harm to the source.
+Fixed. Harm to the source.
 
-**How it showed.** Before PostgreSQL 18, it fails with "tuple concurrently updated".
+**How it showed.** Before PostgreSQL 18, it failed with "tuple concurrently updated".
 
-**Cause.** Tidemark sets a replica identity in the user's transaction.
+**Cause.** Tidemark set a replica identity in the user's transaction, which changes the table's row in `pg_class`.
 
-**What was tried.** Nothing yet. The plan: only unpublish the table there, and let capture set the identity.
+**Fix.** On those releases the trigger only unpublishes the table, unless the transaction has changed that row itself. The resync sets the identity.
 
-**How to avoid it.** Repeat the `GRANT`.
+**Cost.** An empty table that loses its key is now closed for a moment too.
 
-**Test.** `grant_fails_beside_a_dropped_key` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `NeighboursTest.aGrantPassesBesideADroppedKey`

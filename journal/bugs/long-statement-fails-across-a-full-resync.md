@@ -1,13 +1,13 @@
-# A long `CREATE TABLE AS` fails if it spans `resync --all` or `destroy`
+# A long `CREATE TABLE AS` failed if it spanned `resync --all` or `destroy`
 
-Open. Harm to the source.
+Fixed. Harm to the source.
 
-**How it showed.** It fails at its end with XX000, "cache lookup failed for function".
+**How it showed.** It failed at its end with XX000, "cache lookup failed for function".
 
-**Cause.** The triggers' functions are dropped while statements that began under them still run.
+**Cause.** The triggers' functions were dropped while statements that had begun under them still ran.
 
-**What was tried.** Nothing yet. The plan: wait for those transactions before the functions are dropped.
+**Fix.** After the triggers are dropped, the removal waits for the running statements that hold a lock of DDL (`running-ddl.sql`).
 
-**How to avoid it.** Run those commands when no long DDL is under way.
+**Cost.** Both commands wait for such statements, and say so. A role that cannot see other sessions' states waits for their whole transactions.
 
-**Test.** `long_statement_across_a_full_resync` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `NeighboursTest.aLongStatementOutlivesTheRemoval`

@@ -1,13 +1,13 @@
-# Unrelated `CREATE TYPE`s keep a resync or first sync from ending
+# Unrelated `CREATE TYPE`s kept a resync or first sync from ending
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** While enums are created more often than a table with a type of one's own takes to copy, the copy starts again each time.
+**How it showed.** While enums were created more often than a table with a type of one's own took to copy, the copy started again each time.
 
-**Cause.** Its stamp covers every enum and composite of the database.
+**Cause.** Its stamp covered every enum and composite of the database.
 
-**What was tried.** Nothing yet. The plan: hash only the types of the table's columns.
+**Fix.** `storage-stamp.sql` covers only the types that the table's columns are made of. That now includes the row types of tables.
 
-**How to avoid it.** Create no types meanwhile.
+**Cost.** None.
 
-**Test.** `resync_beside_unrelated_enums` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `NeighboursTest.onlyItsOwnTypesChangeATablesStamp`

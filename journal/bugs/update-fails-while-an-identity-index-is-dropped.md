@@ -1,13 +1,13 @@
-# While Tidemark is stopped, updates fail during `DROP INDEX CONCURRENTLY` of an identity index
+# While Tidemark was stopped, updates failed during `DROP INDEX CONCURRENTLY` of an identity index
 
-Open. Harm to the source.
+Fixed. Harm to the source.
 
-**How it showed.** They fail for as long as that command takes.
+**How it showed.** They failed for as long as that command took.
 
-**Cause.** The trigger asks capture to unpublish the table, and goes on without an answer.
+**Cause.** The trigger asks capture to unpublish the table, and went on without an answer.
 
-**What was tried.** Nothing yet. The plan: refuse that command if capture does not answer.
+**Fix.** It waits for ten seconds, and then refuses the command with 55000 and the remedy.
 
-**How to avoid it.** Leave out `CONCURRENTLY`.
+**Cost.** While Tidemark is stopped, that index can be dropped only without `CONCURRENTLY`.
 
-**Test.** `update_fails_while_tidemark_is_stopped` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `NeighboursTest.anIdentityIndexIsNotDroppedConcurrentlyWhileNobodyAnswers`

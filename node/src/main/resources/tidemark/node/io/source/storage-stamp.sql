@@ -6,11 +6,22 @@ SELECT md5(
     relname,
     (SELECT string_agg(concat_ws(':', attnum, attname, atttypid), ',' ORDER BY attnum)
      FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0),
-    CASE
-      WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND atttypid >= 16384)
-        THEN concat(
-          (SELECT string_agg(oid || ':' || enumlabel, ',' ORDER BY oid) FROM pg_enum),
-          (SELECT string_agg(concat_ws(':', attrelid, attnum, atttypid), ',' ORDER BY attrelid, attnum)
-           FROM pg_attribute JOIN pg_class k ON k.oid = attrelid WHERE k.relkind = 'c')) END))
+    (WITH RECURSIVE used(oid) AS (
+       SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND atttypid >= 16384
+       UNION
+       SELECT part
+       FROM used JOIN pg_type y USING (oid),
+         unnest(
+           ARRAY[typbasetype, typelem]
+             || ARRAY(SELECT rngsubtype FROM pg_range WHERE y.oid IN (rngtypid, rngmultitypid))
+             || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)) part
+       WHERE part >= 16384
+     )
+     SELECT string_agg(
+       concat(
+         oid, ARRAY(SELECT e.oid || ':' || enumlabel FROM pg_enum e WHERE enumtypid = y.oid ORDER BY e.oid),
+         ARRAY(SELECT attnum || ':' || atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 ORDER BY attnum)),
+       ',' ORDER BY oid)
+     FROM used JOIN pg_type y USING (oid))))
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, pg_control_system()
 WHERE c.oid = ?::oid

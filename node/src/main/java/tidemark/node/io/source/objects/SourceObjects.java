@@ -239,7 +239,7 @@ public final class SourceObjects {
         catalog.query(
             "is-selected.sql",
             Map.of("relation", "$1", "included", "%1$L::text[]", "excluded", "%2$L::text[]"));
-    Map<String, String> parts = Map.of("is_selected_format", Sql.literal(selected));
+    Map<String, String> parts = Map.of("is_selected_format", Sql.literal(selected), "among", "$1");
     for (String function : FUNCTIONS) {
       values.put(function, Sql.literal(catalog.query(function.replace('_', '-') + ".sql", parts)));
     }
@@ -330,6 +330,9 @@ public final class SourceObjects {
             name);
     while (more) {
       more = retryUntilLocked(session, "SELECT " + name + ".withdraw()");
+      if (!more) {
+        awaitRunningDdl(session);
+      }
     }
     if (!DelegatedInstall.remove(session, name)) {
       session.execute(
@@ -338,6 +341,16 @@ public final class SourceObjects {
                   new SourceCatalog(name).query("silence-triggers.sql", Map.of()),
                   name,
                   String.join(", ", publications(name))));
+    }
+  }
+
+  private static void awaitRunningDdl(Session session) throws SQLException {
+    String running = Sql.load(SourceObjects.class, "running-ddl.sql");
+    List<String> earlier = new ArrayList<>(session.texts(running));
+    while (!earlier.isEmpty()) {
+      BUSY.warn("waiting for DDL on the source to end, to drop the functions of its triggers");
+      session.execute("SELECT pg_sleep(0.1)");
+      earlier.retainAll(session.texts(running));
     }
   }
 

@@ -68,6 +68,8 @@ BEGIN
           WHEN bool_or(
               object_type IN ('extension', 'publication relation', 'composite type', 'composite type column')
                   AND command_tag ^@ 'ALTER'
+                -- A column list decides whether a key counts; see is-unreliable-key.sql.
+                OR command_tag = 'CREATE PUBLICATION'
                 -- PostgreSQL does not list the commands that a function runs during a refresh.
                 OR command_tag = 'REFRESH MATERIALIZED VIEW'
                 OR classid = 'pg_class'::regclass

@@ -11,7 +11,7 @@ DECLARE
   _locking boolean := false;
   _locked_before oid[];
   _fresh boolean := current_setting('transaction_isolation') = 'read committed';
-  _until timestamptz := clock_timestamp() + interval '1 s';
+  _until timestamptz := clock_timestamp() + interval '10 s';
 BEGIN
   _text := CASE
     WHEN _text = '' THEN current_query()
@@ -90,6 +90,9 @@ BEGIN
       WHILE clock_timestamp() < _until AND (SELECT {published_as} <> 0 FROM pg_class c WHERE oid = _table) LOOP
         PERFORM pg_sleep(0.01);
       END LOOP;
+      IF (SELECT {published_as} <> 0 FROM pg_class c WHERE oid = _table) THEN
+        RAISE SQLSTATE 'TM006';
+      END IF;
     ELSE
       -- PostgreSQL refuses SET UNLOGGED for a published table, and SET EXPRESSION for its virtual columns.
       _locked_before := ARRAY({exclusive_locks});
@@ -116,5 +119,9 @@ EXCEPTION WHEN OTHERS THEN
   -- All of this is undone, and the command proceeds as it would have without it.
   IF _locking AND SQLSTATE IN ('55P03', '40P01') THEN
     RAISE; -- As the command's own wait would have ended.
+  ELSIF SQLSTATE = 'TM006' THEN
+    RAISE 'cannot drop the replica identity index of % concurrently while Tidemark does not answer', _table::regclass
+      USING ERRCODE = '55000', DETAIL = 'The table is published, so its updates would fail until the command has ended.',
+        HINT = 'Start Tidemark, or leave out CONCURRENTLY.';
   END IF;
 END

@@ -18,8 +18,13 @@ FROM (
   UNION ALL
   SELECT 'The role cannot install the event trigger that detects schema changes.' FROM rights WHERE installer IS NULL
   UNION ALL (
-    SELECT format('The role may not read %I.%I.', t.nspname, t.relname) FROM replicated t
-    WHERE NOT (has_table_privilege(t.oid, 'SELECT') AND has_schema_privilege(t.nspname, 'USAGE')) LIMIT 3)) lacks(lack)
+    SELECT format('The role may not read %I.%I.', t.nspname, t.relname)
+    FROM rights, replicated t JOIN pg_class c ON c.oid = t.oid JOIN pg_namespace n ON n.oid = relnamespace
+    -- A sync obtains what the installer can grant; see grant_reading.
+    WHERE (
+      (has_table_privilege(t.oid, 'SELECT') OR pg_has_role(installer, relowner, 'USAGE'))
+        AND (has_schema_privilege(n.oid, 'USAGE') OR pg_has_role(installer, nspowner, 'USAGE'))) IS NOT TRUE
+    LIMIT 3)) lacks(lack)
 HAVING count(*) > 0
 UNION ALL
 SELECT format('user %s may not create a schema or a publication on the source', installer::regrole), '',

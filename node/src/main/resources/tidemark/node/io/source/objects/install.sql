@@ -1,5 +1,7 @@
 {silence_triggers}
 
+{free_names}
+
 CREATE SCHEMA {name};
 COMMENT ON SCHEMA {name} IS {purpose};
 

@@ -1,5 +1,5 @@
--- Of a row of pg_index: whether it is no key to rely on. It has to do all the same for a table with a virtual column,
--- which cannot be keyless. There are two kinds:
+-- Of a row of pg_index: whether it is no key to rely on. It has to do beside a column list or a virtual column,
+-- where a table cannot be keyless. There are two kinds:
 -- A key column has a user's composite or row type, also inside domains, arrays and ranges. PostgreSQL drops and adds
 -- attributes without rebuilding the index, which can leave rows that are equal, or that cannot be compared at all.
 -- Or the index may tell values apart that are equal to the column, and so to the replica's key.
@@ -23,4 +23,8 @@
    OR NOT indisprimary AND {has_own_equality})
    AND (
      SELECT true FROM pg_attribute WHERE attrelid = indrelid AND attgenerated = 'v' AND NOT attisdropped
-     LIMIT 1) IS NULL)
+     LIMIT 1) IS NULL
+   -- Under FULL, a publication with a column list would refuse every update.
+   AND (
+     SELECT true FROM pg_publication_rel
+     WHERE prrelid = indrelid AND prattrs IS NOT NULL LIMIT 1) IS NULL)

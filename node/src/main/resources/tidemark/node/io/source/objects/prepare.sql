@@ -11,7 +11,7 @@ DECLARE
 BEGIN
   SELECT c.relkind, c.relpersistence, c.relreplident, {kind} = 'TABLE' AS selected, {published_as} <> 0 AS published,
     identity.*,
-    {is_superseded} AS superseded, {name}.identity_note(c.oid) AS note
+    {is_superseded} AS superseded, {is_own_row} AS own_row, {name}.identity_note(c.oid) AS note
   INTO t FROM pg_class c, LATERAL ({identity}) identity WHERE c.oid = $1 ORDER BY NOT {is_own_row} LIMIT 1;
   known := FOUND;
   IF t.relkind <> 'r' OR t.relpersistence <> 'p' THEN
@@ -42,6 +42,10 @@ BEGIN
     IF $3 AND t.note IS NOT NULL THEN
       PERFORM {name}.restore_identity($1);
     END IF;
+  ELSIF t.published AND NOT t.identified AND NOT $3 AND NOT t.own_row
+    AND current_setting('server_version_num')::int < 180000 AND {is_installed} THEN
+    -- GRANT takes no lock there, and would fail if it met a change to the table's row in pg_class.
+    PERFORM {name}.unpublish($1);
   ELSIF (t.published OR wanted) AND NOT t.identified THEN
     PERFORM {name}.set_identity(
       $1, CASE WHEN t.has_primary_key THEN 'DEFAULT' ELSE 'FULL' END,
