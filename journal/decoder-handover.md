@@ -1,5 +1,7 @@
 # The physical decoder and the walsender take turns inside one stream
 
+This describes the decoders as they once took turns. They now [work side by side](bugs/physical-decoders-rows-are-published-unaudited.md).
+
 ## The problem
 The physical decoder may give up at any commit, and the walsender must then go on. Both have to start reading at the slot's
 `restart_lsn`, which can lie many seconds back. Everything that protects capture from a restored or forked source is built on one
@@ -90,7 +92,7 @@ without progress does not reset the pause. `HandoverSimulationTest` does not cat
 ## What events cost
 `tidemark bench --source postgres --source-network namespace --size 0.1 --channels 8` gave the load, on 7 or 11 cores of a busy machine. A
 separate client inserted a row every 10 ms, polled the replica for it, and ran each event three times on a table of 100 rows. The
-worst lag of each is in [the table](../docs/decoding.md#what-events-cost).
+worst lag of each is in a table that the documents no longer have.
 
 - At 5,000 and 10,000 tx/s, none of the four everyday events caused a handover or more than 344 ms of lag. Much of that is the
   barrier on the replica, which logical decoding pays too.

@@ -1,13 +1,13 @@
-# After unseen DDL and a `TRUNCATE`, a kill can leave a channel at a barrier for ever
+# After unseen DDL and a `TRUNCATE`, a kill could leave a channel at a barrier for ever
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** It takes the physical decoder, DDL that fired no trigger, and a kill among that commit's frames.
+**How it showed.** It took the physical decoder, DDL that fired no trigger, and a kill among that commit's frames.
 
-**Cause.** `pgoutput` describes a table before its `TRUNCATE` and the physical decoder does not, so the channels get different barriers.
+**Cause.** `pgoutput` describes a table before its `TRUNCATE` and the physical decoder does not, so the channels got different barriers.
 
-**What was tried.** Nothing yet. The plan: leave a `TRUNCATE` to the walsender.
+**Fix.** Capture now reads [only `pgoutput`'s messages](physical-decoders-rows-are-published-unaudited.md).
 
-**How to avoid it.** Keep the default decoder. `resync --all` recovers.
+**Cost.** None beyond that fix's.
 
-**Test.** `truncate_without_its_relation_message` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `PhysicalDecodingTest`, which requires the walsender beside the physical decoder.

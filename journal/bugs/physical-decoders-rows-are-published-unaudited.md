@@ -1,16 +1,16 @@
-# The physical decoder's rows are published before its audit, and most are never audited
+# The physical decoder's rows were published before its audit, and most were never audited
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**How it showed.** By reading; no wrong row of this decoder is known. A wrong one would be found only after it was published, and never in a
-large transaction. A finding is lost if capture dies just then.
+**How it showed.** By reading; no wrong row of this decoder is known. With a source that was made to print floats otherwise, the replica showed the physical decoder's value
+until a sample met one. Large transactions were never compared.
 
-**Cause.** The audit compares a sample when the slot is advanced. To prove every row, the source would have to decode all of them, which
-this decoder exists to avoid.
+**Cause.** The audit compared a sample when the slot was advanced.
 
-**What was tried.** Nothing yet, except that `check` calls the decoder experimental and no longer recommends it. The plan: store a finding
-with its tables before anything else.
+**Fix.** Only `pgoutput` can prove a row, so it has to decode all of them, and then its rows are the ones to use. The walsender now stays at work
+(`AuditedStream`). While the physical decoder keeps up with the DDL, each commit waits until the two have been compared (`CommitDigests`). The handovers, the splicing of streams, the samples and
+the advancing of the slot in SQL are gone.
 
-**How to avoid it.** Keep the default, `decoding = "logical"`.
+**Cost.** All of the physical decoder's speed: `decoding = "physical"` is now a second opinion, is slower than the default, and keeps a second walsender busy. `check` says so.
 
-**Test.** `physical_decoders_rows_are_published_unaudited` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `PhysicalDecodingTest.itYieldsToTheSourceToItsStandbysAndToItsAudit`, `CommitDigestsTest`

@@ -6,8 +6,8 @@ Fixed. Harm to the source.
 
 **Cause.** The pause between two advances was 15 times as long as the last advance, which takes longer after a longer pause.
 
-**Fix.** `SlotAdvancePace` ends every pause after 5 s.
+**Fix.** At first every pause was ended after 5 s. Now [the walsender stays at work](physical-decoders-rows-are-published-unaudited.md), and advances the slot itself.
 
-**Cost.** On a source with much WAL, advancing the slot takes more than a sixteenth of a core.
+**Cost.** See there.
 
-**Test.** `SlotAdvancePaceTest`
+**Test.** `PhysicalDecodingTest.itHandsOverAtADoubtAndComesBackThroughKills`

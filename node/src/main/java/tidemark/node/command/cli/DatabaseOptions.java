@@ -29,7 +29,7 @@ final class DatabaseOptions {
       names = "--decoding",
       paramLabel = "MODE",
       description =
-          "logical (default), or physical (experimental): decode the source's WAL in Tidemark.")
+          "logical (default), or physical: also decode the source's WAL in Tidemark, and compare.")
   private Optional<Decoding> decoding = Optional.empty();
 
   @Mixin private TablePatterns tables;

@@ -4,7 +4,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntSupplier;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -41,12 +40,12 @@ final class BacklogPlanner {
 
   private record State(Lsn restart, Lsn limit, int freeSlots) {}
 
-  private final IntSupplier mostDecoders;
+  private final int mostDecoders;
   private Lsn planned = Lsn.ZERO;
   private Lsn leftToWalsender = Lsn.ZERO;
   private long penaltyBytes = MAX_RANGE_BYTES;
 
-  BacklogPlanner(IntSupplier mostDecoders) {
+  BacklogPlanner(int mostDecoders) {
     this.mostDecoders = mostDecoders;
   }
 
@@ -80,7 +79,7 @@ final class BacklogPlanner {
 
   private Optional<Division> plan(Session session, String slot, Lsn from, long leastBytes)
       throws SQLException {
-    if (mostDecoders.getAsInt() == 0 || !from.covers(leftToWalsender)) {
+    if (mostDecoders == 0 || !from.covers(leftToWalsender)) {
       return Optional.empty();
     }
     Session.RowReader<State> reader =
@@ -91,7 +90,7 @@ final class BacklogPlanner {
   private Optional<Division> plan(State state, Lsn from, long leastBytes) {
     long end = state.limit().bits() - MARGIN_BYTES;
     long runUpBytes = from.bits() - state.restart().bits();
-    int decoders = Math.min(mostDecoders.getAsInt(), state.freeSlots() - SLOTS_FOR_OTHERS);
+    int decoders = Math.min(mostDecoders, state.freeSlots() - SLOTS_FOR_OTHERS);
     if (decoders < 1 || end - from.bits() < Math.max(leastBytes, runUpBytes / 2)) {
       return Optional.empty();
     }

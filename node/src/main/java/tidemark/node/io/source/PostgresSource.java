@@ -47,12 +47,7 @@ final class PostgresSource implements Source {
     selection = config.selection();
     catalog = new SourceCatalog(selection);
     replica = config.replica();
-    backlogPlanner =
-        new BacklogPlanner(
-            () ->
-                decoderSwitch.filter(DecoderSwitch::takesBacklog).isPresent()
-                    ? 0
-                    : config.decoders());
+    backlogPlanner = new BacklogPlanner(config.decoders());
   }
 
   @Override

@@ -160,11 +160,7 @@ final class PostgresWal implements Source.Wal {
     }
     // An ordinary session takes over from the examining one, which occupies a walsender.
     Access access = new Access(openSame(owner, "handover"));
-    Scope first = owner.own(new Scope());
-    Source.Stream stream = startLogical(first, session, from);
-    return decoderSwitch
-        .get()
-        .wrap(owner, access, new DecoderSwitch.LogicalStream(first, stream, from));
+    return decoderSwitch.get().wrap(owner, access, startLogical(owner, session, from), from);
   }
 
   /** Each new connection is followed by a question to {@code witness}, which is older. */
@@ -203,13 +199,6 @@ final class PostgresWal implements Source.Wal {
                   .withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT));
       checkSession.ping();
       return opened;
-    }
-
-    @Override
-    public Source.Stream logicalStream(Scope owner, Lsn from) throws SQLException {
-      Source.Stream stream = startLogical(owner, checkSession, from);
-      SlotProblems.checkNotAhead(PostgresSource.released(checkSession, slot), from);
-      return stream;
     }
   }
 
