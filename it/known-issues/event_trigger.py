@@ -1,21 +1,6 @@
 from runner import *
 
 
-@expected_to_fail("a-table-made-while-its-schema-joins-the-selection-is-unknown", fails_with=r"42P01", race=True)
-@case(rig=lambda: Rig(source={"binaries": release("18")}, config='channels = 4\nexclude = ["new_*.*"]'))
-def table_made_while_its_schema_joins_the_selection(rig):
-    """The table gives 42P01, and not 40001, until the next comparison."""
-    rig.follow("".join(f"CREATE SCHEMA new_{n};" for n in range(8)))
-    reader = session(rig.replica)
-    for n in range(8):
-        creator = left_open(rig, f"BEGIN; CREATE TABLE new_{n}.t (id int PRIMARY KEY)")
-        rig.source.sql(f"SET lock_timeout = '10s'; ALTER SCHEMA new_{n} RENAME TO joined_{n}")
-        end = ask(creator, "COMMIT; SELECT pg_logical_emit_message(true, 'test', '')")[0][0]
-        ask(reader, f"CALL tidemark.wait_for_lsn('{end}')")
-        answer = attempt(reader, f"TABLE joined_{n}.t")
-        assert answer == [] or refused(answer), answer
-
-
 @expected_to_fail("capture-cannot-start-during-a-refresh-of-the-secret", fails_with=r"stands still")
 @case()
 def capture_starts_during_a_refresh_of_the_secret(rig):
@@ -42,33 +27,46 @@ def ddl_waits_for_a_refresh_of_the_secret(rig):
     job.close()
 
 
-@expected_to_fail("a-stranger-can-take-an-installations-name", fails_with=r"already exists")
+@expected_to_fail("a-stranger-can-replace-a-schema-that-is-dropped-by-hand", fails_with=r"was called", race=True)
 @case()
-def stranger_takes_the_next_installations_name(rig):
-    """A resync of all tables cannot install."""
-    rig.follow("CREATE ROLE mallory; GRANT CREATE ON DATABASE postgres TO mallory")
-    slots = "SELECT slot_name FROM pg_replication_slots WHERE NOT temporary"
-    (slot,), = rig.source.sql(slots)
-    rig.source.sql("SET ROLE mallory;" + "".join(f"CREATE SCHEMA {slot[:-1]}{n};" for n in range(2, 50)))
-    resync = subprocess.Popen(["./tidemark", "resync", "--all", "--yes", "--config", rig.config],
-                              stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    rig.callback(resync.wait)
-    rig.callback(resync.kill)
-    deadline = time.monotonic() + 120
-    while rig.source.sql(slots) in ([], [(slot,)]):
-        taken = re.search(r'schema "tidemark_\w+" already exists', rig.log())
-        assert not taken, taken[0]
-        assert time.monotonic() < deadline, "no new slot"
-        time.sleep(0.2)
+def stranger_replaces_the_schema_after_the_check(rig):
+    """A lock on a catalog holds the comparison between its check and its statement."""
+    rig.follow("CREATE ROLE mallory; GRANT CREATE ON DATABASE postgres TO mallory; CREATE SEQUENCE calls")
+    (slot,), = rig.source.sql("SELECT slot_name FROM pg_replication_slots WHERE NOT temporary")
+    with contextlib.closing(session(rig.source)) as admin:
+        ask(admin, f"""CREATE PROCEDURE replace_it() LANGUAGE plpgsql AS $$ BEGIN
+            DROP SCHEMA {slot} CASCADE;
+            SET LOCAL ROLE mallory;
+            CREATE SCHEMA {slot};
+            CREATE FUNCTION {slot}.is_selected(oid) RETURNS boolean LANGUAGE sql AS 'SELECT nextval(''public.calls'') > 0';
+            RESET ROLE;
+            LOCK pg_inherits;
+            FOR i IN 1..3000 LOOP
+              PERFORM pg_sleep(0.005), pg_stat_clear_snapshot();
+              EXIT WHEN EXISTS (SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '-- The version of each%');
+            END LOOP;
+          END $$""")
+        rig.goes_on()
+        ask(admin, "CALL replace_it()")
+    time.sleep(3)
+    assert not rig.source.sql("SELECT is_called FROM calls")[0][0], "the stranger's function was called"
 
 
-@expected_to_fail("a-type-can-come-to-rest-on-a-temporary-object", fails_with=r"source \[\(1,\)\], replica \[\(1, 5\)\]", race=True)
-@case()
-def domain_goes_with_a_temporary_function(rig):
-    """The replica shows a column that has been dropped, until the next comparison."""
-    rig.follow("".join(f"CREATE DOMAIN d{n} AS int; CREATE TABLE t{n} (id int PRIMARY KEY, v d{n}); INSERT INTO t{n} VALUES (1, 5);"
-                       for n in range(3)))
-    for n in range(3):
-        owner = left_open(rig, f"CREATE FUNCTION pg_temp.one() RETURNS int RETURN 1; ALTER DOMAIN d{n} SET DEFAULT pg_temp.one()")
-        ask(owner, "DISCARD TEMP")
-        rig.same(f"TABLE t{n}", may_refuse=True)
+@expected_to_fail("ddl-that-the-look-at-the-catalogs-misses", fails_with=r"the parent has", race=True)
+@case(rig=lambda: Rig(source={"binaries": release("18")}))
+def partition_is_detached_and_attached_unreported(rig):
+    """Both happen while Tidemark is stopped. A reader in the way of a schema change holds the replica at an LSN in between."""
+    rig.follow("""CREATE TABLE postings (id int PRIMARY KEY) PARTITION BY LIST (id);
+                  CREATE TABLE one PARTITION OF postings FOR VALUES IN (1); INSERT INTO postings VALUES (1)""")
+    rig.kill()
+    rig.source.sql("SET event_triggers = off; ALTER TABLE postings DETACH PARTITION one")
+    (detached,), = rig.source.sql("SELECT pg_current_wal_insert_lsn()")
+    rig.source.sql("ALTER TABLE bystander ADD note text")
+    (altered,), = rig.source.sql("SELECT pg_current_wal_insert_lsn()")
+    rig.source.sql("SET event_triggers = off; ALTER TABLE postings ATTACH PARTITION one FOR VALUES IN (1)")
+    with contextlib.closing(session(rig.replica)) as brake, contextlib.closing(session(rig.replica)) as reader:
+        ask(brake, "BEGIN; TABLE public.bystander")
+        rig.start()
+        ask(reader, f"CALL tidemark.wait_for_lsn('{detached}', '120 s')")
+        answer = attempt(reader, f"SELECT id FROM public.postings WHERE tidemark.consistent_lsn() <= '{altered}'")
+    assert answer == [] or refused(answer), f"the parent has {answer}"

@@ -1,17 +1,14 @@
-# A table that is made while its schema joins the selection is unknown
+# A table that was made while its schema joined the selection was unknown
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** One transaction creates a table in a schema that is not selected, while another renames that schema into `include`.
-After both have committed, the table gives 42P01 and not 40001, until the next comparison.
+After both had committed, the table gave 42P01 and not 40001, until the next comparison.
 
-**Cause.** The creator's trigger judges the table by the old name, and the renamer's cannot see the table. Neither waits for the other,
-except on releases whose `ALTER SCHEMA ... RENAME` locks the schema, as 15.20's does.
+**Cause.** The creator's trigger judges the table by the old name, and the renamer's cannot see the table.
 
-**What was tried.** The renamer now outlines the tables that others have [only locked](a-locked-partition-did-not-join-the-selection.md).
-For a new one it sees a lock, but no name to close. The creator would have to describe every unselected table, and capture to keep those
-until all older transactions have ended, which would put the names and columns of excluded tables on the replica. That was not built.
+**Fix.** Capture [looks at the catalogs](ddl-without-a-trigger-shows-half-a-transaction.md) before it passes on a commit, and adds a table that no trigger has described as closed.
 
-**How to avoid it.** Do not rename a schema into the selection while tables are being created in it.
+**Cost.** None beyond that fix's.
 
-**Test.** `table_made_while_its_schema_joins_the_selection` in `it/known-issues`.
+**Test.** `UnreportedDdlTest.aTableThatIsMadeWhileItsSchemaJoinsExists`

@@ -1,15 +1,14 @@
-# A type that is in use can come to rest on a temporary object
+# A type that was in use could go with a temporary object unseen
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** A domain's owner gave it a temporary function as its default. The session's end dropped the function, the domain and the columns of that type.
 The replica showed those columns until the next comparison.
 
-**Cause.** A session drops its temporary objects without an event. The tables were not described again, since the domain's values had not changed.
+**Cause.** A session drops its temporary objects without an event.
 
-**What was tried.** A table is [closed](a-temporary-type-hid-a-tables-rewrite-and-drop.md) if it rests on such an object when it is described. To find the tables after a change to a domain or a function,
-the trigger would have to follow the dependencies from the other end at every command, and describe tables that it has not locked. That was not built.
+**Fix.** Capture [looks at the catalogs](ddl-without-a-trigger-shows-half-a-transaction.md) before it passes on a commit, and closes a table whose columns have changed unreported.
 
-**How to avoid it.** Use nothing from `pg_temp` in a permanent object.
+**Cost.** None beyond that fix's.
 
-**Test.** `domain_goes_with_a_temporary_function` in `it/known-issues`.
+**Test.** `UnreportedDdlTest.aColumnGoesWithATemporaryFunction`

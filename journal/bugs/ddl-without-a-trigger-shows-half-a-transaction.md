@@ -1,16 +1,24 @@
-# DDL that fires no event trigger can show half a transaction
+# DDL that fired no event trigger showed half a transaction
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**How it showed.** With the event triggers off, a new partition's posting is missing beside its hold. After `EXPLAIN ANALYZE CREATE TABLE
-AS`, the table gives 42P01. Both last until capture has caught up and compared the catalogs.
+**How it showed.** With the event triggers off, a new partition's posting was missing beside its hold. So it was after an `ATTACH`, a `DETACH`, a `DROP` or a
+rewrite. After `EXPLAIN ANALYZE CREATE TABLE AS`, the table gave 42P01. All that lasted until capture had compared the catalogs.
 
-**Cause.** Such DDL leaves nothing in the decoded WAL, and the new table is in no publication.
+**Cause.** Such DDL leaves nothing in the decoded WAL, and commits were published before anyone had looked.
 
-**What was tried.** Nothing yet. Two leads: a second publication `FOR ALL TABLES` of inserts only would show an unknown table's first row at
-its own LSN, and the physical decoder sees every write to the catalogs.
+**Fix.** `HeldEvents` keeps each commit and keepalive from capture until `CatalogWatch` has read the catalogs in a snapshot that sees it.
+`UnreportedDdl` finds what differs from capture's catalog and is not accounted for by a trigger's report. The reports are among the held
+events, or else `ReportScan` reads them ahead from a copy of the slot. What is left is closed by a commit of capture's own, one byte after
+the last LSN that was vouched for (`EarlyClosures`). Attaching it to the next real commit would not do, since the LSN just below that can
+be published. It does not follow from the WAL, so the leader stores it in ZooKeeper first, and later attempts add the same.
 
-**How to avoid it.** Do not turn event triggers off on the source, and create no table under `EXPLAIN ANALYZE`.
+A publication `FOR ALL TABLES` was not built: it needs a superuser, sends the rows of excluded tables, and shows only inserts into new tables.
+[What the look can miss](ddl-that-the-look-at-the-catalogs-misses.md) is still open.
 
-**Test.** `hold_without_its_posting_with_event_triggers_off`, `table_made_under_explain_analyze_is_denied` in
-[it/known-issues](../../it/known-issues), expected to fail.
+**Cost.** One more session on the source, which takes up to a third of a core under load. The lag grows by one look and the pause after it: some
+milliseconds, and more with thousands of tables. A commit that waits for a synchronous standby now holds the replica, and one that was received
+but not vouched for when the source goes away is not replicated until it is back. A backlog of over 16 MB in which a table has changed is decoded twice.
+Beside an open transaction, an LSN without a commit is reached up to half a second later (`SettledWal`). Capture holds up to 16 MB more. A table that is renamed unreported is now resynced. ZooKeeper has a new value, `/early-closures`.
+
+**Test.** `UnreportedDdlTest`, `HeldEventsTest`, `CaptureTest.anEarlyClosureIsCommittedWhenReadingPassesIt`

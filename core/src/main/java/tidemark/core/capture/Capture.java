@@ -10,6 +10,7 @@ import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
+import tidemark.core.log.FrameItem;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
@@ -93,6 +94,7 @@ public final class Capture {
   private static final int HEARTBEATS = 40;
 
   private final Settings settings;
+  private final Input subject;
   private final CapturePartition partition;
   private final Consumer<Frame> queues;
   private final ChannelWatermarks watermarks;
@@ -100,6 +102,7 @@ public final class Capture {
   private final CapturedSchema schema;
   private final SchemaMessageHandler schemaMessages;
   private final OpenTransactions open;
+  private final EarlyClosures earlyClosures = new EarlyClosures();
 
   /** The WAL has been read, and split, up to here. Always a place where reading can resume. */
   private TimedLsn read;
@@ -121,6 +124,7 @@ public final class Capture {
    */
   public Capture(Settings settings, Input subject, Recovered recovered, Consumer<Frame> queues) {
     this.settings = settings;
+    this.subject = subject;
     this.queues =
         frame -> {
           unacknowledgedBytes += frame.sizeBytes();
@@ -158,6 +162,7 @@ public final class Capture {
     } else if (event instanceof WalEvent.Abort abort) {
       open.abort(abort.context());
     } else if (event instanceof WalEvent.Keepalive keepalive) {
+      closeBefore(keepalive.lsn());
       read = read.max(new TimedLsn(keepalive.lsn(), read.micros()));
     }
     if (senders.openBytes() >= settings.flushBytes() || senders.isOneFilling()) {
@@ -174,12 +179,32 @@ public final class Capture {
     }
     obstacle = transaction.flatMap(Transaction::obstacle);
     if (obstacle.isEmpty()) {
+      closeBefore(event.commit().lsn());
       transaction.ifPresent(committed -> schemaMessages.complete(committed, event.commit()));
       transaction.ifPresent(committed -> schema.commit(committed, event.commit().lsn()));
       // Commit times can go backward, but a maximum skew given as a time needs them monotonic.
       read = new TimedLsn(event.commit().lsn(), Math.max(read.micros(), event.commit().micros()));
       transaction.ifPresent(committed -> committed.commit(read, event.xid()));
     }
+  }
+
+  /** {@link #read} must pass them at once, since reading cannot resume at such a commit. */
+  private void closeBefore(Lsn next) {
+    earlyClosures
+        .takeBetween(read.lsn(), next)
+        .forEach(
+            (lsn, changes) -> {
+              TimedLsn commit = new TimedLsn(lsn, read.micros());
+              Transaction closing = new Transaction(FrameItem.NO_STREAM, senders, subject);
+              schemaMessages.closeEarly(changes, commit, closing);
+              schema.commit(closing, lsn);
+              closing.commit(commit, 0);
+            });
+  }
+
+  /** Each takes effect when reading passes its LSN. */
+  public EarlyClosures earlyClosures() {
+    return earlyClosures;
   }
 
   /**

@@ -50,6 +50,15 @@ final class SchemaMessageHandler {
     }
   }
 
+  /** The ids count down, since the commit one byte earlier has those above. */
+  void closeEarly(List<SchemaChange> changes, TimedLsn commit, Transaction into) {
+    long name = -commit.lsn().bits();
+    for (SchemaChange change : changes) {
+      raise(change, 0, --name, into);
+    }
+    complete(into, commit);
+  }
+
   void truncate(WalEvent.Truncate event, Transaction into) {
     raise(
         new SchemaChange.Truncate(event.tables()),

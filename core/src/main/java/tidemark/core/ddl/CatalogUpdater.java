@@ -118,7 +118,7 @@ final class CatalogUpdater {
     if (known == null) {
       add(state);
     } else if (state.has(Flag.OUTLINE) && state.isDescribed()) {
-      return; // It was selected before, and still is.
+      move(state, known);
     } else if (state.kind() == Kind.INVISIBLE
         || state.has(Flag.SUPERSEDED)
         || ddl.snapshot().missesAny(known.changedBy())) {
@@ -127,6 +127,21 @@ final class CatalogUpdater {
       remove(state.id());
     } else {
       change(state, known);
+    }
+  }
+
+  /**
+   * A trigger's outline says only that the relation is still selected. One from Tidemark's own
+   * connection follows the closing of all that its name and parents concern.
+   */
+  private void move(RelationState state, TrackedRelation known) {
+    if (!ddl.isFromTrigger() && !ddl.snapshot().missesAny(known.changedBy())) {
+      Table table = draft.relations.get(state.id());
+      draft.relations.put(state.id(), table.named(schemaOf(state), state.name()));
+      draft.tracked.put(
+          state.id(),
+          new TrackedRelation(
+              state.schemaId(), state.parents(), known.storage(), known.changedBy()));
     }
   }
 

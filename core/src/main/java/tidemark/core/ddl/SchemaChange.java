@@ -127,6 +127,11 @@ public sealed interface SchemaChange extends SourceMessage {
           && relations.stream().noneMatch(each -> each.kind() == RelationState.Kind.INVISIBLE);
     }
 
+    /** This description, of only these relations and schemas. */
+    Ddl reducedTo(List<RelationState> some, Map<Integer, String> names) {
+      return new Ddl(origin, command, snapshot, some, null, null, names, null, null, null, null);
+    }
+
     boolean isFromTrigger() {
       return origin == Origin.TRIGGER;
     }

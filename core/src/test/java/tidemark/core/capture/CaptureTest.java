@@ -43,6 +43,24 @@ class CaptureTest {
     assertThat(capture.throttle()).contains(Capture.Throttle.QUEUES_FULL);
   }
 
+  /** An attempt that gets other keepalives must add the same commit. */
+  @Test
+  void anEarlyClosureIsCommittedWhenReadingPassesIt() {
+    Capture capture = recover(EMPTY, EMPTY);
+    capture
+        .earlyClosures()
+        .add(
+            new Lsn(201),
+            List.of(new SchemaChange.Close(List.of(7), ClosureReason.Cause.UNSEEN_DDL, "")));
+
+    capture.accept(new WalEvent.Keepalive(new Lsn(160)));
+    assertThat(capture.catalog().isClosed(7)).isFalse();
+    capture.accept(new WalEvent.Commit(TRANSACTION.xid(), at(304)));
+
+    assertThat(capture.catalog().closed().get(7).since().lsn()).isEqualTo(new Lsn(201));
+    assertThat(capture.read()).isEqualTo(at(304));
+  }
+
   @Test
   void aRowThatDoesNotFitTheCatalogClosesItsTableAtItsCommit() {
     Capture capture = recover(EMPTY, EMPTY);

@@ -15,6 +15,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
+import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.NewQueues;
 import tidemark.core.controller.Pause;
 import tidemark.core.log.Lsn;
@@ -311,7 +312,8 @@ public final class ClusterBootstrap {
       consistent = consistent.min(each.applied());
       madeAt = madeAt.max(each.applied());
       CatalogVersions.Entry known = new CatalogVersions(each.session()).at(released);
-      catalogs.add(new NewQueues.KnownCatalog(known.since(), known.source()));
+      catalogs.add(
+          new NewQueues.KnownCatalog(EarlyClosures.resumable(known.since()), known.source()));
     }
     if (!consistent.covers(released)
         && config.queue().replicationFactor() == 1

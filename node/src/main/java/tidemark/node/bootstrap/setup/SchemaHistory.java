@@ -179,6 +179,12 @@ public final class SchemaHistory {
         .orElse(0);
   }
 
+  /** The last commit that has an entry; zero if there is none. */
+  public Lsn last() throws Exception {
+    NavigableMap<Long, Boolean> entries = entries(zooKeeper.children(folder));
+    return entries.isEmpty() ? Lsn.ZERO : new Lsn(entries.lastKey());
+  }
+
   /** Fails if {@code resync --all} has abandoned these queues. */
   public void confirmCurrent() throws Exception {
     setup.confirmCurrent(zooKeeper);

@@ -1,11 +1,13 @@
 package tidemark.node.io.source;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
@@ -31,11 +33,13 @@ public final class SchemaProbe {
   private static final String END_BLOCKING_DECODER =
       Sql.load(SchemaProbe.class, "end-blocking-decoder.sql");
 
+  private final Database database;
   private final Session session;
   private final String objectsSchema;
   private final SourceCatalog catalog;
 
   SchemaProbe(Scope scope, Database database, Source.Slot slot) throws SQLException {
+    this.database = database;
     session = database.open(scope, "schema").withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT);
     SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
     // Printing an index's expression locks its table, behind which others would queue.
@@ -53,6 +57,31 @@ public final class SchemaProbe {
   /** See {@link SourceCatalog#versions}. */
   public Map<Integer, Long> versions(Collection<Integer> types) throws SQLException {
     return catalog.versions(checked(), types);
+  }
+
+  public Lsn flushed() throws SQLException {
+    return session.lsn("SELECT pg_current_wal_flush_lsn()");
+  }
+
+  /** See {@link SourceCatalog#look}. */
+  public SourceCatalog.Look look() throws SQLException {
+    return SourceCatalog.look(session);
+  }
+
+  /** See {@link SourceCatalog#quickVersions}. */
+  public Map<Integer, Long> quickVersions() throws SQLException {
+    return SourceCatalog.quickVersions(session);
+  }
+
+  /** See {@link SourceCatalog#outline}. */
+  public SchemaChange.Ddl outline(Collection<Integer> relations) throws SQLException {
+    return catalog.outline(checked(), relations);
+  }
+
+  /** See {@link ReportScan#run}. */
+  public void scanReports(Lsn from, Lsn to, Consumer<SourceMessage> taker)
+      throws IOException, SQLException {
+    ReportScan.run(database, objectsSchema, from, to, taker);
   }
 
   /** See {@link SourceCatalog#describeUnlocked}. */
@@ -108,7 +137,7 @@ public final class SchemaProbe {
   /** Returns an LSN above every commit so far, which the walsender is sure to report. */
   public Lsn flush() throws SQLException {
     session.call("SELECT pg_logical_emit_message(true, ?, '')", objectsSchema);
-    return session.lsn("SELECT pg_current_wal_flush_lsn()");
+    return flushed();
   }
 
   public Lsn announce(SourceMessage message) throws SQLException {

@@ -25,13 +25,13 @@ import tidemark.node.io.source.objects.SourceObjects;
  */
 final class SqlDecoder {
   /** A session that nobody reads from holds back the source's vacuum, so the source ends it. */
-  private static final String SETTINGS =
+  static final String SETTINGS =
       """
       SET logical_decoding_work_mem = '16MB'; SET tcp_user_timeout = '30s';
       DO $$ BEGIN SET client_connection_check_interval = '1s'; EXCEPTION WHEN invalid_parameter_value THEN END $$
       """;
 
-  private static final String ADVANCE =
+  static final String ADVANCE =
       "SELECT pg_replication_slot_advance(slot_name, ?::pg_lsn) FROM pg_replication_slots"
           + " WHERE slot_name = ? AND confirmed_flush_lsn < ?::pg_lsn";
 

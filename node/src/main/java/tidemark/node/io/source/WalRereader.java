@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import tidemark.core.ProblemException;
+import tidemark.core.capture.EarlyClosures;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.PgOutput;
@@ -41,7 +42,9 @@ final class WalRereader implements Source.Stream {
     TimedLsn noted = fingerprint.noted().commit();
     TimedLsn copied = fingerprint.copies().lastCommit();
     boolean hasNoted = from.covers(noted.lsn()) || fingerprint.noted().after().equals(noted.lsn());
-    boolean hasCopied = from.max(fingerprint.queued().lsn()).covers(copied.lsn());
+    boolean hasCopied =
+        from.max(fingerprint.queued().lsn()).covers(copied.lsn())
+            || EarlyClosures.isCommit(copied.lsn());
     TimedLsn counted = noted;
     Optional<TimedLsn> unknown = Optional.empty();
     MonotonicCommitClock commitClock = new MonotonicCommitClock(noted);

@@ -16,6 +16,8 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.ChannelWatermarks;
+import tidemark.core.capture.EarlyClosures;
+import tidemark.core.capture.HeldEvents;
 import tidemark.core.capture.SpilledTexts;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.DurableWatermark;
@@ -52,6 +54,7 @@ final class CaptureAttempt {
   private static final long TRIM_MILLIS = 500;
   private static final int RENEWALS = 12;
   private static final long HELD_BYTES = 8 << 20;
+  private static final long UNVOUCHED_BYTES = 16 << 20;
   private static final long FLUSH_BYTES = 1 << 20;
 
   /**
@@ -99,6 +102,7 @@ final class CaptureAttempt {
       Resources resources,
       SchemaHistory schemaHistory,
       ResyncRecord resyncRecord,
+      EarlyClosureRecord earlyClosures,
       long epoch)
       throws Exception {
     Config config = resources.config();
@@ -124,9 +128,13 @@ final class CaptureAttempt {
             schemaHistory,
             new Capture.Recovered(number, ends, watermarks),
             scope.own(new SpilledTextFile(spillArea)));
+    earlyClosures.copyTo(capture.earlyClosures());
+    Lsn vouched = highestWatermark.lsn().max(schemaHistory.last()).max(earlyClosures.inherited());
     captureLoop =
         new CaptureLoop(
             capture,
+            new HeldEvents(
+                SourceMessageCodec.CODEC, UNVOUCHED_BYTES, EarlyClosures.resumable(vouched)),
             acknowledgements,
             spillArea,
             Collections.max(List.of(config.flushInterval(), config.reportInterval())));

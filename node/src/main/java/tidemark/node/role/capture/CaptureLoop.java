@@ -3,11 +3,17 @@ package tidemark.node.role.capture;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import tidemark.core.Problem;
 import tidemark.core.capture.Capture;
+import tidemark.core.capture.EarlyClosures;
+import tidemark.core.capture.HeldEvents;
 import tidemark.core.capture.ResyncPiece;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
+import tidemark.core.ddl.UnreportedDdl;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -48,6 +54,8 @@ final class CaptureLoop {
       Lsn floor) {}
 
   private final Capture capture;
+  private final HeldEvents held;
+  private final Signal awaitsLook = new Signal();
   private final QueueAcknowledgements acknowledgements;
   private final SpillArea spillArea;
   private final long flushIntervalNanos;
@@ -71,8 +79,13 @@ final class CaptureLoop {
   private long busyNanos;
 
   CaptureLoop(
-      Capture capture, QueueAcknowledgements acknowledgements, SpillArea spillArea, Duration tick) {
+      Capture capture,
+      HeldEvents held,
+      QueueAcknowledgements acknowledgements,
+      SpillArea spillArea,
+      Duration tick) {
     this.capture = capture;
+    this.held = held;
     this.acknowledgements = acknowledgements;
     this.spillArea = spillArea;
     flushIntervalNanos = Math.max(1, tick.toNanos());
@@ -91,11 +104,66 @@ final class CaptureLoop {
    */
   synchronized boolean accept(WalEvent event) {
     boolean hadItems = capture.hasItems();
-    capture.accept(event);
+    held.add(event);
+    passOn();
     if (!hadItems && capture.hasItems()) {
       acknowledgements.signal().raise();
     }
-    return capture.throttle().isEmpty() && capture.obstacle().isEmpty();
+    return capture.throttle().isEmpty() && capture.obstacle().isEmpty() && !held.isFull();
+  }
+
+  private void passOn() {
+    while (capture.throttle().isEmpty() && !held.isEmpty()) {
+      Optional<WalEvent> next = held.take();
+      if (next.isEmpty()) {
+        awaitsLook.raise();
+        return;
+      }
+      capture.accept(next.get());
+    }
+  }
+
+  /** Returns whether events wait for {@link #vouch}. Until then the catalog stays as it is. */
+  boolean awaitHeld(long timeoutNanos) throws InterruptedException {
+    awaitsLook.await(timeoutNanos);
+    synchronized (this) {
+      boolean waits = held.awaitsLook();
+      if (waits) {
+        held.vouch(Lsn.ZERO, xid -> false, Lsn.ZERO); // A commit could pass a waiting keepalive.
+      }
+      return waits;
+    }
+  }
+
+  /** See {@link HeldEvents#vouch}. */
+  synchronized void vouch(Lsn lsn, IntPredicate isVisible, Lsn settled) {
+    held.vouch(lsn, isVisible, settled);
+    acknowledgements.signal().raise();
+  }
+
+  synchronized Lsn earlyClosureCommit() {
+    return EarlyClosures.commitAfter(read().max(held.vouchedEarlier()));
+  }
+
+  synchronized void closeEarly(Lsn commit, List<SchemaChange> changes) {
+    capture.earlyClosures().add(commit, changes);
+  }
+
+  synchronized Set<UnreportedDdl.Report> reported() {
+    return held.reported();
+  }
+
+  synchronized Lsn received() {
+    return held.received();
+  }
+
+  synchronized boolean holdsAllItCan() {
+    return held.isFull();
+  }
+
+  /** Whether a commit has been received that is not in a frame yet. */
+  synchronized boolean holdsAny() {
+    return !held.isEmpty() || capture.hasItems();
   }
 
   /** Returns the nanoseconds until the next step is due, unless the loop is woken earlier. */
@@ -110,6 +178,7 @@ final class CaptureLoop {
         watermarksChanged.raise();
       }
     }
+    passOn();
     if (now - lastCutNanos >= gapNanos()) {
       idleNanos = capture.hasItems() ? flushIntervalNanos : Math.min(IDLE_NANOS, idleNanos * 2);
       boolean heartbeat = now - lastHeartbeatNanos >= HEARTBEAT_NANOS;

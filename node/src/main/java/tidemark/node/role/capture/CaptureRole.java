@@ -125,6 +125,8 @@ public final class CaptureRole {
     DefinitionWatch.start(scope, config, setup.queues(), unreadDdl);
     Task discardQueues = () -> bootstrap.discard(setup, zooKeeper, leadership);
     ResyncRecord resyncRecord = new ResyncRecord(zooKeeper, leadership, setup, discardQueues);
+    EarlyClosureRecord earlyClosures =
+        new EarlyClosureRecord(zooKeeper, leadership, setup.slot().name());
     CaptureAttempt attempt;
     try {
       attempt =
@@ -134,6 +136,7 @@ public final class CaptureRole {
                   config, source, ledgers, self.dataDir(), framePush, electionId.partitionNumber()),
               new SchemaHistory(zooKeeper, setup),
               resyncRecord,
+              earlyClosures,
               leadership.nextEpoch());
     } catch (SchemaHistory.ForgottenException e) {
       // The queues have come back with an old disk. The source has kept all that is not applied.
@@ -160,7 +163,10 @@ public final class CaptureRole {
     // slot's flush LSN only up to the consistent LSN, as with a replication factor of one.
     new SourceReader(
             own, setup, attempt.captureLoop(), divergenceCheck, warnings, unreadDdl, rowLimits)
-        .start(scope, config.areFramesRedundant() && config.captures() == 1);
+        .start(
+            scope,
+            new CatalogWatch(source, setup.slot(), attempt.captureLoop(), earlyClosures),
+            config.areFramesRedundant() && config.captures() == 1);
     // A leader that was replaced during an initial sync can wake up later and still create its
     // slot.
     scope.spawnQuietlyWithRetry(

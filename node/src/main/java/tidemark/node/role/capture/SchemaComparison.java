@@ -34,14 +34,14 @@ final class SchemaComparison {
   /** The pause is this many times as long as a comparison, so it takes 3% of a core at most. */
   private static final int PAUSE_FACTOR = 30;
 
-  /** DROP INDEX CONCURRENTLY may be waiting for us, for a second at most. */
+  /** DROP INDEX CONCURRENTLY may be waiting for us, for ten seconds at most. */
   private static final long REQUEST_POLL_MILLIS = 200;
 
   /**
    * The session is reopened this often, since a "smart" shutdown of the source waits for every
    * session to end.
    */
-  private static final Duration SESSION_LIFE = Duration.ofMinutes(1);
+  static final Duration SESSION_LIFE = Duration.ofMinutes(1);
 
   /** A definition can change with no change of version, as when a function in it is renamed. */
   private static final Duration FULL_COMPARISON = Duration.ofMinutes(10);

@@ -81,7 +81,7 @@ final class SourceReader {
    * While the source is unreachable, or is not the same server as before, the attempt stays alive,
    * so that the replica can apply what the queues hold.
    */
-  void start(Scope attempt, boolean queuesAreRedundant) {
+  void start(Scope attempt, CatalogWatch catalogWatch, boolean queuesAreRedundant) {
     attempt.spawnWithRetry(
         new Retry("recording the source's last commit"), unused -> divergenceCheck.keepRecording());
     watch = source.watch(attempt, setup.slot());
@@ -95,11 +95,13 @@ final class SourceReader {
               setup.channels());
           notes.obstacle("");
           attempt.spawn("watching the source", this::keepWatching);
+          attempt.spawn("watching the catalogs", () -> catalogWatch.run(attempt));
           try {
             Problem obstacle = follow(stream, new WalReleasePolicy(queuesAreRedundant));
             LOG.error("{}", obstacle);
             notes.obstacle(obstacle.toString());
           } catch (IOException | SQLException | RuntimeException e) {
+            awaitHeld();
             attempt.fail(e); // Open transactions will be sent again, so they must be forgotten.
           }
         });
@@ -132,12 +134,21 @@ final class SourceReader {
         considerStartingAgain();
       }
       if (!feed(stream.next(), decoder, stream, walRelease)) {
+        waitOutThrottle(stream, walRelease);
         Optional<Problem> obstacle = captureLoop.obstacle();
         if (obstacle.isPresent()) {
           return obstacle.get();
         }
-        waitOutThrottle(stream, walRelease);
       }
+    }
+  }
+
+  /** The next stream may fail at the same place, so what came before gets a moment to be queued. */
+  private void awaitHeld() throws InterruptedException {
+    for (long waited = 0;
+        waited < WATCH_MILLIS && captureLoop.holdsAny();
+        waited += THROTTLED_MILLIS) {
+      Thread.sleep(THROTTLED_MILLIS);
     }
   }
 
@@ -213,11 +224,14 @@ final class SourceReader {
 
   private void waitOutThrottle(Source.Stream stream, WalReleasePolicy walRelease)
       throws IOException, SQLException, InterruptedException {
-    for (Optional<Capture.Throttle> why = captureLoop.throttle();
-        why.isPresent();
-        why = captureLoop.throttle()) {
-      wasThrottled = true;
-      throttled.warn("capture is throttled: " + why.get().description());
+    while (captureLoop.obstacle().isEmpty()) {
+      Optional<Capture.Throttle> why = captureLoop.throttle();
+      if (why.isPresent()) {
+        wasThrottled = true;
+        throttled.warn("capture is throttled: " + why.get().description());
+      } else if (!captureLoop.holdsAllItCan()) {
+        return;
+      }
       Thread.sleep(THROTTLED_MILLIS);
       release(stream, walRelease, false);
     }

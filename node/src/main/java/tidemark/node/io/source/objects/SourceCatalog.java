@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.ddl.RelationState;
 import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.UserType;
@@ -40,6 +41,17 @@ public final class SourceCatalog {
 
   private static final RateLimitedLog BUSY =
       new RateLimitedLog(LoggerFactory.getLogger(SourceCatalog.class));
+
+  private static final String QUICK_VERSIONS = Sql.load(SourceCatalog.class, "quick-versions.sql");
+  private static final String LOOK =
+      """
+      SELECT s::text, pg_snapshot_xmin(s)::text::int8, pg_snapshot_xmax(s)::text::int8 + age(pg_snapshot_xmax(s)::xid),
+        (SELECT coalesce(bit_xor(hashint8extended(version, id)), 0) FROM (%s) versions)
+      FROM pg_current_snapshot() s"""
+          .formatted(QUICK_VERSIONS);
+
+  /** A digest of the {@link #quickVersions}, and the snapshot in which they were read. */
+  public record Look(XidSnapshot snapshot, long oldestRunning, long nextXid, long digest) {}
 
   private final Map<String, String> values =
       new HashMap<>(
@@ -242,6 +254,34 @@ public final class SourceCatalog {
         row -> versions.put(row.getInt(1), row.getLong(2)),
         (Object) ints(types));
     return versions;
+  }
+
+  /** See {@code quick-versions.sql}. */
+  public static Map<Integer, Long> quickVersions(Session session) throws SQLException {
+    Map<Integer, Long> versions = new HashMap<>();
+    session.list(QUICK_VERSIONS, row -> versions.put(row.getInt(1), row.getLong(2)));
+    return versions;
+  }
+
+  public static Look look(Session session) throws SQLException {
+    return session
+        .first(
+            LOOK,
+            row ->
+                new Look(
+                    XidSnapshot.parse(row.getString(1)),
+                    row.getLong(2),
+                    row.getLong(3),
+                    row.getLong(4)))
+        .orElseThrow();
+  }
+
+  /** The outlines of those of the relations that exist and are replicated. It locks none. */
+  public SchemaChange.Ddl outline(Session session, Collection<Integer> relations)
+      throws SQLException {
+    String query = query("read-outlines.sql", Map.of("among", "?::int4[]::oid[]"));
+    return Json.read(
+        UnconvertedText.readJson(session, query, (Object) ints(relations)), SchemaChange.Ddl.class);
   }
 
   /** See {@code unpublish-requested.sql}. */

@@ -87,14 +87,7 @@ LEFT JOIN LATERAL (
                 FROM pg_attrdef, regexp_matches(adbin::text, '(funcid|opno) (\d+)', 'g') used
                 WHERE adrelid = id AND adnum = attnum AND used[2]::int8 >= 16384 LIMIT 1) END,
           CASE WHEN atthasmissing AND {in_trigger} THEN array_to_string(attmissingval, '') END)) AS list,
-      -- VACUUM FULL updates a column that has a missing value. Its default stays, which any change of type makes anew.
-      bit_xor(
-        hashint8extended(
-          attnum::int8 << 32 | coalesce(
-            CASE
-              WHEN atthasdef THEN (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) END,
-            xmin::text::int8),
-          0)) AS version,
+      {columns_version} AS version,
       bool_or(own) AS own, bool_or(NOT carried) AS any_computed,
       -- Numbers, text, times, bytea, uuid, json, inet and the commonest arrays, in the default collation.
       bool_and(
@@ -108,7 +101,7 @@ LEFT JOIN LATERAL (
           || array_agg(attcollation) FILTER (WHERE attcollation >= 16384 AND (own OR NOT {in_trigger})) END AS types
     FROM (
       SELECT DISTINCT ON (attnum) xmin, age(xmin) BETWEEN -100000000 AND 0 AS own, {is_in_wal} AS carried, attnum,
-        attname, atttypid, atttypmod,
+        attrelid, attname, atttypid, atttypmod,
         attcollation, attgenerated, attisdropped, atthasdef, atthasmissing, attmissingval,
         -- Printing a value of a row type locks the table that it belongs to. If that is taken, this table is closed
         -- instead.

@@ -1,0 +1,64 @@
+package tidemark.core.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tidemark.core.Fixtures;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.source.WalEvent;
+
+class HeldEventsTest {
+  private final HeldEvents held = new HeldEvents(Fixtures.TRUNCATES, 1000, new Lsn(100));
+
+  @Test
+  void aCommitWaitsForALookThatIsLaterAndSeesIt() {
+    held.add(commit(1, 100));
+    held.add(commit(2, 200));
+    assertThat(held.take()).contains(commit(1, 100));
+    assertThat(held.take()).isEmpty();
+
+    held.vouch(new Lsn(199), xid -> true, Lsn.ZERO);
+    assertThat(held.take()).isEmpty();
+    held.vouch(new Lsn(200), xid -> xid != 2, Lsn.ZERO);
+    assertThat(held.take()).isEmpty();
+    held.vouch(new Lsn(200), xid -> true, Lsn.ZERO);
+    assertThat(held.take()).contains(commit(2, 200));
+  }
+
+  @Test
+  void aKeepaliveWaitsToo() {
+    while (!held.isFull()) {
+      held.add(new WalEvent.Keepalive(new Lsn(300)));
+    }
+    assertThat(held.take()).isEmpty();
+
+    held.vouch(new Lsn(300), xid -> true, new Lsn(299));
+    assertThat(held.take()).isEmpty();
+    held.vouch(new Lsn(300), xid -> false, new Lsn(300));
+    assertThat(held.take()).isPresent();
+    assertThat(held.isFull()).isFalse();
+  }
+
+  @Test
+  void aKeepaliveHoldsUpNoCommit() {
+    held.add(new WalEvent.Keepalive(new Lsn(150)));
+    held.add(commit(2, 200));
+    held.vouch(new Lsn(200), xid -> true, Lsn.ZERO);
+    assertThat(held.take()).contains(commit(2, 200));
+  }
+
+  @Test
+  void theWalSettlesWhenTheTransactionsHaveEndedOrAfterAWhile() {
+    SettledWal wal = new SettledWal();
+    assertThat(wal.observe(new Lsn(100), 7, 7, 0)).isEqualTo(new Lsn(100));
+    assertThat(wal.observe(new Lsn(200), 7, 8, 1)).isEqualTo(new Lsn(100));
+    assertThat(wal.observe(new Lsn(300), 7, 9, 2)).isEqualTo(new Lsn(100));
+    assertThat(wal.observe(new Lsn(400), 8, 9, 3)).isEqualTo(new Lsn(200));
+    assertThat(wal.observe(new Lsn(500), 8, 9, 1_000_000_000)).isEqualTo(new Lsn(400));
+  }
+
+  private static WalEvent commit(int xid, long lsn) {
+    return new WalEvent.Commit(xid, new TimedLsn(new Lsn(lsn), 0));
+  }
+}

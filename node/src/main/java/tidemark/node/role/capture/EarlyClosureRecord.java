@@ -1,0 +1,69 @@
+package tidemark.node.role.capture;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import tidemark.core.capture.EarlyClosures;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.node.SourceMessageCodec;
+import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.ZooKeeperSession;
+
+/** Keeps the {@link EarlyClosures} in ZooKeeper, where only the leader can write them. */
+final class EarlyClosureRecord {
+  private static final String PATH = "/early-closures";
+
+  /** A new attempt can resume a little below what its predecessor knew to be published. */
+  private static final int KEPT = 4;
+
+  record Stored(String slot, Map<Long, List<String>> byCommit) {}
+
+  private final Leadership leadership;
+  private final String slot;
+  private final NavigableMap<Long, List<String>> byCommit = new TreeMap<>();
+  private final Lsn inherited;
+
+  EarlyClosureRecord(ZooKeeperSession zooKeeper, Leadership leadership, String slot)
+      throws Exception {
+    this.leadership = leadership;
+    this.slot = slot;
+    zooKeeper
+        .read(PATH, Stored.class)
+        .filter(stored -> stored.slot().equals(slot))
+        .ifPresent(stored -> byCommit.putAll(stored.byCommit()));
+    inherited = byCommit.isEmpty() ? Lsn.ZERO : new Lsn(byCommit.lastKey());
+  }
+
+  void copyTo(EarlyClosures closures) {
+    byCommit.forEach(
+        (commit, texts) ->
+            closures.add(
+                new Lsn(commit),
+                texts.stream()
+                    .map(text -> (SchemaChange) SourceMessageCodec.CODEC.read(text))
+                    .toList()));
+  }
+
+  /** The last commit that an earlier attempt added; zero if there is none. */
+  Lsn inherited() {
+    return inherited;
+  }
+
+  /**
+   * Returns false if an earlier attempt has taken that commit. Forgets old ones at or below {@code
+   * published}.
+   */
+  boolean add(Lsn commit, List<SchemaChange> changes, Lsn published) throws Exception {
+    if (inherited.covers(commit)) {
+      return false;
+    }
+    while (byCommit.headMap(published.bits(), true).size() > KEPT) {
+      byCommit.pollFirstEntry();
+    }
+    byCommit.put(commit.bits(), changes.stream().map(SourceMessageCodec.CODEC::write).toList());
+    leadership.write(PATH, new Stored(slot, byCommit));
+    return true;
+  }
+}
