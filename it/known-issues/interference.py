@@ -2,34 +2,6 @@
 from runner import *
 
 PG18 = {"binaries": release("18")}
-BIG = """CREATE TABLE big (id int PRIMARY KEY, v text); CREATE TABLE other (x int);
-         INSERT INTO big SELECT i, repeat('x', 200) FROM generate_series(1, 1500000) i"""
-
-
-class TwoSites(Rig):
-    """The replica, and a second site of one server."""
-
-    def __enter__(self):
-        super().__enter__()
-        self.far = self.server("far", {})
-        self.config.write_text(f'sites.second.replica = "{self.far.uri}"\n' + self.config.read_text())
-        return self
-
-    def follow(self, schema=None):
-        super().follow(schema)
-        code, said = self.command("wait", "--site", "second", "--whole", "--timeout", "90s")
-        assert code == 0, said
-
-
-class TwoCopies(Rig):
-    """The replica's server is the head of one shard, whose two copies have servers of their own."""
-
-    def __enter__(self):
-        super().__enter__()
-        self.pair = [self.server(f"copy{n}", self.options[1]) for n in range(2)]
-        site = f'sites.main.heads = ["{self.replica.uri}"]\nsites.main.shards = {[[copy.uri for copy in self.pair]]}'
-        self.config.write_text(self.config.read_text().replace(f'replica = "{self.replica.uri}"', site))
-        return self
 
 
 def in_background(where, sql):
@@ -43,65 +15,12 @@ def until(condition, seconds):
     return met
 
 
-def settle(rig, table):
-    """Lets capture start and compare the catalogs, and the table open if it is going to."""
-    rig.goes_on()
-    time.sleep(3)
-    until(lambda: not refused(attempt(rig.replica, f"SELECT count(*) FROM {table}")), 15)
-
-
 def why(rig):
     return " ".join(rig.command("status")[1].splitlines()[:2])
 
 
-def signal_server(server, number):
-    postmaster = int((server.folder / "postmaster.pid").read_text().split()[0])
-    os.kill(postmaster, number)
-    for child in Path(f"/proc/{postmaster}/task/{postmaster}/children").read_text().split():
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(int(child), number)
-
-
-def freeze(rig, server):
-    signal_server(server, signal.SIGSTOP)
-    rig.callback(signal_server, server, signal.SIGCONT)
-
-
-def storage(connection, table):
-    return ask(connection, f"SELECT oid::regclass::text FROM pg_class WHERE relname ~ '^current_{table}' AND relkind = 'r'")[0][0]
-
-
-def stall(server, table):
-    """Holds up the table's changes on that server until the connection is closed."""
-    holder = connect(server.uri, "BEGIN")
-    ask(holder, f"LOCK {storage(holder, table)} IN EXCLUSIVE MODE")
-    return holder
-
-
 def client(name, *args, input=None):
     return subprocess.run([f"{PGBIN}/{name}", *args], text=True, input=input, capture_output=True)
-
-
-def start_and_await_rows(rig):
-    rig.source.sql(BIG)
-    rig.start()
-    assert until(lambda: rig.replica.sql("SELECT 1 FROM pg_stat_progress_copy WHERE tuples_processed > 0"), 90), "no sync was seen"
-
-
-@expected_to_fail("views-of-many-tables-overflow-the-lock-table", fails_with="out of shared memory")
-@case(replica={"extra": "max_connections = 60\nmax_locks_per_transaction = 10\nmax_prepared_transactions = 0"})
-def lock_table_overflows_on_the_replica(rig):
-    """One renamed label makes the replica remake the views of all partitions in one transaction. "Out of shared memory" then
-    stops every table until the server is reconfigured. The lock table is a tenth of the default here, to keep this short."""
-    rig.source.sql("""CREATE TYPE state AS ENUM ('open'); CREATE TABLE bystander (id serial PRIMARY KEY);
-                      CREATE TABLE postings (id int, day int, s state, PRIMARY KEY (id, day)) PARTITION BY LIST (day);
-                      DO $$ BEGIN FOR d IN 1..800 LOOP
-                        EXECUTE format('CREATE TABLE day%s PARTITION OF postings FOR VALUES IN (%1$s)', d); END LOOP; END $$""")
-    rig.start()
-    assert rig.caught_up(150), "the initial sync: " + why(rig)
-    rig.source.sql("ALTER TYPE state RENAME VALUE 'open' TO 'pending'; INSERT INTO bystander DEFAULT VALUES")
-    failure = "fails on the replica\nDETAIL: ERROR: out of shared memory"  # Being slow passes.
-    assert rig.caught_up(90) or failure not in rig.log(), "out of shared memory; " + why(rig)
 
 
 @expected_to_fail("set-unlogged-fails-or-locks-early", fails_with="55000")
@@ -178,9 +97,14 @@ def dump_of_the_replica_has_no_rows(rig):
         assert dump.returncode or "4711" in dump.stdout, f"pg_dump {' '.join(choice)} exits with 0, without the row"
 
 
-@expected_to_fail("source-users-notice-the-sync-and-the-triggers", fails_with="55P03", race=True)
+@expected_to_fail("source-users-notice-the-sync-and-the-triggers", fails_with="55P03")
 @case()
 def short_lock_timeout_fails_behind_the_initial_sync(rig):
     """The sync gives way after 0.2 to 0.3 s, so a statement with a shorter lock_timeout fails because of Tidemark."""
-    start_and_await_rows(rig)
-    assert not (error := attempt(rig.source, "SET lock_timeout = '100ms'; ALTER TABLE big ADD c int")), error
+    rig.source.sql("""CREATE FUNCTION gate() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN  -- The planner calls it.
+                        IF current_setting('application_name') = 'tidemark copy' THEN PERFORM pg_sleep(600); END IF; RETURN 0; END $$;
+                      CREATE TABLE big (id int PRIMARY KEY); INSERT INTO big VALUES (1); CREATE INDEX ON big (id) WHERE id > gate()""")
+    rig.start()
+    reading = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'tidemark copy' AND wait_event = 'PgSleep'"
+    assert until(lambda: rig.source.sql(reading), 120), "the set-up has failed: no sync was seen"
+    assert not (error := attempt(rig.source, "SET lock_timeout = '1ms'; ALTER TABLE big ADD c int")), error

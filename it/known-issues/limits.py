@@ -1,7 +1,6 @@
 """Open bugs that the design implies."""
 from cluster import *
 
-PLAIN_REPLICA = dict(servers="replica", sites='replica = "postgresql://tidemark_replica@10.77.0.11/bank"', nodes={})
 
 
 @expected_to_fail("changed-table-refuses-while-another-shard-is-stalled", fails_with="a reader gets: 40001")
@@ -76,18 +75,6 @@ def site_without_a_gate_stays_closed_after_a_restart(rig):
         restart(rig.head)
         restart(rig.a)
     assert eventually(rig.head.lsn, 20), "the site is still closed after 20 s"
-
-
-@expected_to_fail("superusers-session-holds-up-a-schema-change", fails_with="has held up every table")
-@case(Cluster, **PLAIN_REPLICA, config='channels = 4\napply.evict-after = "2s"')
-def superusers_session_holds_up_a_schema_change(rig):
-    """Tidemark's role on the replica is that of security.md, and may not end a superuser's session."""
-    rig.replica.sql("CREATE ROLE tidemark_replica LOGIN IN ROLE pg_signal_backend; ALTER DATABASE bank OWNER TO tidemark_replica")
-    rig.follow()
-    with contextlib.closing(session(rig.replica)) as reader:
-        ask(reader, "BEGIN; SELECT count(*) FROM accounts")
-        rig.source.sql("ALTER TABLE accounts RENAME balance TO amount")
-        assert rig.reaches(rig.replica, 20), "one reader has held up every table for 20 s"
 
 
 @expected_to_fail("users-event-trigger-fires-for-tidemarks-commands", fails_with="fired for")

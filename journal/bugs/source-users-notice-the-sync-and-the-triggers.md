@@ -2,12 +2,14 @@
 
 Open. Harm to the source.
 
-**How it showed.** A `lock_timeout` under 0.3 s can expire behind a sync, and a smart shutdown waits up to a minute. `pg_dump` of the source
-has Tidemark's event triggers, which only a superuser can restore.
+**How it showed.** A `lock_timeout` under 0.3 s can expire behind a sync, and a smart shutdown waits up to a minute. `CREATE INDEX CONCURRENTLY` waits for a
+sync or a `verify` that is reading rows. `pg_dump` of the source has Tidemark's event triggers, which only a superuser can restore.
 
 **Cause.** Any reader, idle session or event trigger does the same.
 
-**What was tried.** Nothing yet. No fix is known.
+**Why no fix is possible.** No session can read a table without its lock, or keep a snapshot that an index build ignores, and it can give way only after
+another has begun to wait. `pg_dump` leaves out only the event triggers of an extension. Tidemark installs no files on the source, and in an
+extension of PostgreSQL's own, dropping Tidemark's schema would drop that extension.
 
 **How to avoid it.** Use a `lock_timeout` of a second. Restore as a superuser, or leave Tidemark's objects out with `pg_restore -L`.
 

@@ -1,13 +1,15 @@
-# A reader that Tidemark may not end holds up a schema change, and all tables
+# A reader that Tidemark may not end held up a schema change, and all tables
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** It takes a superuser's session, or a replica role without `pg_signal_backend`.
+**How it showed.** It took a superuser's session, or a replica role without `pg_signal_backend`.
 
-**Cause.** Eviction is refused.
+**Cause.** Eviction was refused, and the change waited without a limit.
 
-**What was tried.** Nothing yet. The plan: require the role in `check`, and close the table if eviction fails.
+**Fix.** After three times `apply.evict-after`, a single server closes the relations that the session has locked and the change needs. It leaves their
+storage and views as they are (`StorageForm.OUTDATED`), which takes no lock. All else goes on, and they are resynced once the lock is gone.
+[Some changes](superusers-session-holds-up-a-drop-or-rename.md) still wait.
 
-**How to avoid it.** End the session whose pid the status gives.
+**Cost.** A resync of those tables. Until then a reader who names a new column gets 42703, not 40001.
 
-**Test.** `superusers_session_holds_up_a_schema_change` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `EndlessWaitsTest.aReaderThatMayNotBeEndedClosesOnlyWhatItHasLocked`.

@@ -1,13 +1,15 @@
-# A change to thousands of tables at once overflows the replica's lock table
+# A change to thousands of tables at once overflowed the replica's lock table
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** "Out of shared memory" stops every table until the server is reconfigured.
+**How it showed.** "Out of shared memory" stopped every table until the server was reconfigured.
 
-**Cause.** All views of one source transaction, or all users of an altered type, are made in one transaction.
+**Cause.** All views of one source transaction, or all users of an altered type, were made in one transaction.
 
-**What was tried.** Nothing yet. The plan: make those in steps too, with the tables closed until the last.
+**Fix.** When too many views wait for the end of the source's transaction, a single server makes them at once, in a transaction of their own. They refuse
+readers until the commit is published. The tables of a type that is replaced give it up in steps, and then get the new one in steps
+(`CatalogSteps.stripping`), on a copy and on a head. [A promotion](promotion-overflows-the-lock-table.md) still takes such a change back at once.
 
-**How to avoid it.** Raise `max_locks_per_transaction` on the replica.
+**Cost.** In a transaction that changes more than some 350 tables, a reader who names a dropped column gets 42703 before the commit is published, not 40001.
 
-**Test.** `lock_table_overflows_on_the_replica` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `LargeSchemaChangeTest.theViewsOfOneTransactionAreMadeInStepsToo`, `aTypeIsReplacedUnderManyTablesInSteps`.

@@ -31,11 +31,67 @@ public final class CatalogSteps {
   /** Whether the new types can be made first, without taking any from under a table. */
   private final boolean typesGoFirst;
 
+  /** Whether the tables can have their types before the last step. */
+  private final boolean typesAreReady;
+
+  private final Set<Integer> broken;
+
   public CatalogSteps(Catalog before, Catalog after) {
     this.before = before;
     this.after = after;
     afterTables = after.tablesById();
-    typesGoFirst = before.typesBrokenIn(after).isEmpty();
+    broken = before.typesBrokenIn(after);
+    typesGoFirst =
+        broken.isEmpty()
+            || (before.tables().stream().noneMatch(table -> table.uses(broken))
+                && before.parents().stream().noneMatch(parent -> parent.asTable().uses(broken)));
+    typesAreReady = typesGoFirst || Set.copyOf(before.types()).containsAll(after.types());
+  }
+
+  /**
+   * The tables whose types are to be replaced, if more than {@code most} tables would have to wait
+   * for that. {@link #stripping} them first lets those go in steps too.
+   */
+  public List<Integer> typeUsersInTheWay(int most) {
+    if (typesAreReady) {
+      return List.of();
+    }
+    Set<Table> unchanged = Set.copyOf(before.tables());
+    long waiting =
+        after.tables().stream()
+            .filter(Table::mayUseOwnTypes)
+            .filter(table -> table.uses(broken) || !unchanged.contains(table))
+            .count();
+    return waiting <= most
+        ? List.of()
+        : before.tables().stream().filter(table -> table.uses(broken)).map(Table::id).toList();
+  }
+
+  /**
+   * The earlier catalog, in which these {@link #typeUsersInTheWay} are closed and have built-in
+   * types only. So has every parent that uses a type which is to be replaced.
+   */
+  public Catalog stripping(Collection<Integer> ids) {
+    if (ids.isEmpty()) {
+      return before;
+    }
+    Set<Integer> stripped = Set.copyOf(ids);
+    Map<Integer, ClosureReason> closed = new TreeMap<>(before.closed());
+    ids.forEach(id -> closed.putIfAbsent(id, intermediateClosure()));
+    List<Table> tables = new ArrayList<>(before.tables());
+    tables.replaceAll(
+        table -> stripped.contains(table.id()) ? TypeUpdater.withoutOwnTypes(table) : table);
+    List<ParentTable> parents = new ArrayList<>();
+    for (ParentTable parent : before.parents()) {
+      if (parent.asTable().uses(broken)) {
+        closed.putIfAbsent(parent.id(), intermediateClosure());
+        parents.add(
+            ParentTable.of(TypeUpdater.withoutOwnTypes(parent.asTable()), parent.members()));
+      } else {
+        parents.add(parent);
+      }
+    }
+    return before.with(tables, parents, before.types()).withClosed(closed);
   }
 
   /**
@@ -67,7 +123,7 @@ public final class CatalogSteps {
 
   private boolean isIndependent(Table table, Map<List<String>, Integer> holders) {
     return holders.getOrDefault(List.of(table.schema(), table.name()), table.id()) == table.id()
-        && (typesGoFirst || !table.mayUseOwnTypes());
+        && (typesAreReady || !table.mayUseOwnTypes());
   }
 
   /**
@@ -105,7 +161,6 @@ public final class CatalogSteps {
     }
     Map<List<String>, Integer> holders = names(after);
     Set<Integer> remaining = new HashSet<>(holders.values());
-    Set<Integer> broken = before.typesBrokenIn(after);
     List<Table> tables = new ArrayList<>(after.tables());
     List<ParentTable> parents = new ArrayList<>(after.parents());
     Map<Integer, ClosureReason> closed = new TreeMap<>(after.closed());

@@ -30,15 +30,22 @@ public final class ReducedCatalog {
   /** Each with the error that the server gave for it, or for a type that it is built from. */
   private final Map<Integer, String> omittedTypes;
 
+  /** What the server held last, and so how it holds a relation that is outdated. */
+  private final Catalog earlier;
+
   private ReducedCatalog(
-      Catalog source, Map<Integer, Reduction> requested, Map<Integer, String> omittedTypes) {
+      Catalog source,
+      Map<Integer, Reduction> requested,
+      Map<Integer, String> omittedTypes,
+      Catalog earlier) {
+    this.earlier = earlier;
     this.source = source;
     this.requested = requested;
     this.omittedTypes = omittedTypes;
   }
 
   public static ReducedCatalog of(Catalog source) {
-    return new ReducedCatalog(source, Map.of(), Map.of());
+    return new ReducedCatalog(source, Map.of(), Map.of(), Catalog.EMPTY);
   }
 
   /**
@@ -63,7 +70,7 @@ public final class ReducedCatalog {
             .forEach(type -> omitted.replace(type, reductions.get(user.id()).error()));
       }
     }
-    return new ReducedCatalog(source, reductions, omitted);
+    return new ReducedCatalog(source, reductions, omitted, held);
   }
 
   /** Stands for the error with which an earlier change failed to create the type. */
@@ -77,13 +84,15 @@ public final class ReducedCatalog {
 
   /** The same reductions, of a later catalog. */
   public ReducedCatalog withSource(Catalog later) {
-    return new ReducedCatalog(later, requested, omittedTypes);
+    return new ReducedCatalog(later, requested, omittedTypes, earlier);
   }
 
   /** Requests the full form of these relations again, and of all types. */
   public ReducedCatalog restoring(Set<Integer> relations) {
     Map<Integer, Reduction> rest = reductions();
-    return rest.keySet().removeAll(relations) ? new ReducedCatalog(source, rest, Map.of()) : this;
+    return rest.keySet().removeAll(relations)
+        ? new ReducedCatalog(source, rest, Map.of(), earlier)
+        : this;
   }
 
   /** Holds the relations in the next smaller form. Each keeps its first error. */
@@ -91,27 +100,49 @@ public final class ReducedCatalog {
     Map<Integer, Reduction> now = reductions();
     Map<Integer, Reduction> more = new TreeMap<>(requested);
     for (int id : relations) {
-      Reduction earlier = now.getOrDefault(id, new Reduction(StorageForm.FULL, error));
-      more.put(id, new Reduction(earlier.form().next(), earlier.error()));
+      Reduction first = now.getOrDefault(id, new Reduction(StorageForm.FULL, error));
+      more.put(id, new Reduction(first.form().next(), first.error()));
     }
-    return new ReducedCatalog(source, more, omittedTypes);
+    return new ReducedCatalog(source, more, omittedTypes, earlier);
+  }
+
+  /** Leaves these relations as the server holds them, as far as that is possible. */
+  public ReducedCatalog leavingOutdated(Collection<Integer> relations, String error) {
+    Map<Integer, Reduction> more = new TreeMap<>(requested);
+    for (Table relation : relationsAsTables(source)) {
+      if (relations.contains(relation.id()) && mayStayOutdated(relation)) {
+        more.putIfAbsent(relation.id(), new Reduction(StorageForm.OUTDATED, error));
+      }
+    }
+    return new ReducedCatalog(source, more, omittedTypes, earlier);
+  }
+
+  /** Readers must find it under its present name, and its types must stay. */
+  private boolean mayStayOutdated(Table relation) {
+    return relationsAsTables(earlier).stream()
+        .filter(old -> old.id() == relation.id())
+        .anyMatch(
+            old ->
+                old.schema().equals(relation.schema())
+                    && old.name().equals(relation.name())
+                    && !old.uses(earlier.typesBrokenIn(source)));
   }
 
   ReducedCatalog withoutRelations(Collection<Integer> relations) {
     Map<Integer, Reduction> more = new TreeMap<>(requested);
     relations.forEach(id -> more.put(id, new Reduction(StorageForm.ABSENT, "")));
-    return new ReducedCatalog(source, more, omittedTypes);
+    return new ReducedCatalog(source, more, omittedTypes, earlier);
   }
 
   /** Also leaves out the types that are built from them, and reduces the relations that use any. */
   public ReducedCatalog withoutTypes(Collection<Integer> types, String error) {
     Map<Integer, String> more = new TreeMap<>(omittedTypes);
     types.forEach(id -> more.put(id, error));
-    return new ReducedCatalog(source, requested, more);
+    return new ReducedCatalog(source, requested, more, earlier);
   }
 
   ReducedCatalog withAllTypes() {
-    return new ReducedCatalog(source, reductions(), Map.of());
+    return new ReducedCatalog(source, reductions(), Map.of(), earlier);
   }
 
   /** The relations that are not held in full. */
@@ -121,7 +152,12 @@ public final class ReducedCatalog {
       return all;
     }
     Map<Integer, String> omitted = allOmittedTypes();
-    relationsAsTables(source).forEach(each -> note(each.id(), each.allColumns(), omitted, all));
+    for (Table each : relationsAsTables(source)) {
+      note(each.id(), each.allColumns(), omitted, all);
+      if (formOf(each.id(), all) == StorageForm.OUTDATED && !mayStayOutdated(each)) {
+        all.put(each.id(), new Reduction(StorageForm.STAND_IN, all.get(each.id()).error()));
+      }
+    }
     return all;
   }
 
@@ -169,6 +205,8 @@ public final class ReducedCatalog {
       StorageForm form = formOf(table.id(), reductions);
       if (form == StorageForm.FULL) {
         tables.add(table);
+      } else if (form == StorageForm.OUTDATED) {
+        earlier.table(table.id()).ifPresent(tables::add);
       } else if (form != StorageForm.ABSENT) {
         tables.add(table.bare(reduce(table.allColumns(), form, omitted)));
       }
@@ -176,14 +214,27 @@ public final class ReducedCatalog {
     List<ParentTable> parents = new ArrayList<>();
     for (ParentTable parent : source.parents()) {
       StorageForm form = formOf(parent.id(), reductions);
-      if (form != StorageForm.ABSENT) {
+      if (form != StorageForm.ABSENT && form != StorageForm.OUTDATED) {
         parents.add(
             ParentTable.of(
                 parent.asTable().bare(reduce(parent.columns(), form, omitted)), parent.members()));
       }
     }
+    Set<Integer> outdated = outdated();
+    earlier.parents().stream().filter(old -> outdated.contains(old.id())).forEach(parents::add);
     List<UserType> types = source.types().stream().filter(t -> !omitted.contains(t.id())).toList();
-    return close(source.with(tables, parents, types), reductions.keySet());
+    Catalog held = close(source.with(tables, parents, types), reductions.keySet());
+    // Closing an outdated relation would change its view. Its quarantine refuses the readers.
+    Map<Integer, ClosureReason> closed = new TreeMap<>(held.closed());
+    outdated.forEach(id -> closed.compute(id, (same, now) -> earlier.closed().get(id)));
+    return held.withClosed(closed);
+  }
+
+  /** The relations that the server must not touch. */
+  public Set<Integer> outdated() {
+    Map<Integer, Reduction> all = reductions();
+    all.values().removeIf(each -> each.form() != StorageForm.OUTDATED);
+    return all.keySet();
   }
 
   /** The catalog with these relations closed by a failure on the replica. */

@@ -4,6 +4,8 @@ package tidemark.core.quarantine;
 public enum StorageForm {
   /** As the source describes it. */
   FULL,
+  /** Closed, and left as it was before a schema change that could not get its locks. */
+  OUTDATED,
   /** Closed and empty, with the right columns, but without key, indexes or generated values. */
   STAND_IN,
   /**
@@ -16,7 +18,7 @@ public enum StorageForm {
 
   StorageForm next() {
     return switch (this) {
-      case FULL -> STAND_IN;
+      case FULL, OUTDATED -> STAND_IN;
       case STAND_IN -> PLAIN;
       case PLAIN, ABSENT -> ABSENT;
     };

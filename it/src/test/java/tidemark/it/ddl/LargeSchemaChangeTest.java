@@ -36,6 +36,10 @@ class LargeSchemaChangeTest {
   private static final String SOME_DAYS =
       "SELECT id || note FROM (TABLE day1 UNION ALL TABLE day2 UNION ALL TABLE day25 UNION ALL TABLE day40) days";
 
+  /** Fails unless both have the new label. */
+  private static final String UNLESS_SHUT =
+      "SELECT 1 / (count(*) / 2) FROM (TABLE day1 UNION ALL TABLE day40) days WHERE note = 'shut'";
+
   @SideBySide
   @ParameterizedTest(name = "{0} heads")
   @ValueSource(ints = {0, 1})
@@ -84,7 +88,7 @@ class LargeSchemaChangeTest {
   void rowsOfManyTablesAreWrittenInSeveralBatches() throws SQLException {
     Database source = Servers.newDatabase();
     source.execute(SCHEMA, "ALTER TABLE postings ADD note text");
-    for (int i = 0; i < 6; i++) {
+    for (int i = 0; i < 12; i++) {
       source.execute("CREATE INDEX ON postings ((note || '%d'))".formatted(i));
     }
     try (Postgres server = Postgres.start(SMALL_LOCK_TABLE);
@@ -96,7 +100,7 @@ class LargeSchemaChangeTest {
       eventually(
           () ->
               assertThat(replica.rows("SELECT FROM pg_indexes WHERE indexdef ~ 'note'"))
-                  .hasSize(40 * 6 * 2));
+                  .hasSize(40 * 12 * 2));
       try (Connection spare = takeSpareLocks(replica)) {
         source.execute("UPDATE postings SET note = 'all'");
         replication.catchUp();
@@ -107,6 +111,62 @@ class LargeSchemaChangeTest {
         assertThat(spare.isValid(0)).isTrue();
       }
     }
+  }
+
+  @SideBySide
+  @Test
+  void theViewsOfOneTransactionAreMadeInStepsToo() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE last (k int PRIMARY KEY)",
+        forEach(
+            130, "CREATE TABLE t%s (gone int, k int DEFAULT 7); INSERT INTO t%1$s DEFAULT VALUES"));
+    try (Postgres server = Postgres.start(SMALL_LOCK_TABLE);
+        Replication replication = Replication.between(source, server.createDatabase("replica"))) {
+      replication.catchUp();
+      try (Connection spare = takeSpareLocks(replication.replica())) {
+        source.execute(forEach(130, "ALTER TABLE t%s DROP gone"));
+        replication.catchUp();
+        assertThat(replication.replica().rows("TABLE t1 UNION ALL TABLE t130"))
+            .containsExactly("7", "7");
+
+        replication.assertSameAfter(forEach(130, "DROP TABLE t%s"));
+        assertThat(spare.isValid(0)).isTrue();
+      }
+    }
+  }
+
+  /** The comparison reports the type with all its tables, and a head that waits skips catalogs. */
+  @SideBySide
+  @Test
+  void aTypeIsReplacedUnderManyTablesInSteps() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TYPE state AS ENUM ('open')",
+        SCHEMA,
+        "ALTER TABLE postings ADD note state DEFAULT 'open'");
+    try (Site site =
+            Site.start(new Site.Layout(1, 1, 1, false), () -> Postgres.start(SMALL_LOCK_TABLE));
+        Replication replication =
+            Replication.between(source, site, cluster -> cluster.set("on-closed-table", "wait"))) {
+      replication.catchUp();
+      try (Connection first = takeSpareLocks(site.servers().get(0).database());
+          Connection second = takeSpareLocks(site.servers().get(1).database())) {
+        source.execute(
+            "SET session_replication_role = replica",
+            "UPDATE pg_enum SET enumlabel = 'shut' WHERE enumlabel = 'open'");
+
+        eventually(
+            () -> assertThat(Replication.refusal(replication.replica(), UNLESS_SHUT)).isEmpty());
+        assertThat(List.of(first.isValid(0), second.isValid(0))).containsOnly(true);
+      }
+    }
+  }
+
+  /** One transaction that runs the statement for each number. */
+  private static String forEach(int count, String statement) {
+    return "DO $$ BEGIN FOR n IN 1..%d LOOP EXECUTE format('%s', n); END LOOP; END $$"
+        .formatted(count, statement);
   }
 
   /** The lock table can grow into spare shared memory. This leaves it only its nominal 450. */

@@ -3,9 +3,12 @@ package tidemark.it.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
 
+import java.sql.SQLException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -75,6 +78,53 @@ class EndlessWaitsTest {
                   .isNotEmpty());
 
       replication.assertSameAfter("ALTER TABLE docs ADD note text");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aReaderThatMayNotBeEndedClosesOnlyWhatItHasLocked() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE docs (id int PRIMARY KEY, v int) PARTITION BY LIST (id)",
+        "CREATE TABLE one PARTITION OF docs FOR VALUES IN (1); CREATE TABLE rest PARTITION OF docs DEFAULT",
+        "CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO docs VALUES (1, 1), (2, 2)");
+    try (Postgres server = Servers.small(Postgres.Version.DEFAULT)) {
+      Database replica = server.createDatabase("replica");
+      replica.execute(
+          "CREATE ROLE plain LOGIN IN ROLE pg_signal_backend; ALTER DATABASE replica OWNER TO plain");
+      try (Replication replication =
+          Replication.between(
+              source,
+              replica,
+              cluster ->
+                  cluster
+                      .set("replica", replica.uri().replace("postgres@", "plain@"))
+                      .set("apply.evict-after", "\"300ms\""))) {
+        replication.catchUp();
+        try (OpenTransaction reader = OpenTransaction.on(replica, "BEGIN; TABLE one")) {
+          source.execute("ALTER TABLE docs RENAME v TO w; UPDATE docs SET w = 5");
+          replication.catchUp();
+          assertThat(refusal(replica, "TABLE one")).isEqualTo("40001");
+          assertThat(refusal(replica, "TABLE docs")).isEqualTo("40001");
+          assertThat(replica.rows("SELECT w FROM rest")).containsExactly("5");
+          reader.execute("COMMIT");
+        }
+        replication.awaitOpen();
+        replication.assertSame();
+
+        try (OpenTransaction reader = OpenTransaction.on(replica, "BEGIN; TABLE docs")) {
+          source.execute(
+              "ALTER TABLE docs ADD x int DEFAULT 3",
+              "TRUNCATE docs; INSERT INTO docs VALUES (7, 7); INSERT INTO notes VALUES (1)");
+          replication.catchUp();
+          assertThat(refusal(replica, "TABLE docs")).isEqualTo("40001");
+          assertThat(replica.rows("TABLE notes")).containsExactly("1");
+          reader.execute("COMMIT");
+        }
+        replication.awaitOpen();
+        replication.assertSame();
+      }
     }
   }
 

@@ -18,7 +18,8 @@ class SlowBatchTest {
     try (Replication replication = start(Servers.newDatabase())) {
       afterEachWrite(replication, "PERFORM pg_sleep(7)");
 
-      replication.assertSameAfter("INSERT INTO docs VALUES (1)");
+      // So many rows go by COPY, and the server cannot commit them without hearing from us again.
+      replication.assertSameAfter("INSERT INTO docs SELECT generate_series(1, 2000)");
     }
   }
 

@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.ddl;
 
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +32,12 @@ import tidemark.node.io.replica.view.ShardView;
  * is quarantined (closed on this server only), and one that gets new storage leaves quarantine.
  */
 public final class CopyMigrator {
+  /**
+   * So many tables may change together with their type. It is no share of the lock table, which may
+   * be given another size between two steps.
+   */
+  private static final int FEW_TABLES = 10;
+
   private final Session session;
   private final boolean behindHead;
   private final CatalogVersions catalogVersions;
@@ -42,6 +49,8 @@ public final class CopyMigrator {
 
   /** What the latest statements were about, and so whose readers may have been in their way. */
   private CatalogDiff attempted;
+
+  private Map<Integer, String> lockHolders = Map.of();
 
   /**
    * What is asked of the copy, whatever catalog it turns out to be able to hold.
@@ -135,6 +144,13 @@ public final class CopyMigrator {
     }
   }
 
+  /** These relations are closed and left as they are, if the change would need their locks. */
+  CopyMigrator avoiding(Map<Integer, String> holders) throws SQLException {
+    // A site that waits for closed tables would only wait longer.
+    lockHolders = holders.isEmpty() || deferral.siteWaits() ? Map.of() : holders;
+    return this;
+  }
+
   CatalogDiff attempted() {
     return attempted;
   }
@@ -145,15 +161,59 @@ public final class CopyMigrator {
    */
   boolean follow(SchemaChange schemaChange, Lsn commit) throws SQLException {
     int done = catalogVersions.tablesAdvanced(commit);
+    if (deferral.cannotWaitForTheEnd()) {
+      showViews(commit, new Step(Optional.empty(), done));
+      return false;
+    }
     Catalog start = (done == 0 ? before : catalogVersions.latestFinished()).source();
     SchemaChange.Outcome whole = schemaChange.applyTo(start);
     CatalogSteps steps = new CatalogSteps(start, whole.catalog());
+    List<Integer> inTheWay = steps.typeUsersInTheWay(FEW_TABLES);
+    if (inTheWay.isEmpty() || !inTheWay.stream().allMatch(id -> losesItsRows(id, whole))) {
+      return advance(schemaChange, commit, whole, steps, 0, done);
+    } else if (done >= inTheWay.size()) {
+      CatalogSteps rest = new CatalogSteps(steps.stripping(inTheWay), whole.catalog());
+      return advance(schemaChange, commit, whole, rest, inTheWay.size(), done - inTheWay.size());
+    }
+    int stripped = Math.min(inTheWay.size(), done + LockBudget.tablesOnCopy(session));
+    follow(
+        schemaChange,
+        commit,
+        new SchemaChange.Outcome(
+            steps.stripping(inTheWay.subList(0, stripped)),
+            Set.copyOf(inTheWay.subList(done, stripped))),
+        new Step(Optional.empty(), stripped));
+    return false;
+  }
+
+  private static boolean losesItsRows(int table, SchemaChange.Outcome outcome) {
+    return outcome.emptied().contains(table) || outcome.catalog().table(table).isEmpty();
+  }
+
+  /** Gives readers the views of the storage as it is. They refuse until the commit is published. */
+  private void showViews(Lsn commit, Step step) throws SQLException {
+    follow(
+        new SchemaChange.End(new TimedLsn(commit, 0), 0),
+        commit,
+        new SchemaChange.Outcome(before.source(), Set.of()),
+        step);
+  }
+
+  /** Earlier transactions have stripped so many tables, and then advanced {@code done}. */
+  private boolean advance(
+      SchemaChange schemaChange,
+      Lsn commit,
+      SchemaChange.Outcome whole,
+      CatalogSteps steps,
+      int stripped,
+      int done)
+      throws SQLException {
     List<Integer> independent = steps.independentTables(whole.emptied());
     int advanced = independent.isEmpty() ? 0 : done + LockBudget.tablesOnCopy(session);
     Set<Integer> emptied = new TreeSet<>(whole.emptied());
     independent.subList(0, done).forEach(emptied::remove);
     if (advanced >= independent.size()) {
-      Step last = new Step(done == 0 ? Optional.of(schemaChange) : Optional.empty(), 0);
+      Step last = new Step(stripped + done == 0 ? Optional.of(schemaChange) : Optional.empty(), 0);
       follow(schemaChange, commit, new SchemaChange.Outcome(whole.catalog(), emptied), last);
       return true;
     }
@@ -163,7 +223,7 @@ public final class CopyMigrator {
         schemaChange,
         commit,
         new SchemaChange.Outcome(between, emptied),
-        new Step(Optional.empty(), advanced));
+        new Step(Optional.empty(), stripped + advanced));
     return false;
   }
 
@@ -224,10 +284,23 @@ public final class CopyMigrator {
 
   private ReducedCatalog make(Request request) throws SQLException {
     ReducedCatalog wanted =
-        present.restoring(request.released()).withSource(request.outcome().catalog());
+        avoidingLocks(
+            present.restoring(request.released()).withSource(request.outcome().catalog()), request);
     Optional<CatalogDiff> unshown = request.show() ? catalogVersions.unshown() : Optional.empty();
     return new ContainedChange(session, target -> migrate(request, target))
         .make(wanted, before.catalog(), () -> suspects(request, wanted, unshown));
+  }
+
+  private ReducedCatalog avoidingLocks(ReducedCatalog wanted, Request request) {
+    if (lockHolders.isEmpty()) {
+      return wanted;
+    }
+    Set<Integer> locked = suspects(request, wanted, Optional.empty());
+    locked.retainAll(lockHolders.keySet());
+    String holders =
+        locked.stream().map(lockHolders::get).distinct().collect(Collectors.joining(", "));
+    return wanted.leavingOutdated(
+        locked, "a schema change was blocked by " + holders + ", which Tidemark may not end");
   }
 
   private Set<Integer> suspects(
@@ -248,7 +321,8 @@ public final class CopyMigrator {
     // As closed, so that a released table gets new storage, which refuses older snapshots.
     CatalogDiff diff =
         migration.plan(
-            ReducedCatalog.close(before.catalog(), request.released()),
+            ReducedCatalog.close(
+                before.catalog(), Sets.difference(request.released(), target.outdated())),
             new SchemaChange.Outcome(held, emptied(request, target, held)));
     boolean freesName = !behindHead && ReaderViews.holdsNameOfNewType(session, diff);
     boolean defers = !freesName && request.step().advanced() == 0 && deferral.isPossible();
@@ -304,6 +378,7 @@ public final class CopyMigrator {
       }
     }
     emptied.retainAll(tables.keySet());
+    emptied.removeAll(target.outdated());
     return emptied;
   }
 

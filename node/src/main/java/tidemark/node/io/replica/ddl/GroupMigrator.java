@@ -54,6 +54,7 @@ final class GroupMigrator {
     ViewDeferral deferral = new ViewDeferral(session, behindHead);
     if (!latest.catalog().equals(latest.source())
         || deferral.isPending()
+        || deferral.cannotWaitForTheEnd()
         || !new QuarantineTable(session).inForce().isEmpty()
         || catalogVersions.tablesAdvanced(run.get(0).commit()) > 0) {
       return List.of();

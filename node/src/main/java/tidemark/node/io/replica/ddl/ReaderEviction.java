@@ -2,6 +2,7 @@ package tidemark.node.io.replica.ddl;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
@@ -25,7 +28,7 @@ import tidemark.node.io.replica.layout.CatalogDiff;
  * <p>After the limit, a second connection terminates the sessions that the DDL is waiting for, as
  * on a hot standby. That happens <em>while</em> the DDL waits, so new readers queue behind it and
  * cannot take the place of those that were terminated. The server names the blockers, so it does
- * not matter what they lock.
+ * not matter what they lock. If one may not be ended, a single server closes what it has locked.
  */
 public final class ReaderEviction {
   private static final Logger LOG = LoggerFactory.getLogger(ReaderEviction.class);
@@ -35,6 +38,21 @@ public final class ReaderEviction {
   private static final long POLL_MILLIS = 20;
   private static final long CLOSED_POLL_MILLIS = 250;
 
+  /** A session that cannot be ended gets this many times the limit, since it costs a resync. */
+  private static final int LIMITS_BEFORE_CLOSING = 3;
+
+  /** A condition on a {@code blocker} in {@code pg_stat_activity}, and its role {@code r}. */
+  private static final String MAY_END = Sql.load(ReaderEviction.class, "may-end.sql");
+
+  private static final String UNENDABLE_LOCKS =
+      Sql.template(ReaderEviction.class, "unendable-locks.sql", Map.of("may_end", MAY_END));
+
+  private record UnendableLock(String transaction, String holder, int relation) {}
+
+  /** Each with the time of the first try that met it. */
+  private final Map<UnendableLock, Long> unendable = new HashMap<>();
+
+  private long lastTryNanos;
   private final Database database;
   private final Duration limit;
   private OptionalLong blockedNanos = OptionalLong.empty();
@@ -50,6 +68,32 @@ public final class ReaderEviction {
    */
   public synchronized void succeeded() {
     blockedNanos = OptionalLong.empty();
+    unendable.clear();
+  }
+
+  /** The relations that are not worth waiting for any longer, each with who holds it. */
+  synchronized Map<Integer, String> heldForGood() {
+    Map<Integer, String> holders = new HashMap<>();
+    unendable.forEach(
+        (lock, sinceNanos) -> {
+          if (lastTryNanos - sinceNanos >= LIMITS_BEFORE_CLOSING * limit.toNanos()) {
+            holders.put(lock.relation(), lock.holder());
+          }
+        });
+    return holders;
+  }
+
+  /** Follows {@link #blocked}, for a caller that can leave a relation {@link #heldForGood}. */
+  synchronized void noteUnendableLocks(Session session, Catalog held) throws SQLException {
+    List<UnendableLock> locks =
+        session.list(
+            UNENDABLE_LOCKS,
+            row -> new UnendableLock(row.getString(1), row.getString(2), row.getInt(3)),
+            held.parents().stream().mapToInt(ParentTable::id).toArray(),
+            held.parents().stream().map(Sql::name).toArray(String[]::new));
+    lastTryNanos = System.nanoTime();
+    unendable.keySet().retainAll(Set.copyOf(locks));
+    locks.forEach(lock -> unendable.putIfAbsent(lock, lastTryNanos));
   }
 
   /** The limit counts from this time, at which the same change began to wait on another server. */
@@ -99,7 +143,9 @@ public final class ReaderEviction {
   /** {@code waiters} selects the pids of the sessions whose way is cleared. */
   private static void endBlockers(Database database, Scope scope, String waiters, long pollMillis)
       throws InterruptedException {
-    String evict = Sql.template(ReaderEviction.class, "evict.sql", Map.of("waiters", waiters));
+    String evict =
+        Sql.template(
+            ReaderEviction.class, "evict.sql", Map.of("waiters", waiters, "may_end", MAY_END));
     try {
       Session session = database.open(scope, "evict");
       for (; ; Thread.sleep(pollMillis)) {

@@ -280,7 +280,7 @@ public final class SchemaChangeBarriers {
 
   private boolean migrateAlone(Session session, SchemaChange schemaChange, Lsn commit)
       throws SQLException {
-    CopyMigrator migrator = new CopyMigrator(session, behindHead);
+    CopyMigrator migrator = new CopyMigrator(session, behindHead).avoiding(eviction.heldForGood());
     try {
       if (!migrator.follow(schemaChange, commit)) {
         return false;
@@ -312,6 +312,9 @@ public final class SchemaChangeBarriers {
     session.execute("ROLLBACK");
     if (Database.isLockWait(failure)) {
       eviction.blocked(session, diff);
+      if (!behindHead) {
+        eviction.noteUnendableLocks(session, diff.before());
+      }
       return failure;
     }
     currentChange = Optional.empty();

@@ -60,6 +60,18 @@ final class ViewDeferral {
       return session.queryBoolean(
           "SELECT NOT EXISTS (SELECT FROM tidemark_data.catalog WHERE NOT shown)");
     }
+    return unshownViewsFit();
+  }
+
+  /**
+   * Whether a single server has to make the views now, in the middle of the source's transaction,
+   * because they would be too many for one transaction of its own at the end.
+   */
+  boolean cannotWaitForTheEnd() throws SQLException {
+    return !behindHead && !unshownViewsFit() && !isPending();
+  }
+
+  private boolean unshownViewsFit() throws SQLException {
     return session.queryBoolean(
         "SELECT count(DISTINCT id) <= ? FROM tidemark_data.catalog, unnest(touched) id WHERE NOT shown",
         VIEWS_PER_TABLE_OF_BUDGET * LockBudget.tablesOnCopy(session));

@@ -85,11 +85,17 @@ final class HeadMigrator {
     CatalogSteps steps = new CatalogSteps(stored.source(), target);
     List<Integer> independent = steps.independentTables(Set.of());
     int most = LockBudget.tablesOnHead(session, layout.site().shards());
-    boolean last = independent.size() <= most;
+    List<Integer> inTheWay = steps.typeUsersInTheWay(most);
+    boolean last = inTheWay.isEmpty() && independent.size() <= most;
     if (last && goal == Progress.ALL_BUT_LAST_STEP && !retry) {
       return goal;
     }
-    Catalog next = last ? target : steps.advancing(independent.subList(0, most));
+    Catalog next = target;
+    if (!inTheWay.isEmpty()) {
+      next = steps.stripping(inTheWay.subList(0, Math.min(most, inTheWay.size())));
+    } else if (!last) {
+      next = steps.advancing(independent.subList(0, most));
+    }
     ReducedCatalog present =
         ReducedCatalog.of(stored.source(), stored.held(), quarantine.inForce());
     ReducedCatalog wanted = retry ? ReducedCatalog.of(next) : present.withSource(next);

@@ -6,8 +6,6 @@ SELECT pid::text FROM (
     unnest(pg_blocking_pids(waiter.pid)) blocking(pid)
   JOIN pg_stat_activity blocker USING (pid) LEFT JOIN pg_roles r ON r.oid = blocker.usesysid
   WHERE waiter.wait_event_type = 'Lock' AND (waiter.wait_event IN ('relation', 'object') OR r.rolname <> current_user)
-    AND (current_setting('is_superuser')::bool
-         OR NOT r.rolsuper AND (pg_has_role(r.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
-         OR blocker.usesysid IS NULL AND pg_has_role(to_regrole('pg_signal_autovacuum_worker'), 'USAGE'))
+    AND {may_end}
   OFFSET 0) blockers
 WHERE pg_terminate_backend(pid)

@@ -25,6 +25,8 @@ DECLARE
   due record;
 BEGIN
   FOR due IN SELECT view, format('%I.%I', nspname, relname) AS name FROM tidemark_data.freed_names WHERE since <= new.lsn
+    -- A drop takes four locks.
+    LIMIT current_setting('max_locks_per_transaction')::int8 * current_setting('max_connections')::int8 / 12
   LOOP
     BEGIN
       EXECUTE format('LOCK %s NOWAIT', due.name);

@@ -1,0 +1,48 @@
+"""What still waits for a lock on the replica, or runs out of locks there."""
+from runner import *
+
+
+def staged(condition, what):
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline, f"the set-up has failed: {what}"
+        time.sleep(0.1)
+
+
+@expected_to_fail("superusers-session-holds-up-a-drop-or-rename", fails_with="holds up every table")
+@case(config='channels = 1\napply.evict-after = "100ms"')
+def superusers_session_holds_up_a_drop(rig):
+    """Tidemark's role on the replica is that of security.md, and may not end a superuser's session."""
+    rig.replica.sql("CREATE ROLE plain LOGIN IN ROLE pg_signal_backend; ALTER DATABASE postgres OWNER TO plain")
+    config = Path(rig.config)
+    config.write_text(config.read_text().replace(rig.replica.uri, rig.replica.uri.replace("postgres@", "plain@")))
+    rig.follow("CREATE TABLE accounts (id int PRIMARY KEY)")
+    with contextlib.closing(session(rig.replica)) as reader:
+        ask(reader, "BEGIN; TABLE accounts")
+        rig.source.sql("DROP TABLE accounts")
+        assert rig.caught_up(10), "one reader holds up every table"
+
+
+@expected_to_fail("promotion-overflows-the-lock-table", fails_with="out of shared memory")
+@case(config="channels = 1")
+def promotion_takes_back_a_change_of_many_tables(rig):
+    """The source is lost when the replica has made half of a large migration. Advisory locks stand for many more tables."""
+    each = "DO $$ BEGIN FOR n IN 1..100 LOOP EXECUTE format('%s', n); END LOOP; END $$;"
+    rig.follow(each % "CREATE TABLE t%s (id int PRIMARY KEY)")
+    staged(lambda: rig.replica.sql("SELECT 1 FROM tidemark.definitions"), "no definitions")
+    with contextlib.closing(session(rig.replica)) as holder:
+        (storage,), = ask(holder, "SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_bystander_[0-9]+$'")
+        ask(holder, f"BEGIN; LOCK {storage} IN SHARE MODE")
+        rig.source.sql(each % "ALTER TABLE t%s ADD note text" + "INSERT INTO bystander DEFAULT VALUES")
+        staged(lambda: rig.replica.sql("SELECT 1 FROM pg_attribute WHERE attrelid::regclass::text ~ 'current_t100_' AND attname = 'note'"),
+               "the migration has not arrived")
+        rig.source.stop()
+        rig.kill()
+        rig.replica.sql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name ~ '^tidemark '")
+        ask(holder, """ROLLBACK; DO $$ DECLARE held int := 0; BEGIN
+                         LOOP PERFORM pg_advisory_lock(held + 1); held := held + 1; END LOOP;
+                       EXCEPTION WHEN out_of_memory THEN
+                         FOR i IN 1..400 LOOP PERFORM pg_advisory_unlock(i); END LOOP;
+                       END $$""")
+        code, said = rig.command("promote", "--yes", "--source-lost", "--replica", rig.replica.uri, timeout=300)
+    assert not code, said
