@@ -2,21 +2,6 @@
 from cluster import *
 
 
-
-@expected_to_fail("changed-table-refuses-while-another-shard-is-stalled", fails_with="a reader gets: 40001")
-@case(Cluster, **TWO_SHARDS, config=ON_SHARD_0)
-def changed_table_refuses_while_another_shard_is_stalled(rig):
-    """One shard is stalled, and the other is past an ALTER TABLE. Readers should go on getting the last whole state."""
-    rig.follow(LEDGER)
-    with contextlib.closing(rig.stall(rig.b)):
-        rig.source.sql("UPDATE accounts SET balance = balance + 1")
-        rig.source.sql("ALTER TABLE holds ADD reason text")
-        eventually(lambda: refused(attempt(rig.head, "SELECT count(*) FROM holds")), 60)
-        time.sleep(10)
-        answer = attempt(rig.head, "SELECT count(*) FROM holds")
-    assert answer == [(50000,)], f"a reader gets: {answer}"
-
-
 @expected_to_fail("table-refuses-though-the-spare-copy-has-it", fails_with="a reader gets: 40001")
 @case(Cluster, **TWO_COPIES)
 def table_refuses_though_the_spare_copy_has_it(rig):

@@ -1,5 +1,5 @@
 """What still waits for a lock on the replica, or runs out of locks there."""
-from runner import *
+from cluster import *
 
 
 def staged(condition, what):
@@ -46,3 +46,16 @@ def promotion_takes_back_a_change_of_many_tables(rig):
                        END $$""")
         code, said = rig.command("promote", "--yes", "--source-lost", "--replica", rig.replica.uri, timeout=300)
     assert not code, said
+
+
+@expected_to_fail("renamed-table-refuses-while-another-shard-is-stalled", fails_with="a reader gets: 40001")
+@case(Cluster, **TWO_SHARDS, config=ON_SHARD_0)
+def renamed_table_refuses_while_another_shard_is_stalled(rig):
+    """One shard is stalled, and the other is past a rename. Readers should go on getting the last whole state."""
+    rig.follow(LEDGER)
+    with contextlib.closing(rig.stall(rig.b)):
+        rig.source.sql("UPDATE accounts SET balance = balance + 1")
+        rig.source.sql("ALTER TABLE holds RENAME TO former_holds")
+        staged(lambda: rig.a.sql("SELECT 1 FROM pg_class WHERE relname ~ '^current_former_holds'"), "the rename has not arrived")
+        answer = attempt(rig.head, "SELECT count(*) FROM holds")
+    assert answer == [(50000,)], f"a reader gets: {answer}"

@@ -1,13 +1,14 @@
-# A table that one shard has changed refuses while another shard is stalled
+# A table that one shard had changed refused while another shard was stalled
 
-Open. Stall.
+Fixed. Stall.
 
-**How it showed.** It raises 40001 for the whole stall.
+**How it showed.** After an `ADD COLUMN` it raised 40001 for the whole stall.
 
-**Cause.** Each shard passes a barrier by itself.
+**Cause.** Each shard passes a barrier by itself, and took away the view that the head was still reading.
 
-**What was tried.** Nothing yet. Holding every shard before a barrier until all have reached it would only narrow this.
+**Fix.** When a column is added, dropped, renamed or widened, or the table is dropped, its earlier view stays, and refuses only from that commit on
+(`end-shard-view.sql`), or from the shard's quarantine of the table. [Other changes](renamed-table-refuses-while-another-shard-is-stalled.md) still refuse.
 
-**How to avoid it.** End the stall that the status names.
+**Cost.** None.
 
-**Test.** `changed_table_refuses_while_another_shard_is_stalled` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `StalledShardTest`.

@@ -152,7 +152,7 @@ final class StorageMigration {
     for (Table table : diff.before().tables()) {
       if (changed.contains(table.id())) {
         if (changesViews && behindHead) {
-          all.add(new ShardView(table).refusing(since));
+          all.add(new ShardView(table).endingAt(since));
         }
         all.add(new TableLayout(table).routines().drop());
       }

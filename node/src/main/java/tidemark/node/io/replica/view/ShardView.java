@@ -60,6 +60,21 @@ public record ShardView(Table table) {
             Long.toString((catalog.closed().containsKey(table.id()) ? Lsn.MAX : since).bits())));
   }
 
+  /** Comes before a change of the storage at {@code until}, which a head may be slow to reach. */
+  public String endingAt(Lsn until) {
+    Map<String, String> values =
+        Map.of(
+            "shard",
+            "tidemark_data." + name(),
+            "columns",
+            Sql.literal(storedNames()),
+            "relation",
+            "'" + table.id() + "'::int4",
+            "until",
+            Long.toString(until.bits()));
+    return "DO " + Sql.literal(Sql.template(ShardView.class, "end-shard-view.sql", values));
+  }
+
   /** Takes the shard view's place, so that a head that still asks for it is told to try again. */
   public String refusing(Lsn since) {
     return ("SELECT tidemark_data.discard('VIEW', '%1$s'); CREATE VIEW %1$s AS SELECT * FROM tidemark_data.refusal() AS (%2$s);"
