@@ -83,7 +83,11 @@ class TwoBadDisksTest {
       down.postgres().stop();
       replication.assertSameAfter("INSERT INTO t VALUES (1)");
       cluster.node("queue3").kill();
-      replication.assertSameAfter("INSERT INTO t VALUES (2)");
+      // Each round is a frame on every channel. Read again, they make fewer.
+      for (int from = 100; from < 1000; from += 100) {
+        replication.assertSameAfter(
+            "INSERT INTO t SELECT generate_series(%d, %d)".formatted(from, from + 99));
+      }
       cluster.nodes().forEach(ChildProcess::kill);
       restartWithTwoEmptyDisks(cluster);
       replication.assertSameAfter("INSERT INTO t VALUES (3)");

@@ -106,7 +106,7 @@ public final class PauseRequests {
   }
 
   private void keepNoting() throws InterruptedException {
-    Retry retry = new Retry("noting the pause on the source");
+    Retry retry = new Retry("reading the source's notes");
     while (true) {
       retry.run(this::compareNotes);
       unnoted.await(Long.MAX_VALUE);
