@@ -106,6 +106,13 @@ class TwoBadDisksTest {
         Replication.between(
             source, server.createDatabase("replica"), it -> choices.apply(it.shape(SHAPE)));
     replication.catchUp();
+    // A ledger from before the third bookie was up would be gone altogether.
+    eventually(
+        () -> {
+          try (LedgerListing listing = new LedgerListing(replication.cluster().config())) {
+            assertThat(listing.everyLedgerIsOn("queue1", "queue2", "queue3")).isTrue();
+          }
+        });
     return replication;
   }
 

@@ -118,6 +118,9 @@ final class PostgresSource implements Source {
 
   @Override
   public void removeEarlierAttempts(Scope scope, String replicator, Slot slot) throws SQLException {
+    if (slot.attempt() == 1) {
+      return; // Each login can fire a trigger of the user's.
+    }
     Session session = database.open(scope, "setup").withNetworkTimeout(NETWORK_TIMEOUT);
     if (slot.system().equals(system(session))) {
       SourceObjects.removeEarlier(session, replicator, slot.attempt());

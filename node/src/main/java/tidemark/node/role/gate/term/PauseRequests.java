@@ -125,6 +125,7 @@ public final class PauseRequests {
     if (noted.isPresent() && !noted.equals(inForce())) {
       term.leadership().confirm(); // Otherwise it may be a successor's pause.
       notes.get().raise(Note.RESUMED_FROM, noted.get());
+      LOG.warn("the source had a note of a pause at {}, which is no longer in force", noted.get());
     } else if (noted.isPresent() && term.config().canQueuesGoBack()) {
       term.controller().post(new Event.PauseConfirmed(noted.get()));
     }
