@@ -1,23 +1,5 @@
-"""Open bugs of heads, shards and the status."""
+"""Open bugs of heads and shards."""
 from cluster import *
-
-
-def watch(server, query, seconds, stop=lambda answer: False, pause=0.02):
-    """The distinct answers to a query, in the order in which they came. Errors are strings."""
-    answers, deadline = [], time.monotonic() + seconds
-    while time.monotonic() < deadline:
-        answer = attempt(server, query)
-        if answer not in answers[-1:]:
-            answers.append(answer)
-        if not isinstance(answer, str) and stop(answer):
-            break
-        time.sleep(pause)
-    return answers
-
-
-def refuse(machine, rule):
-    sh(*machine.inside, "nft", "add table ip cut; add chain ip cut in { type filter hook input priority 0; };"
-                               f"add rule ip cut in {rule}")
 
 
 @expected_to_fail("server-that-goes-back-without-a-restart-answers", fails_with="a reader had seen")
