@@ -45,6 +45,12 @@ class StalledShardTest {
         source.execute("ALTER TABLE holds ALTER b TYPE varchar(9)");
         awaitChangesSoFar(source, ahead, "second");
         assertThat(head.rows("SELECT k || a || b FROM holds")).containsExactly("1ab");
+
+        source.execute("ALTER TABLE holds ALTER b TYPE bpchar");
+        awaitChangesSoFar(source, ahead, "third");
+        assertThat(refusal(head, "TABLE holds"))
+            .as("a cast back would drop trailing spaces")
+            .isEqualTo("40001");
         assertThat(ahead.rows("TABLE tidemark.quarantined")).isEmpty();
         stall.execute("COMMIT");
       }

@@ -48,11 +48,13 @@ END $$;
 
 -- Changes the types of some columns of a table's storage. PostgreSQL refuses that while a view uses them, as the views
 -- of a site that waits do (see ViewDeferral). So those are made again, and cast each column back to the type it had.
--- They go on refusing if the rows were rewritten, which would hide them from older snapshots.
+-- They go on refusing if the rows were rewritten, which would hide them from older snapshots. They do so too if a
+-- cast back could change a value: one from bpchar drops trailing spaces, and one between timestamps uses TimeZone.
 CREATE FUNCTION tidemark_data.retype(versions regclass, changes text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   parts oid[] := ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = versions);
   files oid[] := ARRAY(SELECT pg_relation_filenode(unnest(parts)));
+  types oid[] := ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = versions AND attnum > 0 ORDER BY attnum);
   view regclass;
   definitions text[] := '{}';
   definition text;
@@ -78,7 +80,10 @@ BEGIN
     EXECUTE tidemark_data.suspension(view);
   END LOOP;
   EXECUTE format('ALTER TABLE %s %s', versions, changes);
-  IF files = ARRAY(SELECT pg_relation_filenode(unnest(parts))) THEN
+  IF files = ARRAY(SELECT pg_relation_filenode(unnest(parts))) AND NOT EXISTS (
+      SELECT FROM pg_attribute
+      WHERE attrelid = versions AND atttypid <> types[attnum]
+        AND NOT ARRAY[atttypid, types[attnum]] <@ ARRAY['text'::regtype, 'varchar'::regtype]::oid[]) THEN
     FOREACH definition IN ARRAY definitions LOOP
       BEGIN
         PERFORM tidemark_data.hold_schemas(schemas);
