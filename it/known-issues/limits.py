@@ -112,13 +112,3 @@ def large_transaction_is_decoded_again_after_a_failover(rig):
     assert rig.caught_up(90), "the replica stands still"
     again = decoded() - before
     assert again < 25, f"the source decoded {again} MB again"
-
-
-@expected_to_fail("update-from-a-replicated-table-fails-on-a-head", fails_with="the UPDATE gives (40001|42703)")
-@case(shards=2)
-def update_from_a_replicated_table_fails_on_a_head(rig):
-    """A reader updates a table of its own, with a replicated one in the FROM."""
-    rig.follow(BANK)
-    rig.replica.sql("CREATE TABLE mine AS SELECT 7 AS id, 0::int8 AS balance")
-    answer = attempt(rig.replica, "UPDATE mine SET balance = a.balance FROM accounts a WHERE a.id = mine.id")
-    assert answer is None, f"the UPDATE gives {answer}"

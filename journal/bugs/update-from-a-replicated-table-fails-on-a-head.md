@@ -1,13 +1,15 @@
-# On a head, `UPDATE` or `DELETE` with a replicated table in its `FROM` always fails
+# On a head, `UPDATE` or `DELETE` with a replicated table in its `FROM` always failed
 
-Open. Status.
+Fixed. Status.
 
-**How it showed.** It fails with 40001 "Try again", or with 42703 for a split table.
+**How it showed.** A reader's change of its own table failed with 40001 "Try again", or with 42703 if the replicated table was split.
 
-**Cause.** PostgreSQL fetches the foreign table's whole row for such a statement.
+**Cause.** PostgreSQL fetches a foreign table's whole row for such a statement, and `ctid` too if it is partitioned. Selecting the guard's column
+`_tm_refuse` raised, and a shard's view had no `ctid`.
 
-**What was tried.** Nothing yet. No small fix is known.
+**Fix.** The column is now a plain value, and its cast to an integer raises. Only the guard casts it, and the shard's planner still decides that. The
+view has a null `ctid`.
 
-**How to avoid it.** Read the table in a `MATERIALIZED` common table expression.
+**Cost.** The layout of shards and heads changed. A split table of the greatest width, 1594 columns, has no room for `ctid`, and still gives 42703.
 
-**Test.** `update_from_a_replicated_table_fails_on_a_head` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ShardGuardTest.aReaderChangesItsOwnTableByReplicatedOnesUnlessAShardRefuses`

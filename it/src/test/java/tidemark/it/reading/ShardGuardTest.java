@@ -17,10 +17,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.core.ProblemException;
+import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 
 /** A shard that cannot show the state at the head's LSN refuses. It never answers with less. */
 class ShardGuardTest {
@@ -140,6 +142,39 @@ class ShardGuardTest {
 
       for (String query : queriesThatReach(keys)) {
         assertThat(refusal(sharded.head(), query)).as(query).isEqualTo("08001");
+      }
+    }
+  }
+
+  /** For these, PostgreSQL fetches whole rows, with the guard's own columns. */
+  @SideBySide
+  @Test
+  void aReaderChangesItsOwnTableByReplicatedOnesUnlessAShardRefuses() {
+    Database source = Servers.newDatabase();
+    source.execute(ITEMS, "CREATE TABLE unsplit AS TABLE items");
+    Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
+    try (Sharded sharded =
+        Sharded.of(
+            source,
+            site,
+            cluster -> cluster.plan(Map.of("public.items", "0-11", "public.unsplit", "1")))) {
+      sharded.replication().assertSame();
+      Database head = sharded.head();
+      head.execute("CREATE TABLE mine AS SELECT generate_series(299, 302) AS id, 0 AS n");
+      String update = "UPDATE mine SET n = n + k FROM %s WHERE k = id";
+
+      head.execute(
+          update.formatted("items"),
+          update.formatted("unsplit"),
+          "DELETE FROM mine USING items WHERE k = id AND k < 300");
+      assertThat(head.rows("TABLE mine")).containsExactlyInAnyOrder("300|600", "301|0", "302|0");
+
+      sharded.replication().run().kill();
+      sharded.shard(1).database().execute("UPDATE tidemark_data.shard SET collected = 1e18");
+      for (String table : List.of("items", "unsplit")) {
+        assertThat(refusal(head, update.formatted(table) + " AND v < 0"))
+            .as(table)
+            .isEqualTo("40001");
       }
     }
   }

@@ -300,13 +300,19 @@ END $$;
 
 -- The planner gets here unless it has found the guard true, so also if it could not decide it. Only a head's request
 -- for an estimate is let through: it has no parameters, and returns no rows.
-CREATE FUNCTION tidemark_data.refuse_planning(name text, relation int4) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+CREATE TYPE tidemark_data.refused AS (name text, relation int4);
+CREATE FUNCTION tidemark_data.refuse_planning(refused tidemark_data.refused) RETURNS int4
+  LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
   IF starts_with(current_query(), 'EXPLAIN SELECT ') THEN
-    RETURN false;
+    RETURN 0;
   END IF;
-  RETURN tidemark_data.refuse(name, relation);
+  RETURN tidemark_data.refuse(refused.name, refused.relation)::int4;
 END $$;
+
+-- A head can send no function of ours, but it can send a cast. It declares the column as "char", which reads any text
+-- and has a built-in cast to int4.
+CREATE CAST (tidemark_data.refused AS int4) WITH FUNCTION tidemark_data.refuse_planning;
 
 -- What a head reads of a table that this shard could not create.
 CREATE FUNCTION tidemark_data.refuse_rows(name text, relation int4) RETURNS SETOF record LANGUAGE plpgsql STABLE AS $$

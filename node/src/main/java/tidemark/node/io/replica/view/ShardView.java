@@ -18,7 +18,7 @@ import tidemark.node.io.replica.layout.TableLayout;
 public record ShardView(Table table) {
   /** What it has beside the table's own columns. A head passes its LSN by conditions on them. */
   private static final String GUARD_COLUMNS =
-      "_tm_from int8, _tm_to int8, _tm_lowest int8, _tm_highest int8, _tm_fence int8, _tm_refuse bool";
+      "_tm_from int8, _tm_to int8, _tm_lowest int8, _tm_highest int8, _tm_fence int8, _tm_refuse \"char\"";
 
   /** PostgreSQL's limit, less those. No head has a wider table. */
   private static final int MAX_COLUMNS = 1600 - 6;
@@ -56,6 +56,8 @@ public record ShardView(Table table) {
             new TableLayout(table).versions(),
             "columns",
             storedNames(),
+            "ctid",
+            hasRoomForCtid() ? ", NULL::tid AS ctid" : "",
             "since",
             Long.toString((catalog.closed().containsKey(table.id()) ? Lsn.MAX : since).bits())));
   }
@@ -79,7 +81,15 @@ public record ShardView(Table table) {
   public String refusing(Lsn since) {
     return ("SELECT tidemark_data.discard('VIEW', '%1$s'); CREATE VIEW %1$s AS SELECT * FROM tidemark_data.refusal() AS (%2$s);"
             + " SELECT tidemark.make_private('%1$s'); COMMENT ON VIEW %1$s IS 'retired at %3$d'")
-        .formatted("tidemark_data." + name(), columnDefinitions(), since.bits());
+        .formatted("tidemark_data." + name(), columnDefinitions() + ctidDefinition(), since.bits());
+  }
+
+  private boolean hasRoomForCtid() {
+    return table.visibleColumns().size() < MAX_COLUMNS;
+  }
+
+  private String ctidDefinition() {
+    return hasRoomForCtid() ? ", ctid tid" : "";
   }
 
   /** Its columns, as a head's foreign table declares them. */
@@ -104,7 +114,7 @@ public record ShardView(Table table) {
                         Sql.literal(table.qualifiedName()),
                         table.id(),
                         new TableLayout(ReducedCatalog.plain(table)).definitions(),
-                        GUARD_COLUMNS)));
+                        GUARD_COLUMNS + new ShardView(table).ctidDefinition())));
     return script.toString();
   }
 
