@@ -79,11 +79,12 @@ def owners_dump_of_the_source_no_longer_restores(rig):
 
 @expected_to_fail("only-and-pg-dump-treat-a-table-as-a-view", fails_with=r"replica \[\(1,\)\]")
 @case()
-def only_in_a_function_shows_the_children(rig):
-    """In an SQL function, FROM ONLY a parent returns its children's rows too, without an error."""
+def only_behind_a_view_shows_the_children(rig):
+    """In an SQL function that a view calls, FROM ONLY a parent returns its children's rows too, without an error."""
     rig.follow("CREATE TABLE ledger (id int PRIMARY KEY); CREATE TABLE old (PRIMARY KEY (id)) INHERITS (ledger); INSERT INTO old VALUES (2)")
     rig.replica.sql("CREATE FUNCTION own_rows() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM ONLY ledger'")
-    answer = attempt(rig.replica, "SELECT count(*) FROM own_rows()")
+    rig.replica.sql("CREATE VIEW report AS SELECT * FROM own_rows()")
+    answer = attempt(rig.replica, "SELECT count(*) FROM report")
     assert isinstance(answer, str) or answer == [(0,)], f"source [(0,)], replica {answer}"
 
 

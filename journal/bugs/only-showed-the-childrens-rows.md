@@ -7,7 +7,8 @@ Fixed. Wrong answer.
 **Cause.** Each table is a view, and PostgreSQL ignores `ONLY` on a view.
 
 **Fix.** The view of a parent with children raises 0A000 while it is planned, if it finds `ONLY` before its name: in the client's statement, in one of
-PL/pgSQL, in a prepared one, or in the rule of a view that the session has locked (`only.sql`). [What is
+PL/pgSQL, in a prepared one, in the body of an SQL function that any of these names,
+or in the rule of a view that the session has locked (`only.sql`). [What is
 left](only-and-pg-dump-treat-a-table-as-a-view.md).
 
 **Cost.** Such a query is refused, and so is any other on that parent that is sent in the same string. Planning a query of a parent runs one more

@@ -28,6 +28,8 @@ class OnlyTest {
           "SELECT FROM past LEFT JOIN ONLY\"By Day\" USING (id)",
           "DO 'BEGIN PERFORM count(*) FROM ONLY ledger; END'",
           "TABLE over_own_rows",
+          "SELECT * FROM own_ids()",
+          "SELECT public.Own_Count ()",
           "BEGIN; DECLARE c CURSOR FOR TABLE ONLY ledger");
 
   private static final List<String> ANSWERED =
@@ -47,6 +49,8 @@ class OnlyTest {
       Database replica = running.replication().replica();
       replica.execute(
           "CREATE VIEW own_rows AS TABLE ONLY ledger; CREATE VIEW over_own_rows AS TABLE own_rows",
+          "CREATE FUNCTION own_ids() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM ONLY ledger'",
+          "CREATE FUNCTION own_count() RETURNS int8 RETURN (SELECT count(*) FROM own_ids())",
           "CREATE VIEW all_rows AS SELECT FROM ledger, ONLY past");
       REFUSED.forEach(query -> assertThat(refusal(replica, query)).as(query).isEqualTo("0A000"));
       ANSWERED.forEach(query -> assertThat(refusal(replica, query)).as(query).isEmpty());

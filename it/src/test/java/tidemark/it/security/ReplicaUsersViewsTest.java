@@ -1,6 +1,9 @@
 package tidemark.it.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Copies.currentTable;
+import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
 import java.sql.Connection;
@@ -10,11 +13,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 import tidemark.node.base.postgres.Session;
 
 /** No view or schema of a replica's user is taken for one of Tidemark's. */
@@ -149,6 +156,37 @@ class ReplicaUsersViewsTest {
           "ALTER TABLE salaries ADD note text; UPDATE salaries SET pay = 1",
           "ALTER TABLE tally ADD w int; INSERT INTO tally VALUES ('a', 1)");
       servers.forEach(server -> assertThat(server.rows("TABLE pin")).hasSize(1));
+    }
+  }
+
+  /** The lock holds {@code verify} between taking its snapshot and reading the view. */
+  @SideBySide
+  @Test
+  void norDoesVerifyRunOneThatAppearsWhileItCompares() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(SALARIES.formatted("salaries"));
+    // Not the source's server: the lock's transaction would hold up the slot that verify needs.
+    try (Postgres server = Site.smallServer();
+        Replication replication = Replication.between(source, server.createDatabase("bank"))) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      String storage = currentTable(replica, "salaries");
+      replica.execute(
+          "CREATE FUNCTION trap() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE 'runs as %', current_user; END $$");
+      ChildProcess verify;
+      try (OpenTransaction holder = OpenTransaction.on(replica, "BEGIN; LOCK " + storage)) {
+        verify = replication.cluster().command("verify");
+        String waiting =
+            "SELECT FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE NOT granted AND application_name = 'tidemark verify' AND datname = current_database()";
+        eventually(() -> assertThat(replica.rows(waiting)).isNotEmpty());
+        holder.execute(
+            """
+              ALTER SCHEMA public RENAME TO former; CREATE SCHEMA public AUTHORIZATION pg_checkpoint;
+              CREATE VIEW public.salaries AS SELECT former.trap() AS id, 100 AS pay;
+              ALTER VIEW public.salaries OWNER TO pg_checkpoint; COMMIT
+              """);
+      }
+      assertThat(finish(verify, 0)).doesNotContain("runs as");
     }
   }
 }

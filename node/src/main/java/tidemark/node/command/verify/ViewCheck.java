@@ -29,6 +29,13 @@ final class ViewCheck {
 
   private record Stored(String copy, int table, List<String> columns) {}
 
+  /**
+   * It is read by its query. A schema's owner could give its name to another view at any moment.
+   *
+   * @param query null if the view has been dropped since the snapshot
+   */
+  private record Shown(List<String> columns, String query) {}
+
   private final Optional<HeadSnapshot> head;
   private final List<List<Frozen>> copySets;
   private final RowHash hash;
@@ -47,15 +54,16 @@ final class ViewCheck {
         relation.columnsIn(catalog).stream()
             .map(column -> column.name() + " " + asPrinted(column))
             .toList();
-    Optional<List<String>> shown = asReader(session -> columnsOf(relation, session));
+    Optional<Shown> shown = asReader(session -> viewOf(relation, session));
     if (shown.isEmpty()) {
       return Optional.of("the table is missing from " + place());
-    } else if (!shown.get().equals(expected)) {
+    } else if (!shown.get().columns().equals(expected)) {
       return Optional.of(
-          "readers of %s get the columns %s, and not %s".formatted(place(), shown.get(), expected));
+          "readers of %s get the columns %s, and not %s"
+              .formatted(place(), shown.get().columns(), expected));
     }
     ComparedColumns columns = ComparedColumns.of(relation, catalog, hash);
-    Sum read = asReader(session -> sumOf(relation, columns, session));
+    Sum read = asReader(session -> sumOf(shown.get(), columns, session));
     List<Sum> stored = new ArrayList<>();
     for (List<Frozen> copySet : copySets) {
       stored.add(stored(relation, catalog, columns, copySet));
@@ -90,22 +98,25 @@ final class ViewCheck {
     return head.isPresent() ? head.get().query(query) : first().side().inSnapshot(query);
   }
 
-  private static Optional<List<String>> columnsOf(SourceRelation relation, Session session)
+  private static Optional<Shown> viewOf(SourceRelation relation, Session session)
       throws SQLException {
     return session.first(
         VIEW_COLUMNS,
-        row -> List.of((String[]) row.getArray(1).getArray()),
+        row -> new Shown(List.of((String[]) row.getArray(1).getArray()), row.getString(2)),
         relation.schema(),
         relation.name());
   }
 
   /** Not as a prepared statement: the driver would keep one for each table. */
-  private static Sum sumOf(SourceRelation relation, ComparedColumns columns, Session session)
+  private static Sum sumOf(Shown view, ComparedColumns columns, Session session)
       throws SQLException {
+    if (view.query() == null) {
+      throw new SQLException("the table's view was replaced during the comparison", "40001");
+    }
     session.execute("SET LOCAL enable_seqscan = on");
     String query =
-        "SELECT count(*), coalesce(sum(%s), 0) FROM %s.%s"
-            .formatted(columns.rowHash(), Sql.name(relation.schema()), Sql.name(relation.name()));
+        "SELECT count(*), coalesce(sum(%s), 0) FROM (%s) shown"
+            .formatted(columns.rowHash(), view.query());
     try (Statement statement = session.connection().createStatement()) {
       statement.setEscapeProcessing(false);
       try (ResultSet row = statement.executeQuery(query)) {

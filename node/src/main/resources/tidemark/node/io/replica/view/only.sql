@@ -1,26 +1,38 @@
 -- PostgreSQL ignores ONLY on a view, so a parent would show its children's rows. No trace of the word reaches the view's
--- query, which leaves the text of the statement: the client's, a function's, or that of one which EXECUTE names. A
--- user's view keeps the word in its rule, and is locked while a statement uses it.
+-- query, which leaves text: the client's statement, that of a running function, one that EXECUTE names, and the body of
+-- each SQL function that any of these calls. A user's view keeps the word in its rule, and is locked while it is in use.
 -- Not truly IMMUTABLE: the planner calls it, so it sees DECLARE and not FETCH.
 CREATE FUNCTION tidemark_data.not_only(schema name, parent name) RETURNS boolean
-  LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+  LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET jit = off SET enable_seqscan = off AS $$
 DECLARE
   callers text;
-  identifier text := '(?:(?:"[^"]*")+|[^[:space:]".,;()*]+)';
+  identifier text := '(?:(?:"[^"]*")+|[^[:space:]".,;()*+/<>=|:-]+)';
+  strings_and_comments text := $re$'[^']*'|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/$re$;
 BEGIN
   GET DIAGNOSTICS callers = PG_CONTEXT;
   IF EXISTS (
-    SELECT FROM (
+    WITH RECURSIVE texts(statement) AS (
+      SELECT regexp_replace(given, strings_and_comments, ' ', 'g')
+      FROM (
         VALUES (current_query() COLLATE "C"), (regexp_replace(callers COLLATE "C", '"$', '', 'gn'))
         UNION ALL
         SELECT statement FROM pg_prepared_statements
-        WHERE current_query() COLLATE "C" ~* '\mexecute\M' AND from_sql
-          AND name = ANY (regexp_split_to_array(lower(current_query() COLLATE "C"), '[[:space:]";(]+'))) texts(statement),
+        WHERE strpos(lower(current_query() COLLATE "C"), 'execute') > 0 AND from_sql
+          AND name = ANY (regexp_split_to_array(lower(current_query() COLLATE "C"), '[[:space:]";(]+'))) sent(given)
+      UNION
+      SELECT regexp_replace(coalesce(pg_get_function_sqlbody(oid), prosrc) COLLATE "C", strings_and_comments, ' ', 'g')
+      FROM texts,
+        LATERAL (
+          SELECT oid, prosrc FROM pg_proc
+          WHERE proname = ANY (ARRAY(
+              SELECT DISTINCT coalesce(called[1], lower(called[2]))::name
+              FROM regexp_matches(statement, '(?:"([^"]+)"|(\w+))\s*[(]', 'g') called))
+            AND oid >= 16384 AND prolang = 14 OFFSET 0) in_sql)
+    SELECT FROM texts,
       regexp_matches(
-        regexp_replace(statement, $re$'[^']*'|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/$re$, ' ', 'g'),
-        format('(?:\m(?:from|join|table|using)|[,(])\s*\monly\M[\s(]*(?:(%1$s)\s*\.\s*)*(%1$s)', identifier),
+        statement, format('(?:\m(?:from|join|table|using)|[,(])\s*\monly\M[\s(]*(?:(%1$s)\s*\.\s*)*(%1$s)', identifier),
         'gi') named
-    WHERE statement ~* 'only'
+    WHERE strpos(lower(statement), 'only') > 0
       AND (named[2] = format('"%s"', replace(parent, '"', '""')) OR lower(named[2]) = parent)
       AND (named[1] = format('"%s"', replace(schema, '"', '""')) OR lower(named[1]) = schema) IS NOT FALSE)
     OR EXISTS (
