@@ -11,7 +11,11 @@ def capture_starts_during_a_refresh_of_the_secret(rig):
     job = left_open(rig, f"BEGIN; REFRESH MATERIALIZED VIEW {slot}.signing_secret")
     rig.start()
     rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
-    assert rig.caught_up(45), "the replica stands still"
+    deadline = time.monotonic() + 180
+    while time.monotonic() < deadline and not rig.caught_up(1):
+        if rig.source.sql(f"SELECT 1 FROM pg_locks WHERE NOT granted AND relation = '{slot}.signing_secret'::regclass"):
+            break
+    assert rig.caught_up(10), "the replica stands still"
     job.close()
 
 

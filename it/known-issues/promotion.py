@@ -91,3 +91,18 @@ def promoted_shards_commit_half_a_transaction(rig):
             ask(shard, "DROP FUNCTION public.fail CASCADE")
         balances = rig.replica.sql("SELECT DISTINCT balance FROM accounts")
         assert len(balances) == 1, f"the shards have committed half of a transaction: {balances}"
+
+
+@expected_to_fail("ddl-beside-a-long-lock-counts-as-unread", fails_with="accept-old-grants")
+@case()
+def grant_beside_a_long_lock_counts_as_unread(rig):
+    """The grant is on another table than the lock. No length of waiting helps."""
+    rig.follow("CREATE TABLE busy (id serial PRIMARY KEY); CREATE ROLE clerk")
+    with contextlib.closing(left_open(rig, "BEGIN; LOCK busy")):
+        rig.source.sql("GRANT SELECT ON bystander TO clerk")
+        rig.goes_on()
+        time.sleep(5)
+        rig.kill()
+    rig.source.stop()
+    said = rig.command("promote", "--yes", "--source-lost", "--replica", rig.replica.uri)[1]
+    assert "--accept-old-grants" not in said, said

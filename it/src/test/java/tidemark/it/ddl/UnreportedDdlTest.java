@@ -1,6 +1,7 @@
 package tidemark.it.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.sql.SQLException;
@@ -91,6 +92,33 @@ class UnreportedDdlTest {
     assertThat(replication.run().log())
         .contains("WAL for reports of DDL")
         .doesNotContain("cannot scan", "resyncing table behind.spare");
+  }
+
+  /** The command's first transaction hides the partition, and ends without an event. */
+  @Test
+  void aPendingDetachIsNotShownAsAttached() throws SQLException {
+    createLedger("pending");
+    source.execute(TRIGGERS.formatted("DISABLE"));
+    try (OpenTransaction reader = OpenTransaction.on(source, "BEGIN; TABLE pending.postings");
+        OpenTransaction owner = OpenTransaction.on(source, "SET lock_timeout = '100ms'")) {
+      assertThatThrownBy(
+              () ->
+                  owner.execute(
+                      "ALTER TABLE pending.postings DETACH PARTITION pending.day1 CONCURRENTLY"))
+          .hasMessageContaining("lock timeout");
+      reader.execute("COMMIT");
+    } finally {
+      source.execute(TRIGGERS.formatted("ENABLE ALWAYS"));
+    }
+    assertNeverWrong(both("pending"));
+  }
+
+  @Test
+  void inheritingFromATableWithoutColumnsIsReportedAfterOtherDdl() {
+    source.execute(
+        "CREATE TABLE bare (); CREATE TABLE heir (id int PRIMARY KEY); INSERT INTO heir VALUES (1)",
+        "BEGIN; ALTER TABLE heir ADD v int; ALTER TABLE heir INHERIT bare; COMMIT");
+    assertNeverWrong("SELECT count(*) FROM bare");
   }
 
   @Test
