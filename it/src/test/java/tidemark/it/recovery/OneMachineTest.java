@@ -151,7 +151,8 @@ class OneMachineTest {
   }
 
   private static void awaitHeld(Site.Server server) {
-    String held = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    String held =
+        "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND application_name <> 'tidemark probe'";
     eventually(() -> assertThat(server.database().rows(held)).isNotEmpty());
   }
 

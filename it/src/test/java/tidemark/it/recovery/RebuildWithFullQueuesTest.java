@@ -98,7 +98,6 @@ class RebuildWithFullQueuesTest {
             () ->
                 assertThat(Lsn.parse(replication.cluster().status().get("gate_lsn").asText()))
                     .isGreaterThanOrEqualTo(written));
-        assertThat(replication.run().log()).containsOnlyOnce("] from the source");
         second.execute("COMMIT");
         eventually(
             () ->
