@@ -25,6 +25,7 @@ import org.apache.bookkeeper.discover.RegistrationManager;
 import org.apache.bookkeeper.discover.ZKRegistrationManager;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.meta.MetadataBookieDriver;
+import org.apache.bookkeeper.meta.MetadataDrivers;
 import org.apache.bookkeeper.meta.exceptions.MetadataException;
 import org.apache.bookkeeper.meta.zk.ZKMetadataBookieDriver;
 import org.apache.bookkeeper.proto.BookieServer;
@@ -41,6 +42,12 @@ import tidemark.node.embedded.zookeeper.LedgerMetadataZooKeeper;
  * would take as the sign to stop the next node.
  */
 public final class EmbeddedBookie {
+  static {
+    // The list of drivers and the bookie's driver initialize each other. A client begins with the
+    // list, and would deadlock with a bookie that began with the driver.
+    var unused = MetadataDrivers.getBookieDriver("zk");
+  }
+
   private static final StatsLogger NO_STATISTICS = NullStatsLogger.INSTANCE;
 
   private final Scope scope;
