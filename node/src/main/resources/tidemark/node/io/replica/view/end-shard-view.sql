@@ -6,11 +6,16 @@ DECLARE
   highest int8 := (SELECT least({until}, min(lsn)) - 1 FROM tidemark.quarantined WHERE relation = {relation});
 BEGIN
   IF view IS NOT NULL THEN
-    EXECUTE format(
-      'CREATE OR REPLACE VIEW %s AS SELECT %s, _tm_lowest, '
-        'CASE WHEN _tm_highest > %s THEN %3$s ELSE _tm_highest END AS _tm_highest, _tm_fence, _tm_refuse '
-        'FROM (%4$s) earlier',
-      view, {columns}, highest, rtrim(pg_get_viewdef(view), ';'));
+    EXECUTE (
+      SELECT format(
+        'CREATE OR REPLACE VIEW %s AS SELECT %s FROM (%s) earlier', view,
+        string_agg(
+          CASE attname
+            WHEN '_tm_highest' THEN format('CASE WHEN %1$I > %2$s THEN %2$s ELSE %1$I END AS %1$I', attname, highest)
+            ELSE quote_ident(attname) END,
+          ', ' ORDER BY attnum),
+        rtrim(pg_get_viewdef(view), ';'))
+      FROM pg_attribute WHERE attrelid = view AND attnum > 0);
     COMMENT ON VIEW {shard} IS 'retired at {until}';
   END IF;
 END
