@@ -68,8 +68,6 @@ public record ShardView(Table table) {
         Map.of(
             "shard",
             "tidemark_data." + name(),
-            "columns",
-            Sql.literal(storedNames()),
             "relation",
             "'" + table.id() + "'::int4",
             "until",
