@@ -1,5 +1,3 @@
-import socket
-import struct
 from runner import *
 
 
@@ -12,23 +10,6 @@ def superuser_creates_a_table_on_the_old_source(rig):
     assert code == 0, said
     failure = attempt(rig.source, "BEGIN READ WRITE; CREATE TABLE latecomer AS SELECT 1; COMMIT")
     assert isinstance(failure, str), "a superuser has committed on the old source"
-
-
-@expected_to_fail("cluster-without-tls-trusts-local-users", fails_with="has read a row")
-@case()
-def local_user_reads_the_queues_of_a_cluster(rig):
-    """Without [tls], whoever can connect to a queue node's loopback port reads its rows, with no secret."""
-    rig.follow("CREATE TABLE cards (id int PRIMARY KEY, number text)")
-    rig.source.sql("INSERT INTO cards VALUES (1, 'CARD-4111-1111')")
-    rig.goes_on()
-    port, seen = int(re.search(r"^port = (\d+)", rig.config.read_text(), re.M)[1]) + 1, b""
-    for ledger in range(16):
-        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port), 5) as bookie:
-            bookie.sendall(b"".join(struct.pack(">iBBHqq", 20, 2, 2, 0, ledger, entry) for entry in range(50)))
-            bookie.settimeout(1)
-            while chunk := bookie.recv(1 << 20):
-                seen += chunk
-    assert b"CARD-4111-1111" not in seen, "a client without a secret has read a row"
 
 
 @expected_to_fail("verify-does-not-read-indexes", fails_with="verify has found no difference")
@@ -46,3 +27,22 @@ def verify_misses_a_damaged_gin_index(rig):
     rig.replica.sql(ready % "true")
     assert not rig.replica.sql("SET enable_seqscan = off; SELECT * FROM cards WHERE holder @> '[7]'"), "the index is whole"
     assert rig.command("verify")[0] == 1, "verify has found no difference"
+
+
+@expected_to_fail("without-tls-another-user-can-pose-as-a-stopped-node", fails_with="has asked another user's process for a session")
+@case()
+def another_user_poses_as_a_stopped_node(rig):
+    """Without [tls], a node takes whoever listens on a stopped node's port for its ZooKeeper server, or its bookie."""
+    port = free_ports(5)
+    text = rig.config.read_text().replace('"coordination", ', "")
+    rig.config.write_text(f'{text}\n[nodes.two]\nroles = ["coordination"]\nport = {port}\n')
+    listen = f"""import socket
+server = socket.create_server(("127.0.0.1", {port + 2}))
+server.settimeout(50)
+print(flush=True)
+while not server.accept()[0].recv(1):
+    pass"""
+    with subprocess.Popen(["/usr/bin/python3", "-c", listen], user="postgres", cwd="/", stdout=subprocess.PIPE) as impostor:
+        impostor.stdout.readline()
+        rig.start()
+        assert impostor.wait() != 0, "the node has asked another user's process for a session"

@@ -110,5 +110,6 @@ def large_transaction_is_decoded_again_after_a_failover(rig):
     rig.start()
     ask(job, "COMMIT")
     assert rig.caught_up(90), "the replica stands still"
-    again = decoded() - before
-    assert again < 25, f"the source decoded {again} MB again"
+    for _ in range(8):  # The walsender reports its statistics with a delay.
+        again = decoded() - before
+        assert again < 25, f"the source decoded {again} MB again"

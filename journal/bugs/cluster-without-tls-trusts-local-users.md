@@ -1,13 +1,16 @@
-# Any user of the machine can read the queues of a cluster without TLS
+# Any user of the machine could read the queues of a cluster without TLS
 
-Open. Security.
+Fixed. Security.
 
-**How it showed.** A client with no secret connects to a queue node's loopback port, and reads queued rows.
+**How it showed.** A client with no secret connected to a queue node's loopback port, and read queued rows.
 
-**Cause.** Without `[tls]` a node trusts loopback.
+**Cause.** Without `[tls]` a node trusted loopback.
 
-**What was tried.** `run` now makes its own certificates. The nodes of a cluster share no folder or secret from which to do that.
+**Fix.** Such a node asks the kernel whose socket is at the other end, and serves only its own user and root (`LocalUsers`). That holds at the ports
+of links, of the bookie, and of ZooKeeper's clients, quorum and election. A node also opens no link to another user's listener. The log names the
+user, and the fix. [ZooKeeper's and BookKeeper's clients do not ask](without-tls-another-user-can-pose-as-a-stopped-node.md).
 
-**How to avoid it.** Add `[tls]` to the cluster file, and run `tidemark certs`.
+**Cost.** Without TLS, all nodes and commands must run as one user, or the commands as root. Each new connection waits for a reading of
+`/proc/net/tcp`, which took 40 ms with 3,000 sockets. `--insecure` turns the check off.
 
-**Test.** `local_user_reads_the_queues_of_a_cluster` in `it/known-issues/commands.py`
+**Test.** `StrangersTest.withoutTlsOtherUsersOfTheMachineAreNotServed`, which needs root

@@ -4,9 +4,12 @@ Open. Stall.
 
 **How it showed.** 7 s and more were seen. A frozen primary that is listed first in the source's URI cost 51 s.
 
-**Cause.** Staged chunks are discarded with their attempt.
+**Cause.** What a walsender has decoded of an open transaction ends with its process. The next one starts at the slot's `restart_lsn`, before that
+transaction, and sends later commits only after it has read that WAL again. Staged chunks are discarded with their attempt.
 
-**What was tried.** Nothing yet. No small fix is known.
+**What was tried.** Nothing was built. Keeping the chunks would save queueing them again, but not the source's decoding, and `pgoutput` cannot be
+asked to skip a transaction's beginning. Only a second walsender that always decodes for the spare capture would avoid it, at twice the cost to the
+source. The new walsender is at least [no longer given up](many-savepoints-make-capture-start-over.md) while it rereads.
 
 **How to avoid it.** Commit large jobs in pieces.
 

@@ -3,17 +3,22 @@ package tidemark.it.security;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.lab.StartsEarly;
@@ -46,6 +51,8 @@ class StrangersTest {
   private static final int NO_SUCH_LEDGER = 1;
   private static final int UNAUTHORIZED = 102;
   private static final int HUNG_UP = -1;
+  private static final int NOBODY = 65534;
+  private static final String SETPRIV = "/usr/bin/setpriv";
 
   @TempDir Path elsewhere;
 
@@ -94,6 +101,63 @@ class StrangersTest {
             assertThat(read(RawClient.PLAIN)).isEqualTo(NO_SUCH_LEDGER);
           }
         });
+  }
+
+  @Test
+  void withoutTlsOtherUsersOfTheMachineAreNotServed() throws Exception {
+    assumeTrue(
+        System.getProperty("user.name").equals("root") && Files.exists(Path.of(SETPRIV)),
+        "only root can act as another user");
+    replicate(
+        false,
+        cluster -> {
+          NodeConfig leader = leader(RawClient.PLAIN);
+          byte[] session = ByteBuffer.allocate(45).putInt(12, 5000).putInt(24, 16).array();
+          ByteBuffer follower = ByteBuffer.allocate(40).putInt(11).putLong(0).putInt(20);
+          follower.putLong(99).putInt(0x10000).putLong(0).putInt(-1);
+          Map<Integer, byte[]> requests =
+              Map.of(
+                  worker.port(), statusRequest(),
+                  worker.queuePort(), readRequest(),
+                  leader.coordinationPort(), RawClient.framed(session),
+                  leader.quorumPort(), follower.array());
+          for (var request : requests.entrySet()) {
+            assertThat(answers(NOBODY, request.getKey(), request.getValue())).isFalse();
+            await().atMost(TIMEOUT).until(() -> answers(0, request.getKey(), request.getValue()));
+          }
+          // A voter would be kept, without an answer.
+          byte[] voter = ByteBuffer.allocate(8).putLong(99).array();
+          assertThat(answers(NOBODY, leader.electionPort(), voter)).isFalse();
+        });
+  }
+
+  /** Sends the request as that user. Returns whether a byte came before the other side hung up. */
+  private static boolean answers(int user, int port, byte[] request) throws Exception {
+    Process client =
+        new ProcessBuilder(
+                SETPRIV,
+                "--reuid=" + user,
+                "bash",
+                "-c",
+                "exec 3<>/dev/tcp/127.0.0.1/%d && cat >&3; exec head -c 1 <&3".formatted(port))
+            .start();
+    try {
+      try (OutputStream out = client.getOutputStream()) {
+        out.write(request);
+      }
+      assertThat(client.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+          .as("port %d", port)
+          .isTrue();
+      return client.getInputStream().read() >= 0;
+    } finally {
+      client.destroyForcibly();
+    }
+  }
+
+  private byte[] statusRequest() {
+    return Bytes.concat(
+        RawClient.framed(ReplicatorIdentity.of(config).introduction().encode()),
+        RawClient.framed(new Message.StatusRequest().encode()));
   }
 
   private void replicate(boolean tls, Attack attack) throws Exception {
@@ -165,17 +229,13 @@ class StrangersTest {
    * request is valid.
    */
   private void tryPorts(RawClient caller, NodeConfig leader, boolean welcome) throws IOException {
-    byte[] status =
-        Bytes.concat(
-            RawClient.framed(ReplicatorIdentity.of(config).introduction().encode()),
-            RawClient.framed(new Message.StatusRequest().encode()));
     byte[] voter = ByteBuffer.allocate(8).putLong(99).array();
     byte[] line =
         "srvr\n".getBytes(US_ASCII); // TLS rejects nothing that is shorter than its record header.
     int wait = welcome ? 300 : 8000;
     assertThat(
             List.of(
-                caller.ask(worker.port(), status).contains("consistent_lsn"),
+                caller.ask(worker.port(), statusRequest()).contains("consistent_lsn"),
                 !List.of(UNAUTHORIZED, HUNG_UP).contains(read(caller)),
                 caller.ask(leader.coordinationPort(), line).contains("Mode:"),
                 caller.isKept(leader.quorumPort(), new byte[5], wait),

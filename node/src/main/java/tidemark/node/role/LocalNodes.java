@@ -11,6 +11,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.CertificateFolder;
+import tidemark.node.base.security.LocalUsers;
 import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.base.task.Scope;
 
@@ -87,7 +88,8 @@ public final class LocalNodes {
 
   private static void start(Scope scope, Config config, NodeConfig member) {
     Optional<CertificateFolder> certificates = config.tls().map(CertificateFolder::new);
-    certificates.ifPresent(folder -> TlsIdentity.assume(folder, folder.node(member.name())));
+    certificates.ifPresentOrElse(
+        folder -> TlsIdentity.assume(folder, folder.node(member.name())), LocalUsers::refuseOthers);
     Node.runWithin(scope, config, member);
   }
 

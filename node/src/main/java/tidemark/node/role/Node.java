@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,7 @@ import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
 import tidemark.node.io.cluster.LiveNodes;
 import tidemark.node.io.cluster.NodeLinkServer;
+import tidemark.node.io.cluster.QuorumMembers;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.role.apply.ApplyRole;
@@ -90,13 +92,15 @@ public final class Node {
       Scope roles)
       throws Exception {
     PeerAddressCheck.refuseOtherReplicators(config, self);
-    if (self.roles().contains(NodeConfig.Role.COORDINATION)) {
-      EmbeddedZooKeeper.start(servers, config, self);
-    }
+    Optional<BooleanSupplier> inQuorum =
+        self.roles().contains(NodeConfig.Role.COORDINATION)
+            ? Optional.of(EmbeddedZooKeeper.start(servers, config, self))
+            : Optional.empty();
     ZooKeeperSession zooKeeper = servers.own(new ZooKeeperSession(config));
     LedgerClient ledgers = servers.own(new LedgerClient(config, zooKeeper));
     if (!config.isAlone()) {
       LiveNodes.announce(roles, zooKeeper, self);
+      inQuorum.ifPresent(member -> QuorumMembers.report(roles, zooKeeper, self, member));
     }
     if (self.roles().contains(NodeConfig.Role.COORDINATION) || config.isAlone()) {
       roles.spawnWithRetry(

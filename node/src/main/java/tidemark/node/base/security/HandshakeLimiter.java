@@ -49,7 +49,8 @@ public final class HandshakeLimiter {
     return deadline != null;
   }
 
-  private void reject(Closeable connection) {
+  /** Closes the connection, unless it has left. */
+  public void reject(Closeable connection) {
     if (leave(connection)) {
       close(connection);
     }

@@ -10,6 +10,7 @@ import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.config.LocalSettings;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.CertificateFolder;
+import tidemark.node.base.security.LocalUsers;
 import tidemark.node.base.security.TlsIdentity;
 
 /** The options that say where a node may listen. */
@@ -33,6 +34,14 @@ final class ListenOptions {
     } else if (!insecure) {
       requireLoopback(self.linkAddress());
       address().ifPresent(ListenOptions::requireLoopback);
+    }
+  }
+
+  /** For a member of a cluster, which has no certificates of its own as {@code run} does. */
+  void secureMember(Config config, NodeConfig self) {
+    secure(config, self);
+    if (config.tls().isEmpty() && !insecure) {
+      LocalUsers.refuseOthers();
     }
   }
 

@@ -45,7 +45,7 @@ final class NodeCommand implements Callable<Integer> {
     Config config = read();
     NodeConfig self = config.member(name);
     listen.orAsIn(Optional.of(file));
-    listen.secure(config, self);
+    listen.secureMember(config, self);
     try (DataDir folder = new DataDir(self.dataDir())) {
       SameReplicatorCheck.ofNode(config, self);
       Node.run(config, self, listen.address(), new ReloadedSelection(config, this::read));

@@ -33,6 +33,7 @@ import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.apache.bookkeeper.server.Main;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.stats.StatsLogger;
+import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.base.task.Scope;
 import tidemark.node.embedded.zookeeper.LedgerMetadataZooKeeper;
 
@@ -140,6 +141,9 @@ public final class EmbeddedBookie {
     new Thread(binding, "binding the bookie").start();
     BookieServer server = Uninterruptibles.getUninterruptibly(binding);
     scope.own(server::shutdown);
+    if (TlsIdentity.current().isEmpty()) {
+      BookieUserCheck.addTo(server);
+    }
     server.start();
   }
 

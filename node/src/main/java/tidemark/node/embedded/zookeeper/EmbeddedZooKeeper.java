@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import tidemark.node.base.config.Config;
@@ -27,12 +29,21 @@ public final class EmbeddedZooKeeper {
   interface Running {
     /** Throws if it has failed. */
     void check() throws IOException;
+
+    /** False for a member that is outside the quorum. */
+    default boolean isServing() {
+      return true;
+    }
   }
 
   private EmbeddedZooKeeper() {}
 
-  /** Returns once it listens. A server that fails is started anew, from what its files hold. */
-  public static void start(Scope scope, Config config, NodeConfig self) throws Exception {
+  /**
+   * Returns once it listens, with a way to ask whether it serves clients. A server that fails is
+   * started anew, from what its files hold.
+   */
+  public static BooleanSupplier start(Scope scope, Config config, NodeConfig self)
+      throws Exception {
     Path folder = PrivateFolder.create(self.dataDir().resolve("coordination"));
     Path files = Files.createDirectories(folder.resolve(FILES));
     Properties settings = new Properties();
@@ -58,6 +69,7 @@ public final class EmbeddedZooKeeper {
       // Otherwise a member that has waited long for the others repeats its vote once a minute.
       System.setProperty(FastLeaderElection.MAX_NOTIFICATION_INTERVAL, "800");
     }
+    AtomicBoolean serving = new AtomicBoolean();
     CountDownLatch started = new CountDownLatch(1);
     scope.spawnWithRetry(
         new Retry("coordination"),
@@ -70,12 +82,15 @@ public final class EmbeddedZooKeeper {
             server = StandaloneServer.start(run, parse(settings));
           }
           started.countDown();
+          run.own(() -> serving.set(false));
           while (true) {
             server.check();
+            serving.set(server.isServing());
             Thread.sleep(WATCH_MILLIS);
           }
         });
     started.await();
+    return serving::get;
   }
 
   private static QuorumPeerConfig parse(Properties settings)

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
@@ -19,6 +20,7 @@ import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 import org.apache.zookeeper.util.ServiceUtils;
 import tidemark.node.base.security.HandshakeLimiter;
+import tidemark.node.base.security.LocalUsers;
 import tidemark.node.base.task.Scope;
 
 /**
@@ -87,10 +89,19 @@ class GuardedQuorumPeer extends QuorumPeer {
           }
         });
     started.get();
-    return () -> {
-      ((FailStopFiles) peer.getTxnFactory()).check();
-      if (!peer.isAlive()) {
-        throw new IOException("the member has stopped (TIDEMARK_LOG_LIBRARIES=ERROR shows why)");
+    return new EmbeddedZooKeeper.Running() {
+      @Override
+      public boolean isServing() {
+        ZooKeeperServer server = peer.getActiveServer();
+        return server != null && server.isRunning();
+      }
+
+      @Override
+      public void check() throws IOException {
+        ((FailStopFiles) peer.getTxnFactory()).check();
+        if (!peer.isAlive()) {
+          throw new IOException("the member has stopped (TIDEMARK_LOG_LIBRARIES=ERROR shows why)");
+        }
       }
     };
   }
@@ -170,8 +181,15 @@ class GuardedQuorumPeer extends QuorumPeer {
         Thread greeter =
             new Thread(
                 () -> {
-                  super.receiveConnection(socket);
-                  handshakeLimiter.leave(socket);
+                  if (LocalUsers.admits(socket)) {
+                    super.receiveConnection(socket);
+                    handshakeLimiter.leave(socket);
+                  } else {
+                    handshakeLimiter.reject(socket);
+                    // A member with a lower id hangs up at once, and expects to be called back.
+                    // Its socket then has no user any more.
+                    connectAll();
+                  }
                 },
                 "election greeter");
         greeter.setDaemon(true);
@@ -184,9 +202,14 @@ class GuardedQuorumPeer extends QuorumPeer {
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
     HandshakeLimiter handshakeLimiter = new HandshakeLimiter(MAX_HANDSHAKES);
     return new Leader(this, new LeaderZooKeeperServer(log, this, getZkDb())) {
+      /** Called by the handler's own thread, before it reads anything. */
       @Override
       public void addLearnerHandler(LearnerHandler learner) {
         handshakeLimiter.enter(learner.getSocket());
+        if (!LocalUsers.admits(learner.getSocket())) {
+          handshakeLimiter.reject(learner.getSocket());
+          return;
+        }
         super.addLearnerHandler(learner);
       }
 

@@ -2,6 +2,7 @@ package tidemark.node.embedded.zookeeper;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.Properties;
@@ -10,6 +11,7 @@ import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.HandshakeLimiter;
+import tidemark.node.base.security.LocalUsers;
 import tidemark.node.base.security.TlsIdentity;
 
 /**
@@ -42,13 +44,19 @@ public final class ZooKeeperClientPort extends NIOServerCnxnFactory {
 
   private final class Connection extends NIOServerCnxn {
     final Closeable end = () -> close(DisconnectReason.CONNECTION_EXPIRED);
+    private final Socket accepted;
 
     Connection(SocketChannel socket, SelectionKey key, SelectorThread selector) throws IOException {
       super(getZooKeeperServer(), socket, key, ZooKeeperClientPort.this, selector);
+      accepted = socket.socket();
     }
 
+    /** Comes before any request is read. */
     @Override
     public void setSessionId(long session) {
+      if (!LocalUsers.admits(accepted)) {
+        close(DisconnectReason.FAILED_HANDSHAKE);
+      }
       handshakeLimiter.leave(end);
       super.setSessionId(session);
     }

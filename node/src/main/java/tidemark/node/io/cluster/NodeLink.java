@@ -14,6 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.security.LocalUsers;
 import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Signal;
@@ -54,6 +55,7 @@ public final class NodeLink {
   public static NodeLink connect(Scope scope, Config config, NodeConfig node) throws IOException {
     Socket socket = scope.own(new Socket());
     socket.connect(node.linkAddress(), HANDSHAKE_MILLIS);
+    LocalUsers.checkListener(node.linkAddress());
     NodeLink link = new NodeLink(socket, false);
     link.write(ReplicatorIdentity.of(config).introduction()); // It leaves with the first request.
     return link;

@@ -15,6 +15,7 @@ import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.HandshakeLimiter;
+import tidemark.node.base.security.LocalUsers;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 
@@ -97,6 +98,9 @@ public final class NodeLinkServer {
   private void serve(Scope scope, Socket socket) throws Exception {
     NodeLink link = NodeLink.accept(socket);
     Message hello = greeting(link, socket);
+    if (!LocalUsers.admits(socket)) {
+      return;
+    }
     handshakeLimiter.leave(socket);
     for (Route route : routes) {
       if (route.greeting().test(hello)) {

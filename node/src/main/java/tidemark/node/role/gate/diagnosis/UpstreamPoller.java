@@ -21,6 +21,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.io.cluster.CaptureWarnings;
 import tidemark.node.io.cluster.LiveNodes;
+import tidemark.node.io.cluster.QuorumMembers;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.BookieRegistrations;
 import tidemark.node.io.source.Source;
@@ -100,10 +101,10 @@ public final class UpstreamPoller {
   private void keepCallingRoll(ZooKeeperSession zooKeeper) throws Exception {
     for (; ; Thread.sleep(NODE_POLL_MILLIS)) {
       Set<String> up = LiveNodes.read(zooKeeper);
-      nodeHealth =
-          Optional.of(
-              new NodeHealth(
-                  System.nanoTime(), up, BookieRegistrations.problems(config, zooKeeper)));
+      Map<String, String> problems = QuorumMembers.problems(zooKeeper);
+      problems.keySet().retainAll(up);
+      problems.putAll(BookieRegistrations.problems(config, zooKeeper));
+      nodeHealth = Optional.of(new NodeHealth(System.nanoTime(), up, problems));
     }
   }
 

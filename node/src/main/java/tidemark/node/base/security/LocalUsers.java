@@ -1,0 +1,198 @@
+package tidemark.node.base.security;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.StringTokenizer;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+import tidemark.node.RateLimitedLog;
+import tidemark.node.base.config.ConfigException;
+
+/**
+ * Without TLS, only the kernel can tell who is at the other end of a connection on loopback. It
+ * lists every socket with its user. A node trusts its own user and root, who can read its files
+ * anyway.
+ *
+ * <p>Like {@link TlsIdentity}, this applies to the whole process. Reading the list takes some tens
+ * of milliseconds, so one thread reads it for all connections that are waiting.
+ */
+public final class LocalUsers {
+  private static final RateLimitedLog REFUSALS =
+      new RateLimitedLog(LoggerFactory.getLogger(LocalUsers.class));
+
+  private static final List<Path> LISTS =
+      List.of(Path.of("/proc/net/tcp6"), Path.of("/proc/net/tcp"));
+
+  /** The list changes while it is read, so a reading can miss a socket. */
+  private static final int READINGS = 3;
+
+  private static final int ROOT = 0;
+  private static volatile Optional<LocalUsers> current = Optional.empty();
+
+  private record Ends(SocketAddress local, SocketAddress remote) {}
+
+  /** A socket that no process has open any more is listed as root's, and so is left out. */
+  private record Listed(Ends ends, boolean listens, long user) {}
+
+  private record Question(Ends ends, int readings, CompletableFuture<Boolean> answer) {}
+
+  private final Set<Long> trusted;
+  private final BlockingQueue<Question> questions = new LinkedBlockingQueue<>();
+
+  private LocalUsers(Set<Long> trusted) {
+    this.trusted = trusted;
+  }
+
+  /** From now on this process serves no other user of the machine. */
+  public static synchronized void refuseOthers() {
+    try {
+      if (current.isEmpty()) {
+        long own =
+            Integer.toUnsignedLong((int) Files.getAttribute(Path.of("/proc/self"), "unix:uid"));
+        LocalUsers users = new LocalUsers(Set.copyOf(List.of(own, (long) ROOT)));
+        Thread thread = new Thread(users::keepAnswering, "local users");
+        thread.setDaemon(true);
+        thread.start();
+        current = Optional.of(users);
+      }
+    } catch (IOException e) {
+      throw new ConfigException(
+          "cannot tell which user connects to this node",
+          "The cluster has no TLS, and this system has no /proc.",
+          "Add a [tls] section and run \"tidemark certs\", or give --insecure.");
+    }
+  }
+
+  /** For a connection that this process has accepted. */
+  public static CompletableFuture<Boolean> admits(SocketAddress own, SocketAddress peer) {
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    current.ifPresentOrElse(
+        users -> users.questions.add(new Question(new Ends(peer, own), 0, answer)),
+        () -> answer.complete(true));
+    return answer;
+  }
+
+  public static boolean admits(Socket accepted) {
+    return admits(accepted.getLocalSocketAddress(), accepted.getRemoteSocketAddress()).join();
+  }
+
+  /**
+   * For a connection that this process has just made: anyone can listen on a stopped node's port.
+   */
+  public static void checkListener(InetSocketAddress peer) throws IOException {
+    if (current.isEmpty() || !peer.getAddress().isLoopbackAddress()) {
+      return;
+    }
+    for (int reading = 0; reading < READINGS; reading++) {
+      List<Listed> listeners =
+          read(Listed::listens).stream()
+              .filter(socket -> takes((InetSocketAddress) socket.ends().local(), peer))
+              .toList();
+      if (!listeners.isEmpty()) {
+        if (listeners.stream().allMatch(socket -> current.get().trusts(socket))) {
+          return;
+        }
+        break;
+      }
+    }
+    throw new IOException("no process of this user listens at " + peer);
+  }
+
+  private static boolean takes(InetSocketAddress listener, InetSocketAddress target) {
+    return listener.equals(target)
+        || (listener.getPort() == target.getPort() && listener.getAddress().isAnyLocalAddress());
+  }
+
+  private boolean trusts(Listed socket) {
+    if (!trusted.contains(socket.user())) {
+      REFUSALS.warn(
+          "refused a connection with a process of user %d; to let other users in, add a [tls] section and run \"tidemark certs\""
+              .formatted(socket.user()));
+    }
+    return trusted.contains(socket.user());
+  }
+
+  private void keepAnswering() {
+    while (true) {
+      List<Question> asked =
+          new ArrayList<>(List.of(Uninterruptibles.takeUninterruptibly(questions)));
+      questions.drainTo(asked);
+      Map<Ends, Listed> sockets = new HashMap<>();
+      try {
+        read(any -> true).forEach(socket -> sockets.put(socket.ends(), socket));
+      } catch (IOException | UncheckedIOException e) {
+        REFUSALS.warn("cannot tell which user has connected: " + e);
+      }
+      for (Question question : asked) {
+        Listed socket = sockets.get(question.ends());
+        if (socket == null && question.readings() + 1 < READINGS) {
+          questions.add(new Question(question.ends(), question.readings() + 1, question.answer()));
+        } else {
+          question.answer().complete(socket != null && trusts(socket));
+        }
+      }
+    }
+  }
+
+  /** Reads each list for as long as the condition holds. The listeners come first. */
+  private static List<Listed> read(Predicate<Listed> condition) throws IOException {
+    List<Listed> sockets = new ArrayList<>();
+    for (Path list : LISTS) {
+      if (Files.exists(list)) {
+        try (Stream<String> lines = Files.lines(list)) {
+          lines.skip(1).flatMap(LocalUsers::parse).takeWhile(condition).forEach(sockets::add);
+        }
+      }
+    }
+    return sockets;
+  }
+
+  /** A line has a number, both ends, the state, three fields, the user, a timeout and the inode. */
+  private static Stream<Listed> parse(String line) {
+    StringTokenizer words = new StringTokenizer(line);
+    String[] fields = Stream.generate(words::nextToken).limit(10).toArray(String[]::new);
+    return fields[9].equals("0")
+        ? Stream.empty()
+        : Stream.of(
+            new Listed(
+                new Ends(address(fields[1]), address(fields[2])),
+                fields[3].equals("0A"),
+                Long.parseLong(fields[7])));
+  }
+
+  /** The address is printed as words of four bytes, each in the machine's own order. */
+  private static InetSocketAddress address(String text) {
+    int colon = text.indexOf(':');
+    ByteBuffer bytes = ByteBuffer.allocate(colon / 2).order(ByteOrder.nativeOrder());
+    for (int at = 0; at < colon; at += 8) {
+      bytes.putInt(HexFormat.fromHexDigits(text, at, at + 8));
+    }
+    try {
+      return new InetSocketAddress(
+          InetAddress.getByAddress(bytes.array()),
+          HexFormat.fromHexDigits(text, colon + 1, text.length()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
