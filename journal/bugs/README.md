@@ -6,103 +6,40 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
-| Lost data | [A superuser can still commit on the old source after a planned promotion](superuser-can-write-on-the-old-source.md) |
-| Lost data | [A waiting commit that Tidemark cannot see is acknowledged once the setting matches capture](waiting-commit-that-cannot-be-seen-is-acknowledged.md) |
-| Lost data | [After a lost source, a promotion leaves out a table that was being resynced](promotion-leaves-out-a-table-in-its-resync.md) |
-| Lost data | [Two bad disks at once lose acknowledged frames](two-bad-disks-lose-acknowledged-frames.md) |
-| Wrong answer | [`FROM ONLY` shows the children's rows, and `pg_dump` of a table has no rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
-| Wrong answer | [`verify` finds no difference though an index of the replica lacks a row](verify-does-not-read-indexes.md) |
-| Wrong answer | [A generated column outlives what proved it](a-generated-column-outlives-what-proved-it.md) |
+| Lost data | [A superuser can still commit DDL on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
+| Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a failure](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
+| Lost data | [Two bad disks at once lose the frames of a site that lags far behind](two-bad-disks-lose-frames-behind-a-stalled-site.md) |
+| Wrong answer | [`ONLY` in a function behind a view shows the children's rows, and `pg_dump` of a table has no rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
+| Wrong answer | [`verify` finds no difference though a GIN or GiST index of the replica lacks a row](verify-does-not-read-indexes.md) |
+| Wrong answer | [A generated column outlives an upgrade of the source's libraries](a-generated-column-outlives-what-proved-it.md) |
+| Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
 | Wrong answer | [A promotion misses a `setval` of the source's last second](promotion-misses-a-setval-of-the-last-second.md) |
-| Wrong answer | [A restore into a database that Tidemark has filled doubles rows](restore-into-a-filled-database-doubles-rows.md) |
-| Wrong answer | [A restore of the source can go unnoticed](restore-with-a-commit-at-the-same-lsn-goes-unnoticed.md) |
-| Wrong answer | [A restored machine forgets that its site had ceased to wait for closed tables](restored-machine-forgets-that-its-site-had-ceased-to-wait.md) |
-| Wrong answer | [A restored source whose clock is early can commit below the consistent LSN](restored-source-with-an-early-clock-commits-below-the-consistent-lsn.md) |
 | Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
-| Wrong answer | [A server that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
-| Wrong answer | [A table that is made while its schema joins the selection is unknown](a-table-made-while-its-schema-joins-the-selection-is-unknown.md) |
-| Wrong answer | [A type that is in use can come to rest on a temporary object](a-type-can-come-to-rest-on-a-temporary-object.md) |
-| Wrong answer | [A user's object on the replica answers for a new table of that name](users-object-answers-for-a-new-table.md) |
-| Wrong answer | [An only head that left the file with its copy goes on answering](head-that-left-the-file-goes-on-answering.md) |
-| Wrong answer | [DDL that fires no event trigger can show half a transaction](ddl-without-a-trigger-shows-half-a-transaction.md) |
-| Wrong answer | [Nodes act on configuration files that disagree](nodes-act-on-files-that-disagree.md) |
-| Wrong answer | [Promoted shards are not one database](promoted-shards-are-not-one-database.md) |
-| Wrong answer | [The physical decoder's rows are published before its audit, and most are never audited](physical-decoders-rows-are-published-unaudited.md) |
-| Wrong answer | [The shards keep a closed table's last whole rows as of different LSNs](shards-keep-last-whole-rows-of-different-lsns.md) |
+| Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
+| Wrong answer | [A very short restore of the source can go unnoticed if its commits have the same LSNs and times](short-restore-with-the-same-commit-times-goes-unnoticed.md) |
+| Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Wrong answer | [Types that are kept as text compare and sort as text](types-kept-as-text-compare-as-text.md) |
-| Security | [A change of owner in the source's last moments is undone by a promotion](lost-change-of-owner-is-undone-by-a-promotion.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
-| Security | [A promotion lets a user of the source into a schema of the replica's own](promotion-opens-a-replicas-schema-to-a-source-user.md) |
-| Security | [A promotion runs an ordinary role's function that a superuser's calls by name](promotion-runs-a-function-that-a-superusers-calls-by-name.md) |
-| Security | [A reader's own function can see unpublished rows](readers-function-sees-unpublished-rows.md) |
-| Security | [A stranger can take an installation's name](a-stranger-can-take-an-installations-name.md) |
-| Security | [Any user of the machine can read the queues of a cluster without TLS](cluster-without-tls-trusts-local-users.md) |
-| Security | [The owner of two schemas on the replica can swap their views](the-owner-of-two-schemas-can-swap-their-views.md) |
-| Stop | [A batch that takes over two minutes is tried again for ever](slow-batch-is-tried-again-for-ever.md) |
-| Stop | [A change to thousands of tables at once overflows the replica's lock table](views-of-many-tables-overflow-the-lock-table.md) |
-| Stop | [A channel's wait for a moved row has no end](wait-for-a-moved-row-has-no-end.md) |
-| Stop | [A cluster of one node stops when a second is added to its file](a-cluster-of-one-node-could-not-grow.md) |
-| Stop | [A large migration in one transaction exhausts the heap](large-migration-exhausts-the-heap.md) |
-| Stop | [A late fence from the earlier queues keeps a site closed](late-fence-from-earlier-queues-keeps-a-site-closed.md) |
-| Stop | [A read on a frozen copy hangs, and stops the site at the next DDL](read-on-a-frozen-copy-stops-the-site.md) |
-| Stop | [A reader that Tidemark may not end holds up a schema change, and all tables](superusers-session-holds-up-a-schema-change.md) |
-| Stop | [A reader's view can hold up a schema change, and so the replica](a-readers-view-can-hold-up-a-schema-change.md) |
-| Stop | [A rebuild from the source starts over if more than `queue.cap` is written meanwhile](rebuild-starts-over-at-the-cap.md) |
-| Stop | [A renamed range type stops `resync --all`, if the replica's role is no superuser](renamed-range-type-stops-a-plain-roles-resync.md) |
-| Stop | [A schema of more than some 85,000 columns stops capture for good](catalog-outgrows-a-znode.md) |
-| Stop | [A site that is down keeps a resynced table closed on the others](lost-site-keeps-a-table-closed-on-the-others.md) |
-| Stop | [A spare copy that freezes during its rebuild stops the site](frozen-copy-in-a-rebuild-stops-the-site.md) |
-| Stop | [A table whose key's index has another collation than its column stays closed](key-with-another-collation-stays-closed.md) |
-| Stop | [A transaction with very many savepoints makes capture start over for ever](many-savepoints-make-capture-start-over.md) |
-| Stop | [A user's function that never returns holds up a promotion behind the fence](endless-function-holds-up-a-promotion.md) |
-| Stop | [A ZooKeeper that has gone back gives out ledger ids again, and capture stops](restored-zookeeper-gives-out-ledger-ids-again.md) |
-| Stop | [After unseen DDL and a `TRUNCATE`, a kill can leave a channel at a barrier for ever](decoders-differ-at-a-truncate-after-unseen-ddl.md) |
-| Stop | [Bulk loads during a pause, or very wide rows, exhaust the heap at every start](large-items-exhaust-the-heap.md) |
-| Stop | [Captures with different heaps judge a very large row differently](captures-with-different-heaps-judge-a-row-differently.md) |
-| Stop | [Frames above the gate keep the bookie's disk full](frames-above-the-gate-keep-the-disk-full.md) |
-| Stop | [One update of thousands of partitions overflows the replica's lock table](update-of-many-partitions-overflows-the-lock-table.md) |
-| Stop | [Readers of a head can take all connections of a copy](readers-take-the-connections-of-a-copy.md) |
-| Stop | [Some 50,000 commits with DDL during a pause stop capture for good](backlog-of-ddl-outgrows-a-listing.md) |
-| Stop | [Unrelated `CREATE TYPE`s keep a resync or first sync from ending](unrelated-enums-void-a-resync.md) |
-| Stop | [With `track_counts = off`, old row versions are never removed](old-versions-stay-without-statistics.md) |
-| Stop | [With a plain role, the first start is refused if a table was created after `tidemark grants`](first-start-with-a-plain-role-refuses-a-newer-table.md) |
-| Stop | [Without a gate, a head whose disk is from before its last restart stays closed](head-from-an-earlier-epoch-stays-closed.md) |
+| Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
+| Security | [A stranger's function can be called if Tidemark's schema is dropped by hand](a-stranger-can-replace-a-schema-that-is-dropped-by-hand.md) |
+| Security | [Without a superuser on the replica, a promotion undoes a change of owner in the source's last moments](plain-role-undoes-a-lost-change-of-owner.md) |
+| Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
+| Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
+| Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
+| Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
+| Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
-| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a `verify` that only waits](index-build-waits-for-a-stalled-verify.md) |
-| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a sync that hangs](index-build-waits-for-a-hung-sync.md) |
-| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a throttled backlog](index-build-waits-for-a-throttled-decoder.md) |
 | Harm to the source | [`SET UNLOGGED` and `SET EXPRESSION` can fail, or lock their table early](set-unlogged-fails-or-locks-early.md) |
-| Harm to the source | [A `GRANT` fails beside a transaction that drops the table's key](grant-fails-beside-a-dropped-key.md) |
-| Harm to the source | [A composite key makes the user's own publication refuse updates](composite-key-breaks-a-publication-with-a-column-list.md) |
-| Harm to the source | [A long `CREATE TABLE AS` fails if it spans `resync --all` or `destroy`](long-statement-fails-across-a-full-resync.md) |
-| Harm to the source | [A promotion that is killed leaves the source stopped, if the next attempt cannot get as far](killed-promotion-leaves-the-source-stopped.md) |
 | Harm to the source | [A very short `lock_timeout` expires behind a sync, and the owner's dump no longer restores](source-users-notice-the-sync-and-the-triggers.md) |
 | Harm to the source | [DDL on the source waits for a lock on the signing secret](ddl-waits-for-a-lock-on-the-secret.md) |
-| Harm to the source | [While Tidemark is stopped, updates fail during `DROP INDEX CONCURRENTLY` of an identity index](update-fails-while-an-identity-index-is-dropped.md) |
 | Harm to the source | [Without a superuser, a user's `ENABLE ALWAYS` event trigger fires for Tidemark's commands](users-event-trigger-fires-for-tidemarks-commands.md) |
-| Stall | [A head that falls silent in a schema change is not replaced for a minute](head-lost-in-a-schema-change-is-not-replaced.md) |
-| Stall | [A head that is cut off from its copy does not move to a peer that is a little behind](head-does-not-leave-a-copy-that-it-cannot-reach.md) |
-| Stall | [A paused site refuses readers after a restart of everything](paused-site-refuses-after-a-restart-of-everything.md) |
-| Stall | [A replica that restarts together with a single node refuses readers, though it has all that was published](replica-that-restarts-with-a-single-node-stays-closed.md) |
+| Stall | [A machine that restarts with the only node and the replica refuses readers while the source is down](restarted-machine-stays-closed-while-the-source-is-down.md) |
 | Stall | [A restarted site that has all that was published stays closed while capture is down](restarted-site-stays-closed-while-capture-is-down.md) |
-| Stall | [A schema change, and every table, waits for a vacuum against wraparound](schema-change-waits-for-a-wraparound-vacuum.md) |
-| Stall | [A table that one shard has changed refuses while another shard is stalled](changed-table-refuses-while-another-shard-is-stalled.md) |
-| Stall | [A table that the read copy has closed refuses, though the spare copy has it](table-refuses-though-the-spare-copy-has-it.md) |
-| Stall | [A table whose column was widened refuses readers for as long as its site waits](widened-table-refuses-at-a-site-that-waits.md) |
+| Stall | [A table that one copy has closed is resynced, and refuses, though another copy has it](table-refuses-though-the-spare-copy-has-it.md) |
+| Stall | [A table that one shard has renamed or resynced refuses while another shard is stalled](renamed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [An open `ALTER TYPE`, or a flood of DDL, holds up all tables](open-alter-type-holds-up-all-tables.md) |
 | Stall | [Capture cannot start during an open refresh of the signing secret](capture-cannot-start-during-a-refresh-of-the-secret.md) |
 | Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |
-| Status | [`/readyz` and the status report health while no read is answered](ready-while-no-read-is-answered.md) |
-| Status | [A damaged frame in the only queue stops its channel, and no remedy is named](damaged-frame-names-no-remedy.md) |
-| Status | [A pause ends without a word if the data directories are lost](pause-ends-when-the-data-directory-is-lost.md) |
-| Status | [A resync drops a user's index on the storage](resync-drops-a-users-index.md) |
-| Status | [After a promotion, `wait_for_lsn` and `fan_out` fail with errors that cannot be retried](waiting-fails-for-good-after-a-promotion.md) |
-| Status | [On a head, `UPDATE` or `DELETE` with a replicated table in its `FROM` always fails](update-from-a-replicated-table-fails-on-a-head.md) |
-| Status | [The lag fell to zero while the replica stood still](lag-fell-to-zero-while-the-replica-stood-still.md) |
-| Status | [The LSN in `tidemark.sites` can go back for a second after a change of gate](replaced-gate-posts-an-older-status.md) |
-| Status | [The status blames a healthy copy while the head is silent](status-blames-a-copy-for-a-silent-head.md) |
-| Status | [The status does not name a table that refuses behind a stalled shard or a backlog](status-does-not-name-a-table-that-refuses.md) |
-| Status | [The status forgets the holder of a lock for a moment](status-forgets-the-holder-of-a-lock-for-a-moment.md) |
 
 ## Fixed
 
@@ -121,19 +58,30 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A resync discarded a table's published rows before it had new ones](a-resync-discarded-published-rows.md) |
 | Lost data | [A resynced table opened empty after the queues were lost](resynced-table-opened-empty-after-the-queues-were-lost.md) |
 | Lost data | [A second `resync --all` left the shards with former states that did not fit together](a-second-resync-left-the-shards-with-different-states.md) |
+| Lost data | [A second site could be promoted from a source that was stopped for the first](second-site-was-promoted-from-a-stopped-source.md) |
 | Lost data | [A source before 15.13, 16.9 or 17.5 left out a newly published table's changes](unpatched-source-loses-a-tables-changes.md) |
+| Lost data | [A superuser could still commit on the old source after a planned promotion](superuser-can-write-on-the-old-source.md) |
+| Lost data | [A waiting commit that Tidemark could not see was acknowledged once the setting matched capture](waiting-commit-that-cannot-be-seen-is-acknowledged.md) |
 | Lost data | [A ZooKeeper snapshot that failed replaced the whole one](a-failed-snapshot-replaced-a-whole-one.md) |
+| Lost data | [After a lost source, a promotion left out a table whose resync had been requested](promotion-leaves-out-a-table-in-its-resync.md) |
 | Lost data | [Capture stood in for the source's synchronous standby](capture-stood-in-for-a-synchronous-standby.md) |
 | Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
 | Lost data | [The physical decoder skipped a backlog's rows after the database had moved](physical-decoder-skipped-rows-after-a-database-move.md) |
+| Lost data | [Two bad disks at once lost acknowledged frames](two-bad-disks-lose-acknowledged-frames.md) |
 | Lost data | [With `[existing]` servers, a lost frame could not be read from the source again](existing-bookies-could-lose-frames-whose-wal-was-gone.md) |
+| Wrong answer | [`FROM ONLY` showed the children's rows](only-showed-the-childrens-rows.md) |
 | Wrong answer | [`pause` exited with 0 while the replica still moved](pause-succeeded-while-a-site-still-moved.md) |
+| Wrong answer | [`right()` in a generated column could differ between minor releases](right-differed-between-minor-releases.md) |
+| Wrong answer | [`verify` found no difference though an index of the replica lacked a row](verify-missed-a-damaged-index.md) |
 | Wrong answer | [`verify` found no difference while a row lay on the wrong shard](verify-missed-a-row-on-the-wrong-shard.md) |
+| Wrong answer | [`wait --lsn` took another replicator's replica for its own](wait-for-an-lsn-took-any-replica.md) |
 | Wrong answer | [`wait --whole` exited with 0 while a table was closed](wait-whole-succeeded-while-a-table-was-closed.md) |
 | Wrong answer | [A column that was added unseen lost its default](a-column-added-unseen-lost-its-default.md) |
 | Wrong answer | [A comparison brought a dropped type back](a-comparison-brought-a-dropped-type-back.md) |
+| Wrong answer | [A database that got its name back answered with an old state](database-that-got-its-name-back-answered-with-an-old-state.md) |
 | Wrong answer | [A function changed under a new generated column, and its values stayed wrong](a-function-changed-under-a-new-generated-column.md) |
 | Wrong answer | [A gate opened a database that was still being restored](half-restored-database-was-opened.md) |
+| Wrong answer | [A generated column got other values after a change on the replica](a-generated-column-outlived-a-change-on-the-replica.md) |
 | Wrong answer | [A generated column of `JSON_VALUE` or `age` followed the writer's session](a-generated-date-followed-the-writers-session.md) |
 | Wrong answer | [A generated column that the replica computes differed for good](a-generated-column-differed-for-good.md) |
 | Wrong answer | [A head misread money under another lc_monetary](head-misread-money-under-another-locale.md) |
@@ -153,26 +101,42 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A promotion said that it had everything, and did not list what it lacked](promotion-was-silent-about-what-it-lacked.md) |
 | Wrong answer | [A replaced head answered a transaction that had begun early](replaced-head-answered-after-an-early-begin.md) |
 | Wrong answer | [A replaced head answered again with new queues](replaced-head-answered-again-with-new-queues.md) |
+| Wrong answer | [A restore into a database that Tidemark had filled doubled rows](restore-into-a-filled-database-doubles-rows.md) |
+| Wrong answer | [A restore of the source went unnoticed if another commit had the same LSN](restore-with-a-commit-at-the-same-lsn-goes-unnoticed.md) |
 | Wrong answer | [A restored database answered with an old state](restored-database-answered-with-an-old-state.md) |
+| Wrong answer | [A restored machine forgot that its site had ceased to wait for closed tables](restored-machine-forgets-that-its-site-had-ceased-to-wait.md) |
 | Wrong answer | [A restored source committed below the consistent LSN, and readers saw half of that](restored-source-committed-below-the-consistent-lsn.md) |
+| Wrong answer | [A restored source whose clock was early could commit below the consistent LSN](restored-source-with-an-early-clock-commits-below-the-consistent-lsn.md) |
 | Wrong answer | [A rewrite in an old snapshot left the old values for good](a-rewrite-in-an-old-snapshot-left-the-old-values.md) |
 | Wrong answer | [A single server denied a table before its drop was published](table-was-denied-before-its-drop-was-published.md) |
 | Wrong answer | [A site that waits for closed tables opened below what its readers had seen](waiting-site-opened-below-what-readers-had-seen.md) |
 | Wrong answer | [A site went back when a lost copy was taken out of the file](site-went-back-when-a-lost-copy-was-taken-out.md) |
 | Wrong answer | [A stale ZooKeeper read could let the gate believe a deposed capture](stale-zookeeper-read-let-the-gate-believe-a-deposed-capture.md) |
+| Wrong answer | [A table that was made while its schema joined the selection was unknown](a-table-made-while-its-schema-joins-the-selection-is-unknown.md) |
 | Wrong answer | [A temporary type hid a table's rewrite and its drop](a-temporary-type-hid-a-tables-rewrite-and-drop.md) |
+| Wrong answer | [A type that was in use could go with a temporary object unseen](a-type-can-come-to-rest-on-a-temporary-object.md) |
+| Wrong answer | [A user's object on the replica answered for a new table of that name](users-object-answers-for-a-new-table.md) |
 | Wrong answer | [A value kept the name of a temporary table](a-value-kept-the-name-of-a-temporary-table.md) |
 | Wrong answer | [A value showed a role's old name](a-value-showed-a-roles-old-name.md) |
+| Wrong answer | [A view that was kept across a change of type dropped trailing spaces](kept-view-dropped-trailing-spaces.md) |
 | Wrong answer | [A waiting site published an LSN at which its copies disagreed](waiting-site-published-where-its-copies-disagreed.md) |
 | Wrong answer | [A waiting site went back with queues from before their successors](waiting-site-went-back-with-queues-from-before-their-successors.md) |
 | Wrong answer | [After a promotion, look-ups missed rows that lay outside their partition's bound](promoted-partitions-held-rows-outside-their-bounds.md) |
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
 | Wrong answer | [An extension's type compared and sorted as text](an-extensions-type-compared-as-text.md) |
 | Wrong answer | [An old snapshot saw empty tables after a rebuild](old-snapshot-saw-empty-tables-after-a-rebuild.md) |
+| Wrong answer | [An only head that left the file with its copy went on answering](head-that-left-the-file-goes-on-answering.md) |
 | Wrong answer | [An unusual spelling hid a concurrent detach](an-unusual-spelling-hid-a-concurrent-detach.md) |
+| Wrong answer | [DDL that fired no event trigger showed half a transaction](ddl-without-a-trigger-shows-half-a-transaction.md) |
+| Wrong answer | [Nodes acted on configuration files that disagreed](nodes-act-on-files-that-disagree.md) |
+| Wrong answer | [Promoted shards took duplicates in a unique index](promoted-shards-took-duplicates.md) |
 | Wrong answer | [The consistent LSN went back when the queues were new, or had an old disk too](consistent-lsn-went-back-with-new-or-old-queues.md) |
+| Wrong answer | [The physical decoder's rows were published before its audit, and most were never audited](physical-decoders-rows-are-published-unaudited.md) |
+| Wrong answer | [The shards kept a closed table's last whole rows as of different LSNs](shards-keep-last-whole-rows-of-different-lsns.md) |
 | Wrong answer | [Two heads answered after a second was added during an outage](two-heads-answered-after-a-second-was-added.md) |
 | Wrong answer | [With quoted names, a join of two portions lost its conditions](quoted-join-of-portions-lost-its-conditions.md) |
+| Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
+| Security | [A change of owner in the source's last moments was undone by a promotion](lost-change-of-owner-is-undone-by-a-promotion.md) |
 | Security | [A comment on a temporary table stopped `destroy`](a-comment-on-a-temporary-table-stopped-destroy.md) |
 | Security | [A database's owner became a superuser by choosing Tidemark's role](a-databases-owner-became-superuser-by-choosing-tidemarks-role.md) |
 | Security | [A function in `public` ran as the source's superuser](a-function-in-public-ran-as-the-sources-superuser.md) |
@@ -182,17 +146,21 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A promotion gave a schema of the replica's own to a user of the source](promotion-gave-a-replicas-schema-to-a-source-user.md) |
 | Security | [A promotion gave a superuser as owner to a view that a schema's owner had swapped in](promotion-gave-a-swapped-view-a-superuser-as-owner.md) |
 | Security | [A promotion lent a user's code any schema that the user mentioned](promotion-lent-any-schema-that-a-user-mentioned.md) |
+| Security | [A promotion let a user of the source into a schema of the replica's own](promotion-opens-a-replicas-schema-to-a-source-user.md) |
 | Security | [A promotion made a table's grants without its row security](grants-were-made-without-their-row-security.md) |
+| Security | [A promotion ran an ordinary role's function that a superuser's called by name](promotion-runs-a-function-that-a-superusers-calls-by-name.md) |
 | Security | [A promotion took an object of the replica for the source's of that name](promotion-took-a-namesake-for-the-sources-object.md) |
 | Security | [A publication with a name like Tidemark's stopped replication](a-publication-with-a-like-name-stopped-replication.md) |
 | Security | [A reader went on reading after a REVOKE, through what it had built before a schema change](a-revoked-reader-went-on-reading-a-former-view.md) |
 | Security | [A reader's column grant passed to another column](a-column-grant-passed-to-another-column.md) |
 | Security | [A reader's grant passed to another table in a full resync](a-grant-passed-to-another-table-in-a-full-resync.md) |
+| Security | [A reader's own function could see unpublished rows](readers-function-sees-unpublished-rows.md) |
 | Security | [A replica user's function ran with Tidemark's rights](a-replica-users-function-ran-with-tidemarks-rights.md) |
 | Security | [A resync of everything turned a user's view into a table's, with that user's grants](resync-of-all-took-over-a-users-view.md) |
 | Security | [A schema's name vouched for the source's history](a-schemas-name-vouched-for-the-sources-history.md) |
 | Security | [A schema's owner on the replica swapped a type after it had been checked](a-schemas-owner-swapped-a-type-after-its-check.md) |
 | Security | [A SECURITY DEFINER function that could not be handed over ran with Tidemark's rights](security-definer-function-stayed-tidemarks.md) |
+| Security | [A stranger could take an installation's name](a-stranger-can-take-an-installations-name.md) |
 | Security | [A stranger's advisory lock kept a table closed](a-strangers-advisory-lock-kept-a-table-closed.md) |
 | Security | [A stranger's advisory lock made a table's updates fail](a-strangers-advisory-lock-made-updates-fail.md) |
 | Security | [A stranger's schema in the place of a dropped one was called with Tidemark's rights](a-schema-in-the-place-of-a-dropped-one-was-called.md) |
@@ -209,65 +177,137 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [After a promotion to a newer release, a policy let all rows pass](policy-meant-something-else-on-a-newer-release.md) |
 | Security | [After a promotion, a former view let readers past row security](former-view-bypassed-row-security.md) |
 | Security | [An index on the replica ran a user's function that a trusted one calls by name](an-index-ran-a-function-that-a-trusted-one-calls-by-name.md) |
+| Security | [Another role could take the name of the schema that a schema change was about to need](name-of-a-retired-schema-could-be-guessed.md) |
 | Security | [Another role's table was taken for a closed table's last whole rows](another-roles-table-was-taken-for-the-last-whole-rows.md) |
 | Security | [Any local user could read the queues' files in a data directory that was made beforehand](queue-files-were-readable-by-local-users.md) |
 | Security | [Any role could close a partitioned table](any-role-closed-a-partitioned-table.md) |
 | Security | [Any role could stop a site with a temporary view](any-role-could-stop-a-site-with-a-temporary-view.md) |
 | Security | [Any user of the machine could read the queues of `run`](any-local-user-read-the-queues-of-run.md) |
+| Security | [Any user of the machine could read the queues of a cluster without TLS](cluster-without-tls-trusts-local-users.md) |
 | Security | [Default privileges on the replica opened Tidemark's own tables](default-privileges-opened-tidemarks-own-tables.md) |
 | Security | [Default privileges reached Tidemark's schema on the source](default-privileges-reached-tidemarks-schema-on-the-source.md) |
 | Security | [Functions that give rights were open to all during a promotion](functions-were-open-to-all-during-a-promotion.md) |
 | Security | [The owner of a source's table ran SQL of its choice on the replica](a-source-tables-owner-ran-sql-on-the-replica.md) |
+| Security | [The owner of two schemas on the replica could swap their views](the-owner-of-two-schemas-can-swap-their-views.md) |
 | Security | [What the source had revoked on a catalog or a language was open again after a promotion](revocations-came-back-after-a-promotion.md) |
 | Stop | [`promote --source-lost` accepted another replicator's replica if that answered late](promote-accepted-a-foreign-replica-that-answered-late.md) |
 | Stop | [`run` exited if it started before its databases](run-exited-if-it-started-before-its-databases.md) |
+| Stop | [A batch that took over two minutes was tried again for ever](slow-batch-is-tried-again-for-ever.md) |
+| Stop | [A bookie leaked ZooKeeper sessions during an outage](a-bookie-leaked-zookeeper-sessions.md) |
+| Stop | [A bookie that was stopped while it started kept its port](an-interrupted-bookie-kept-its-port.md) |
+| Stop | [A change to thousands of tables at once overflowed the replica's lock table](views-of-many-tables-overflow-the-lock-table.md) |
+| Stop | [A channel's wait for a moved row had no end](wait-for-a-moved-row-has-no-end.md) |
+| Stop | [A cluster of one node stopped when a second was added to its file](a-cluster-of-one-node-could-not-grow.md) |
 | Stop | [A commit whose changes were all rolled back was taken for a restore of the source](empty-commit-was-taken-for-a-restore.md) |
 | Stop | [A head that loses power soon after it was installed never opened again](head-stays-closed-after-an-early-power-loss.md) |
+| Stop | [A large migration in one transaction exhausted the heap](large-migration-exhausts-the-heap.md) |
+| Stop | [A late fence from the earlier queues kept a site closed](late-fence-from-earlier-queues-keeps-a-site-closed.md) |
 | Stop | [A long comment killed capture, and large definitions broke a promotion](long-definitions-killed-capture-and-broke-promotion.md) |
+| Stop | [A long transaction made a rebuild from the source start over at `queue.cap`](long-transaction-made-a-rebuild-start-over-at-the-cap.md) |
+| Stop | [A node hung at its start, without a word](node-hung-at-its-start-without-a-word.md) |
 | Stop | [A node with an old data directory stood still until someone removed it](node-with-an-old-data-directory-stood-still.md) |
+| Stop | [A planned promotion refused a partition key with a collation of its own](promotion-refused-a-partition-keys-collation.md) |
 | Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
+| Stop | [A promotion took Tidemark's own login for a writer](own-login-was-taken-for-a-writer.md) |
+| Stop | [A read that hung on a frozen copy stopped the site at the next DDL](read-on-a-frozen-copy-stops-the-site.md) |
+| Stop | [A reader that Tidemark may not end held up a schema change, and all tables](superusers-session-holds-up-a-schema-change.md) |
+| Stop | [A reader's view could hold up a schema change, and so the replica](a-readers-view-can-hold-up-a-schema-change.md) |
+| Stop | [A renamed range type stopped `resync --all`, if the replica's role was no superuser](renamed-range-type-stops-a-plain-roles-resync.md) |
 | Stop | [A replica with a disk from before the queues were rebuilt ended the node at every start](replica-from-before-the-queues-ended-the-node.md) |
 | Stop | [A restart behind a large transaction filled the bookie's disk, and replication stopped](a-restart-filled-the-bookies-disk.md) |
 | Stop | [A rolled-back `DROP` stopped capture after a restart](a-rolled-back-drop-stopped-capture-after-a-restart.md) |
+| Stop | [A schema of more than some 85,000 columns stopped capture for good](catalog-outgrows-a-znode.md) |
 | Stop | [A shard waited for good for a moved row that another had dropped](shard-waited-for-a-row-that-a-closed-table-had-dropped.md) |
 | Stop | [A single server that waits for closed tables did not reopen without a gate](waiting-server-did-not-reopen-without-a-gate.md) |
+| Stop | [A site that was down kept a resynced table closed on the others](lost-site-keeps-a-table-closed-on-the-others.md) |
 | Stop | [A spare copy kept the former state from being promoted](a-spare-copy-kept-a-former-state-from-being-promoted.md) |
+| Stop | [A spare copy that froze during its rebuild stopped the site](frozen-copy-in-a-rebuild-stops-the-site.md) |
+| Stop | [A table whose key's index had another collation than its column stayed closed](key-with-another-collation-stays-closed.md) |
+| Stop | [A transaction with very many savepoints made capture start over for ever](many-savepoints-make-capture-start-over.md) |
+| Stop | [A user's `REFRESH MATERIALIZED VIEW` was taken for a restore](a-refresh-was-taken-for-a-restore.md) |
+| Stop | [A user's function that never returned held up a promotion behind the fence](endless-function-holds-up-a-promotion.md) |
+| Stop | [A ZooKeeper that had gone back gave out ledger ids again, and capture stopped](restored-zookeeper-gives-out-ledger-ids-again.md) |
 | Stop | [After a power loss, a sync or rebuild waited for two hours](power-loss-hung-a-connection-for-two-hours.md) |
 | Stop | [After an unseen change of key, a channel waited for ever for a moved row](half-of-a-moved-row-was-sent.md) |
 | Stop | [After new queues, the head never moved to a spare copy](head-never-moved-to-a-spare-copy-after-new-queues.md) |
 | Stop | [After several outages of ZooKeeper, a node never saw a bookie come back](bookies-were-never-seen-again.md) |
+| Stop | [After unseen DDL and a `TRUNCATE`, a kill could leave a channel at a barrier for ever](decoders-differ-at-a-truncate-after-unseen-ddl.md) |
 | Stop | [An empty table that was closed held a waiting site until the queues were half full](empty-closed-table-held-a-waiting-site-for-good.md) |
 | Stop | [An error from a user's function stopped a promotion behind the fence](users-error-stopped-a-promotion-behind-the-fence.md) |
 | Stop | [An idle reader held up a rebuild, and with it the other site](idle-reader-held-up-a-rebuild-and-the-other-site.md) |
 | Stop | [An old replica and an empty node together waited for an operator](old-replica-and-empty-node-needed-an-operator.md) |
+| Stop | [Bulk loads during a pause, or very wide rows, exhausted the heap at every start](large-items-exhaust-the-heap.md) |
+| Stop | [Captures with different heaps judged a very large row differently](captures-with-different-heaps-judge-a-row-differently.md) |
 | Stop | [Emptying all materialized views stopped replication](emptying-all-materialized-views-stopped-replication.md) |
+| Stop | [Frames above the gate kept the bookie's disk full](frames-above-the-gate-keep-the-disk-full.md) |
 | Stop | [Frames that were all applied kept the bookie's disk full](applied-frames-kept-the-disk-full.md) |
 | Stop | [Half a replay skipped a barrier after the queues were lost](half-a-replay-skipped-a-barrier-after-the-queues-were-lost.md) |
 | Stop | [Key updates in a large transaction starved the channel that they waited for](key-updates-starved-the-channel-they-waited-for.md) |
 | Stop | [One silent copy stopped the site at the next key update](silent-copy-stopped-the-site-at-a-key-update.md) |
+| Stop | [One update of thousands of partitions overflowed the replica's lock table](update-of-many-partitions-overflows-the-lock-table.md) |
 | Stop | [Raising `queue.copies` from 1 to 3 stopped capture](raising-the-copies-of-the-queues-stopped-capture.md) |
+| Stop | [Readers of a head could take all connections of a copy](readers-take-the-connections-of-a-copy.md) |
 | Stop | [Rows that raise a notice hung the initial sync](notices-hung-the-initial-sync.md) |
+| Stop | [Some 50,000 commits with DDL during a pause stopped capture for good](backlog-of-ddl-outgrows-a-listing.md) |
 | Stop | [The first sync never ended, because of an index's function](the-first-sync-never-ended-over-an-index-function.md) |
 | Stop | [The rollback of a job with many savepoints stopped apply for good](rollback-of-many-savepoints-stopped-apply.md) |
+| Stop | [Unrelated `CREATE TYPE`s kept a resync or first sync from ending](unrelated-enums-void-a-resync.md) |
+| Stop | [With `track_counts = off`, old row versions were never removed](old-versions-stay-without-statistics.md) |
 | Stop | [With a plain role, a rebuild from the source failed for good on a newer table](rebuild-with-a-plain-role-failed-on-a-newer-table.md) |
+| Stop | [With a plain role, the first start was refused if a table was created after `tidemark grants`](first-start-with-a-plain-role-refuses-a-newer-table.md) |
+| Stop | [Without a gate, a head whose disk was from before its last restart stayed closed](head-from-an-earlier-epoch-stays-closed.md) |
 | Harm to the source | [`ALTER TABLE` failed beside Tidemark's `GRANT`](alter-table-failed-beside-tidemarks-grant.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a `verify` that only waited](index-build-waits-for-a-stalled-verify.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a sync that hung](index-build-waits-for-a-hung-sync.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled backlog](index-build-waits-for-a-throttled-decoder.md) |
 | Harm to the source | [`promote --config test.toml` promoted production](command-acted-on-databases-that-its-file-did-not-name.md) |
+| Harm to the source | [A `GRANT` failed beside a transaction that dropped the table's key](grant-fails-beside-a-dropped-key.md) |
+| Harm to the source | [A composite key made the user's own publication refuse updates](composite-key-breaks-a-publication-with-a-column-list.md) |
 | Harm to the source | [A concurrent detach failed on a table that the installer could not lock](a-concurrent-detach-failed-on-a-hosted-source.md) |
 | Harm to the source | [A failed promotion gave the source back with other grantors, and without its setting](failed-promotion-changed-the-sources-grantors.md) |
+| Harm to the source | [A long `CREATE TABLE AS` failed if it spanned `resync --all` or `destroy`](long-statement-fails-across-a-full-resync.md) |
 | Harm to the source | [A plain role's promotion disconnected the source's clients, and then failed at a superuser's session](promotion-disconnected-clients-and-failed-at-a-superuser.md) |
 | Harm to the source | [A procedure that commits in a loop held the slot back, though the standby was healthy](long-procedure-held-the-slot-back.md) |
 | Harm to the source | [A promotion that did not happen left the source read-only](failed-promotion-left-the-source-read-only.md) |
+| Harm to the source | [A promotion that was killed left the source stopped, if the next attempt could not get as far](killed-promotion-leaves-the-source-stopped.md) |
 | Harm to the source | [After a refused `run`, `destroy` removed another replicator's slot](refused-run-made-destroy-remove-another-slot.md) |
 | Harm to the source | [An index build waited for `check`](an-index-build-waited-for-the-check.md) |
 | Harm to the source | [Light DDL in an old snapshot locked out everyone](light-ddl-in-an-old-snapshot-locked-out-everyone.md) |
 | Harm to the source | [The old slot kept all WAL after the node and the replica had returned empty](slot-was-orphaned-when-node-and-replica-returned-empty.md) |
 | Harm to the source | [Tidemark undid the user's own replica identity](tidemark-undid-the-users-replica-identity.md) |
 | Harm to the source | [Under the physical decoder, the source kept ever more WAL](slot-was-advanced-ever-more-rarely.md) |
+| Harm to the source | [While Tidemark was stopped, updates failed during `DROP INDEX CONCURRENTLY` of an identity index](update-fails-while-an-identity-index-is-dropped.md) |
 | Harm to the source | [With a login trigger that writes, an interrupted promotion locked everyone out of the source](login-trigger-locked-everyone-out-of-the-source.md) |
 | Stall | [A frozen gate held a site's only head for a minute](frozen-gate-held-the-only-head-for-a-minute.md) |
+| Stall | [A head stayed on a copy that lacked a table, though the spare copy had it](head-stayed-on-a-copy-that-lacked-a-table.md) |
+| Stall | [A head that fell silent in a schema change was not replaced for a minute](head-lost-in-a-schema-change-is-not-replaced.md) |
+| Stall | [A head that was cut off from its copy did not move to a peer that was a little behind](head-does-not-leave-a-copy-that-it-cannot-reach.md) |
+| Stall | [A paused site refused readers after a restart of everything](paused-site-refuses-after-a-restart-of-everything.md) |
+| Stall | [A replica that restarted together with a single node refused readers until its whole backlog was applied](replica-that-restarts-with-a-single-node-stays-closed.md) |
+| Stall | [A schema change, and every table, waited for a vacuum against wraparound](schema-change-waits-for-a-wraparound-vacuum.md) |
+| Stall | [A table that one shard had changed refused while another shard was stalled](changed-table-refuses-while-another-shard-is-stalled.md) |
+| Stall | [A table whose column was widened refused readers for as long as its site waited](widened-table-refuses-at-a-site-that-waits.md) |
+| Stall | [One reader held up a schema change for twice `apply.evict-after`](reader-holds-up-the-copy-and-then-the-head.md) |
+| Status | [`/readyz` and the status reported health while no read was answered](ready-while-no-read-is-answered.md) |
 | Status | [`resync` said "Done" while a site lacked the new rows](resync-said-done-while-a-site-lacked-the-new-rows.md) |
+| Status | [A damaged frame in the only queue stopped its channel, and no remedy was named](damaged-frame-names-no-remedy.md) |
+| Status | [A data directory that was moved from a path beyond ASCII got BookKeeper's own error](a-moved-directory-with-an-accent-got-bookkeepers-error.md) |
+| Status | [A full stop in a function's comment left its index out](a-full-stop-in-a-comment-left-an-index-out.md) |
+| Status | [A pause ended without a word if the data directories were lost](pause-ends-when-the-data-directory-is-lost.md) |
+| Status | [A promotion changed some details of the schema without saying so](promotion-changed-details-without-saying-so.md) |
 | Status | [A promotion dropped lesser options without a word](promotion-dropped-lesser-options-silently.md) |
 | Status | [A promotion fenced another state than the one that it had named](a-promotion-fenced-another-state-than-it-had-named.md) |
 | Status | [A promotion listed a table that it had as left out](promotion-listed-a-table-that-it-had-as-left-out.md) |
+| Status | [A resync dropped a user's index on the storage](resync-drops-a-users-index.md) |
 | Status | [After a move of the database, capture tried for ever and named no remedy](database-move-named-no-remedy.md) |
+| Status | [After a promotion, `wait_for_lsn` and `fan_out` failed with errors that could not be retried](waiting-fails-for-good-after-a-promotion.md) |
+| Status | [On a head, `UPDATE` or `DELETE` with a replicated table in its `FROM` always failed](update-from-a-replicated-table-fails-on-a-head.md) |
 | Status | [One user's large comments cost a planned promotion the others' functions](large-comments-cost-a-planned-promotion-its-functions.md) |
+| Status | [The lag fell to zero while the replica stood still](lag-fell-to-zero-while-the-replica-stood-still.md) |
+| Status | [The LSN in `tidemark.sites` could go back for a second after a change of gate](replaced-gate-posts-an-older-status.md) |
+| Status | [The status blamed a healthy copy while the head was silent](status-blames-a-copy-for-a-silent-head.md) |
+| Status | [The status did not name a reader that held up a schema change on a head](status-does-not-name-a-reader-that-holds-up-a-head.md) |
+| Status | [The status did not name a table that refused behind a stalled shard or a backlog](status-does-not-name-a-table-that-refuses.md) |
+| Status | [The status did not name a ZooKeeper server that was outside the quorum](status-did-not-name-a-zookeeper-server-outside-the-quorum.md) |
+| Status | [The status did not warn of a spare copy that the head could not read](no-warning-for-a-spare-copy-that-the-head-cannot-read.md) |
+| Status | [The status forgot the holder of a lock for a moment](status-forgets-the-holder-of-a-lock-for-a-moment.md) |
