@@ -8,7 +8,7 @@ that value, and in time gives values again that the source gave.
 **Cause.** Logical decoding has no changes of sequences, so they are read once a second. The margin covers all that `nextval` can have taken
 since, but a `setval` can go anywhere.
 
-**What was tried.** The sequence is moved past the values in the columns that name it, where those are quick to search. For other uses the
+**What was tried** ([the patch](../experiments/attempts/promotion-misses-a-setval-of-the-last-second.patch)). The sequence is moved past the values in the columns that name it, where those are quick to search. For other uses the
 replica has nothing to go by.
 
 Capture was then made to hold each commit until a copy had stored a reading from after it, with a reading every 10 ms. With the replica up, the promoted sequence was right. With the replica down for 15 s,

@@ -13,7 +13,7 @@ Open. Wrong answer.
 
 **What was tried.** Placeholders now cover [a table's name on a single server](table-was-denied-before-its-drop-was-published.md) and
 [a head that is emptied during a full resync](emptied-head-denied-tables-during-a-full-resync.md). For a column, a placeholder with the old columns was
-built, which the publishing transaction swaps for the new view (branch `attempt/server-denies-a-name-that-exists`). It gave 40001 in that moment. But whatever
+built, which the publishing transaction swaps for the new view ([the patch](../experiments/attempts/server-denies-a-name-that-exists.patch)). It gave 40001 in that moment. But whatever
 else uses the name then gets the placeholder too: a `REVOKE` was silently lost, and after a `CREATE VIEW` on it the table gave 42P01 although it had been
 published. That is worse than an error that comes a moment early, so it was not kept.
 

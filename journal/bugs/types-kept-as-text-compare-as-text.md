@@ -9,8 +9,7 @@ spelled as they are: `'public.ant'`, not `'ant'`.
 **Cause.** No replica can have these types, so they are `text` or a domain over it.
 
 **What was tried.** Extensions' types now close their tables. Doing that here would end all support for `regclass` and `regtype`, whose
-values are right. So the views were made to show such a column as a base type with `=` and hashing, but no order (branch
-`attempt/types-kept-as-text-compare-as-text`). `ORDER BY` then failed with 42883, as wanted. But so did queries that are right today, `count(DISTINCT t)` and
+values are right. So the views were made to show such a column as a base type with `=` and hashing, but no order ([the patch](../experiments/attempts/types-kept-as-text-compare-as-text.patch)). `ORDER BY` then failed with 42883, as wanted. But so did queries that are right today, `count(DISTINCT t)` and
 `ORDER BY id, t`, and `PARTITION BY t` with 0A000. A look-up by such a key scanned the table, `t = 'ant'` still found nothing, and only a superuser
 can create the type. It was not kept. The right order needs the source's OIDs or its C functions, and the replica has neither.
 

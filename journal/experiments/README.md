@@ -23,3 +23,4 @@ all channels apply as one batch.
 [`baseline-load.patch`](baseline-load.patch) gives the baseline's bench [the present load on PostgreSQL](../loading-the-source.md).
 [`keycloak`](keycloak/README.md) installs a real application, with its own migrations, on a replicated source.
 [`walsender`](walsender/README.md) has the ways of [reading a walsender](../reading-the-walsender.md), two at once among them.
+[`attempts`](attempts) has fixes for [open bugs](../bugs/README.md) that were built and not kept.
