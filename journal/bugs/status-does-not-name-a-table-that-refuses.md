@@ -11,4 +11,4 @@ s is listed as closed, with the cause `changed_ahead`. A new gate reports no sit
 
 **Cost.** `/readyz` gives 503 for such a table, and `wait --whole` waits for it. Copies have a new view, and heads a foreign table for each shard.
 
-**Test.** `ObservedHealthTest.tablesThatOneShardHasChangedAreNamed`, `aTableThatAnUnfinishedTransactionHasChangedIsNamed`
+**Test.** `ObservedHealthTest.ofTheTablesThatOneShardHasChangedThoseThatRefuseAreNamed`, `aTableThatAnUnfinishedTransactionHasChangedIsNamed`

@@ -23,6 +23,7 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 import tidemark.node.Json;
 
 /** {@code verify} starts again on a table whose schema changes under it. */
@@ -69,7 +70,7 @@ class VerifyAcrossChangesTest {
       replication.catchUp();
       verify(replication, 0);
 
-      ChildProcess verify = verifyAcrossTheChanges(replication, copy);
+      ChildProcess verify = verifyAcrossTheChanges(running, copy);
       JsonNode report = Json.read(outcome(verify, 0), JsonNode.class);
       Map<String, String> lsns = new HashMap<>();
       report
@@ -88,8 +89,9 @@ class VerifyAcrossChangesTest {
     }
   }
 
-  private static ChildProcess verifyAcrossTheChanges(Replication replication, Database copy)
+  private static ChildProcess verifyAcrossTheChanges(Pairing.Running running, Database copy)
       throws SQLException {
+    Replication replication = running.replication();
     Database source = replication.source();
     ChildProcess verify;
     try (Connection locker = source.connect();
@@ -103,11 +105,23 @@ class VerifyAcrossChangesTest {
       run.resume();
       eventually(
           () -> assertThat(source.rows("SELECT FROM pg_locks WHERE NOT granted")).isNotEmpty());
+      String locked = copy.value("SELECT now()");
       source.execute(CHANGES.values().toArray(String[]::new));
       tamper(copy, "untouched", "ALTER TABLE %s SET (fillfactor = 70)");
       outcome(replication.cluster().command("resync", "--no-wait", "public.resynced"), 0);
       replication.catchUp();
+      running.site().ifPresent(site -> assertEveryShardKeepsASnapshot(site, locked));
     }
     return verify;
+  }
+
+  /** Or else a shard would no longer have the rows of the head's LSN when it is first asked. */
+  private static void assertEveryShardKeepsASnapshot(Site site, String since) {
+    String readers =
+        "SELECT FROM pg_stat_activity WHERE application_name = 'tidemark reader'"
+            + " AND backend_xmin IS NOT NULL AND xact_start < '%s'".formatted(since);
+    assertThat(site.copies())
+        .filteredOn(copy -> !copy.database().rows(readers).isEmpty())
+        .hasSize(site.layout().shards());
   }
 }

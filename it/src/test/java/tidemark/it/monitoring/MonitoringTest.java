@@ -56,7 +56,7 @@ class MonitoringTest {
         source.execute("UPDATE holds SET v = 1");
         eventually(() -> assertNamed(replication, "lock held by pid " + lock.pid()));
         eventually(() -> assertThat(get(page, "readyz?lag=1s").statusCode()).isEqualTo(503));
-        assertThat(get(page, "readyz?lag=1h").statusCode()).isEqualTo(200);
+        eventually(() -> assertThat(get(page, "readyz?lag=1h").statusCode()).isEqualTo(200));
         assertThat(get(page, "healthz").statusCode()).isEqualTo(200);
       }
       awaitAllWell(replication);

@@ -1,6 +1,7 @@
 package tidemark.it.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.monitoring.StatusPage.TABLE;
@@ -13,6 +14,7 @@ import static tidemark.it.monitoring.StatusPage.status;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
@@ -61,6 +63,24 @@ class ObservedHealthTest {
 
   @SideBySide
   @Test
+  void aReplicaThatLetsNobodyInIsNotReady() {
+    try (Replication replication = Replication.of(TABLE)) {
+      URI page = awaitAllWell(replication);
+      Database other = new Database(replication.replica().port(), "postgres");
+      String allow = "ALTER DATABASE " + replication.replica().name() + " ALLOW_CONNECTIONS ";
+
+      other.execute(allow + "false");
+      try {
+        assertUnreadable(page, "not currently accepting connections");
+      } finally {
+        other.execute(allow + "true");
+      }
+      awaitAllWell(replication);
+    }
+  }
+
+  @SideBySide
+  @Test
   void aReplicaWhoseReadersHangIsNotReady() {
     Database source = Servers.newDatabase();
     source.execute(TABLE);
@@ -77,15 +97,44 @@ class ObservedHealthTest {
 
   @SideBySide
   @Test
-  void tablesThatOneShardHasChangedAreNamed() {
+  void ofTheTablesThatOneShardHasChangedThoseThatRefuseAreNamed() {
     try (Site site = twoShards();
         Replication replication = replicate(site)) {
       URI page = awaitAllWell(replication);
 
       try (ReplicaLock unused = ReplicaLock.onTable(site.copiesOf(1).get(0).database(), "items")) {
-        replication.source().execute("UPDATE items SET v = 1", "ALTER TABLE holds ADD note text");
+        replication
+            .source()
+            .execute(
+                "UPDATE items SET v = 1",
+                "ALTER TABLE notes ADD note text",
+                "ALTER TABLE holds RENAME TO former_holds");
         assertOnlyHoldsRefuses(replication, page);
+        assertThat(replication.replica().rows("TABLE notes")).containsExactly("1");
       }
+      awaitAllWell(replication);
+    }
+  }
+
+  /** A query that hangs on a copy says nothing about the copy that has replaced it. */
+  @SideBySide
+  @Test
+  void theProbeStartsAnewWhenTheHeadReadsAnotherCopy() {
+    try (Site site = Site.start(new Site.Layout(1, 2, 1, false), Site::smallServer);
+        Replication replication = replicate(site)) {
+      awaitAllWell(replication);
+      awaitFollowing(replication.cluster());
+      Database head = replication.replica();
+      String probes = "SELECT pid FROM pg_stat_activity WHERE application_name = 'tidemark health'";
+      String options = "SELECT srvoptions FROM pg_foreign_server WHERE srvname = 'tidemark_0'";
+      List<String> earlier = head.rows(probes);
+      String read = head.value(options);
+
+      site.copies().stream()
+          .filter(copy -> read.contains("port=" + copy.postgres().port()))
+          .forEach(copy -> copy.postgres().kill());
+
+      eventually(() -> assertThat(head.rows(probes)).isNotEmpty().isNotEqualTo(earlier));
       awaitAllWell(replication);
     }
   }
@@ -152,11 +201,14 @@ class ObservedHealthTest {
     }
   }
 
-  /** After the commit only the WAL writer flushes, so the flushed WAL ends in a torn record. */
+  /**
+   * After the commit only the WAL writer flushes, so the flushed WAL ends in a torn record. The
+   * standby is down, and the grant leaves a hint bit that the probe's own transaction has to log.
+   */
   @SideBySide
   @Test
   void aCommitJustBelowATornRecordIsKnownToBeDue() throws Exception {
-    try (Postgres server = Postgres.start(Map.of("autovacuum", "off"))) {
+    try (Postgres server = Postgres.start(Map.of("autovacuum", "off", "wal_log_hints", "on"))) {
       Database source = server.createDatabase("source");
       source.execute(TABLE);
       try (Replication replication = Replication.between(source, Servers.newDatabase());
@@ -170,7 +222,12 @@ class ObservedHealthTest {
                 "SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'");
         signal("-STOP", flusher);
         try {
-          source.execute("UPDATE holds SET v = 1");
+          source.execute(
+              "GRANT EXECUTE ON FUNCTION pg_current_xact_id TO pg_monitor",
+              "ALTER SYSTEM SET synchronous_standby_names = 'absent'",
+              "SELECT pg_reload_conf()",
+              "CHECKPOINT",
+              "SET synchronous_commit = local; UPDATE holds SET v = 1");
           Lsn commit = Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()"));
           writer.execute("BEGIN; INSERT INTO holds SELECT generate_series(101, 1000), 0");
           eventually(
@@ -216,13 +273,13 @@ class ObservedHealthTest {
 
   private static Replication replicate(Site site) {
     Database source = Servers.newDatabase();
-    source.execute(TABLE[0], TABLE[1], ITEMS);
+    source.execute(TABLE[0], TABLE[1], ITEMS, "CREATE TABLE notes AS SELECT 1 AS id");
     return Replication.between(
         source,
         site,
         it ->
             it.channels(2)
-                .plan(Map.of("public.holds", "0-1", "public.items", "1"))
+                .plan(Map.of("public.holds", "0-1", "public.items", "1", "public.notes", "0"))
                 .set("apply.evict-after", "1h"));
   }
 }

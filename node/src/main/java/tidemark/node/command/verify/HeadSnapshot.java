@@ -19,10 +19,8 @@ import tidemark.node.base.task.Scope;
 record HeadSnapshot(DatabaseUri uri, Session session, Lsn lsn) {
   private static final long POLL_MILLIS = 20;
 
-  /** Planning a query asks the shard for an estimate, which fixes the shard's snapshot. */
-  private static final String TOUCH_EACH_SHARD =
-      "SELECT 'EXPLAIN SELECT FROM ' || min(ftrelid)::regclass FROM pg_foreign_table"
-          + " JOIN pg_foreign_server s ON s.oid = ftserver WHERE srvname ~ '^tidemark_\\d+$' GROUP BY ftserver";
+  /** The first query that reaches a shard fixes the shard's snapshot. */
+  private static final String TOUCH_EACH_SHARD = "SELECT count(*) FROM tidemark_data.served";
 
   /** Begins once the head shows at least this LSN. It waits for as long as the head moves. */
   static HeadSnapshot take(Scope scope, Site site, Lsn least, Duration timeout)
@@ -37,7 +35,7 @@ record HeadSnapshot(DatabaseUri uri, Session session, Lsn lsn) {
         Lsn lsn = session.lsn("SELECT tidemark.consistent_lsn()");
         session.execute("SAVEPOINT unlocked");
         HeadSnapshot snapshot = new HeadSnapshot(uri, session, lsn);
-        snapshot.query(HeadSnapshot::touchEachShard);
+        snapshot.query(own -> own.number(TOUCH_EACH_SHARD));
         session.withNetworkTimeout(Duration.ZERO);
         return snapshot;
       } catch (SQLException e) {
@@ -57,13 +55,6 @@ record HeadSnapshot(DatabaseUri uri, Session session, Lsn lsn) {
         session.execute("ROLLBACK TO unlocked");
       }
     }
-  }
-
-  private static boolean touchEachShard(Session session) throws SQLException {
-    for (String statement : session.texts(TOUCH_EACH_SHARD)) {
-      session.execute(statement);
-    }
-    return true;
   }
 
   private static void awaitLsn(Session session, Lsn least, Duration timeout)

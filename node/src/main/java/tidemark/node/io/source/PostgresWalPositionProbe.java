@@ -25,8 +25,10 @@ final class PostgresWalPositionProbe implements WalPositionProbe {
   private final String slots;
   private final FlushedWal flushes = new FlushedWal();
 
-  PostgresWalPositionProbe(Session session, String replicator) {
+  PostgresWalPositionProbe(Session session, String replicator) throws SQLException {
     this.session = session;
+    // Even an empty transaction waits for a standby if it has logged a hint bit or pruned a page.
+    session.execute("SET synchronous_commit = local");
     slots = "tidemark_" + replicator;
   }
 

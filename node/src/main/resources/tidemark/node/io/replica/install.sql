@@ -410,10 +410,22 @@ CREATE VIEW tidemark_data.served AS
 SELECT collected AS lowest, tidemark.lsn() AS highest, trusted_fence.fence
 FROM tidemark_data.shard, tidemark_data.trusted_fence;
 
--- For the status: the relations whose views refuse a reader below the LSN.
+-- For the status: the relations whose views refuse a reader below the LSN. A change does not count if it has left a
+-- shard's earlier view in working order (see end-shard-view.sql).
 CREATE VIEW tidemark_data.changed AS
-SELECT unnest(touched) AS relation, lsn FROM tidemark_data.catalog
-WHERE shown OR NOT EXISTS (SELECT FROM tidemark_data.view_deferral);
+SELECT relation, lsn
+FROM (
+    SELECT relation, lsn, count(*) AS changes FROM tidemark_data.catalog, unnest(touched) relation
+    WHERE shown OR NOT EXISTS (SELECT FROM tidemark_data.view_deferral)
+    GROUP BY relation, lsn) made
+  LEFT JOIN (
+    SELECT split_part(relname, '_', 3) AS source_oid, description, count(DISTINCT v.oid) AS views
+    FROM pg_depend d JOIN pg_rewrite r ON r.oid = d.objid JOIN pg_class v ON v.oid = ev_class
+      JOIN pg_description note ON (note.classoid, note.objoid) = (v.tableoid, v.oid)
+    WHERE (d.classid, d.refclassid) = ('pg_rewrite'::regclass, 'pg_proc'::regclass)
+      AND d.refobjid = to_regproc('tidemark_data.lowest_planning') AND relnamespace = to_regnamespace('tidemark_data')
+    GROUP BY 1, 2) kept ON source_oid = relation::oid::text AND description = 'retired at ' || lsn
+WHERE changes > coalesce(views, 0);
 
 {status}
 {restore}

@@ -3,6 +3,7 @@ package tidemark.node.role.gate.diagnosis;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -39,11 +40,13 @@ final class ReaderProbe {
   /** Every schema change makes its table refuse for a moment. */
   private static final long USUAL_REFUSAL_NANOS = Duration.ofMillis(1500).toNanos();
 
-  /** A new reader has to connect to the shards, so one connection is renewed this often. */
+  /** A new reader has to connect to the server and its shards, so that is tried this often. */
   private static final int ROUNDS_PER_RENEWAL = 5;
 
+  private static final String NOT_ACCEPTING_CONNECTIONS = "55000";
+
   private static final String REFUSING_SHARD = Sql.load(ReaderProbe.class, "refusing-shard.sql");
-  private static final String RENEWAL = Sql.load(ReaderProbe.class, "renew-connection.sql");
+  private static final String RENEWAL = "SELECT tidemark_data.disconnect('tidemark_' || ?::int)";
   private static final String CHANGED =
       "SELECT relation, max(lsn) FROM tidemark_data.changed WHERE lsn > (SELECT tidemark.lsn()) GROUP BY relation";
   private static final String GATES_SESSION =
@@ -55,6 +58,8 @@ final class ReaderProbe {
   private final ReaderAnswers answers = new ReaderAnswers();
   private final LockHolders holders = new LockHolders();
   private Interest interest = Interest.NONE;
+  private List<String> copiesRead = List.of();
+  private Scope connection = new Scope();
   private volatile Map<Integer, Change> changes = Map.of();
   private volatile Optional<String> blocker = Optional.empty();
 
@@ -64,12 +69,25 @@ final class ReaderProbe {
   }
 
   void start(Scope term) {
-    term.spawnWithRetry(new Retry("asking " + server + " as a reader"), this::run);
+    term.spawnWithRetry(new Retry("asking " + server + " as a reader"), unused -> run());
   }
 
   synchronized void setInterest(Interest now) {
     interest = now;
     notifyAll();
+  }
+
+  /** A query can hang on a frozen copy for long after new readers have been sent to another. */
+  synchronized void setCopiesRead(List<String> names) {
+    if (!names.equals(copiesRead)) {
+      copiesRead = names;
+      connection.fail(new SQLException("the head has turned to another copy"));
+    }
+  }
+
+  private synchronized Scope newConnection() {
+    connection = new Scope();
+    return connection;
   }
 
   ReaderAnswers answers() {
@@ -96,12 +114,14 @@ final class ReaderProbe {
     return interest;
   }
 
-  private void run(Scope scope) throws InterruptedException {
+  private void run() throws Exception {
     for (; ; Thread.sleep(PAUSE_MILLIS)) {
       awaitInterest();
       answers.asking(System.nanoTime());
-      try (Scope connection = scope.own(new Scope())) {
-        keepAsking(Database.replica(server).open(connection, "health"));
+      try (Scope attempt = newConnection()) {
+        attempt.runInterruptibly(
+            "a reader of " + server,
+            () -> keepAsking(Database.replica(server).open(attempt, "health")));
       } catch (SQLException e) {
         answers.failed(Database.firstLine(e));
       }
@@ -112,14 +132,20 @@ final class ReaderProbe {
   private void keepAsking(Session session) throws SQLException, InterruptedException {
     // A query that hangs would hold a snapshot on the head, and on the other shards.
     session.withNetworkTimeout(NETWORK_TIMEOUT).execute("SET statement_timeout = '5s'");
+    boolean turnedAway = false;
     for (long round = 1; ; round++, Thread.sleep(PAUSE_MILLIS)) {
       boolean late = awaitInterest() == Interest.DELAYS_TOO;
       answers.asking(System.nanoTime());
       try {
+        if (turnedAway || round % ROUNDS_PER_RENEWAL == 0) {
+          turnedAway = true;
+          connectAsANewReader();
+          turnedAway = false;
+        }
         if (hasShards()) {
           findBlocker(session, late);
           if (round % ROUNDS_PER_RENEWAL == 0) {
-            session.execute(session.text(RENEWAL, round / ROUNDS_PER_RENEWAL % site.shards()));
+            session.call(RENEWAL, round / ROUNDS_PER_RENEWAL % site.shards());
           }
         }
         Optional<String> refusal = ask(session);
@@ -130,6 +156,19 @@ final class ReaderProbe {
           throw e;
         }
         answers.failed(Database.firstLine(e));
+      }
+    }
+  }
+
+  /**
+   * Fails if the server lets nobody in. One that is full, or refuses our login, may serve others.
+   */
+  private void connectAsANewReader() throws SQLException {
+    try (Scope scope = new Scope()) {
+      Database.replica(server).open(scope, "admission").connection().close();
+    } catch (SQLException e) {
+      if (Database.isUnavailable(e) || NOT_ACCEPTING_CONNECTIONS.equals(e.getSQLState())) {
+        throw e;
       }
     }
   }

@@ -26,7 +26,9 @@ final class SiteReaders {
   /** Has the server probed that is open now, and no other. */
   void follow(ClusterSnapshot.Site site, boolean late) {
     Interest interest = late ? Interest.DELAYS_TOO : Interest.ANSWERS;
+    List<String> read = site.read().stream().map(copy -> copy.spec().name()).toList();
     for (ReaderProbe probe : probes) {
+      probe.setCopiesRead(read);
       boolean serves = site.open() && !site.promoted() && probe.equals(serving(site));
       probe.setInterest(serves ? interest : Interest.NONE);
     }

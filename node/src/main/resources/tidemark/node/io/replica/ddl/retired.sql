@@ -11,7 +11,7 @@ FROM (
     WHERE relnamespace = 'tidemark_data'::regnamespace AND relname ~ '^versions_' AND relkind = 'r'
       AND attname ~ '^_tm_dropped_'
     UNION ALL
-    SELECT 2, 0, '', substring(obj_description(oid, 'pg_class') FROM '^retired at (\d+)$')::int8, 'VIEW',
+    SELECT 2, 0, '', substring(obj_description(oid, 'pg_class') FROM '^retired at (\d+)')::int8, 'VIEW',
       oid::regclass::text
     FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'v'
     UNION ALL

@@ -52,6 +52,10 @@ END $$;
 CREATE TABLE tidemark_data.served (lowest int8, highest int8, fence int8);
 CREATE TABLE tidemark_data.changed (relation int4, lsn int8);
 
+-- Closes this session's connection to a server. The extension's own name for it may be in a schema that a user controls.
+CREATE FUNCTION tidemark_data.disconnect(server text) RETURNS boolean LANGUAGE C STRICT
+  AS '$libdir/postgres_fdw', 'postgres_fdw_disconnect';
+
 {servers}
 
 CREATE FUNCTION tidemark.lsn() RETURNS int8

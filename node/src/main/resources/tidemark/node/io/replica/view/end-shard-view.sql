@@ -16,6 +16,10 @@ BEGIN
           ', ' ORDER BY attnum),
         rtrim(pg_get_viewdef(view), ';'))
       FROM pg_attribute WHERE attrelid = view AND attnum > 0);
-    COMMENT ON VIEW {shard} IS 'retired at {until}';
+    IF highest = {until} - 1 THEN
+      COMMENT ON VIEW {shard} IS 'retired at {until}';
+    ELSE
+      COMMENT ON VIEW {shard} IS 'retired at {until}, in quarantine';
+    END IF;
   END IF;
 END

@@ -1,0 +1,13 @@
+# A site was not ready after its head had left a frozen copy
+
+Fixed. Status.
+
+**How it showed.** Readers got answers from the spare copy, and `/readyz` gave 503 until 10 s after the freeze.
+
+**Cause.** The probe's session on the head was waiting for the frozen copy. Such a session cannot be terminated, since it first cancels its query there.
+
+**Fix.** `ReaderProbe` gives its session up when the head turns to another copy.
+
+**Cost.** None.
+
+**Test.** `ObservedHealthTest.theProbeStartsAnewWhenTheHeadReadsAnotherCopy`
