@@ -91,9 +91,8 @@ class FreshStartTest {
         replication.run().restart();
 
         replication.assertSame();
-        assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'"))
-            .hasSize(1)
-            .isEqualTo(source.rows(SLOTS));
+        assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'")).containsExactlyInAnyOrder(source.value(SLOTS), source.value(SLOTS) + "_notes");
+assertThat(source.rows(SLOTS)).hasSize(1);
       }
     }
   }

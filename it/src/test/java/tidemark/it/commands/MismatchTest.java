@@ -71,7 +71,7 @@ class MismatchTest {
       assertThat(refused(scratch, "run", file, directory, "--replica=" + one.replica().uri()))
           .contains("source is not the one");
       String slot =
-          other.source().value("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'");
+          other.source().value("SELECT min(nspname) FROM pg_namespace WHERE nspname ^@ 'tidemark'");
       assertThat(refused(scratch, "destroy --yes", directory, "--slot=" + slot))
           .contains("is not that of this data directory");
       assertThat(one.cluster().dataFolder("run").resolve("run.json")).hasContent(runFile);

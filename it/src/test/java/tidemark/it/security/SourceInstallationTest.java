@@ -102,9 +102,12 @@ class SourceInstallationTest {
     String grants = delegated ? DelegatedInstall.script(role, WatchedSource.SELECTION) : "SELECT";
     try (WatchedSource source = WatchedSource.as(role, server, HOSTILE_DEFAULTS, grants)) {
       Database database = source.database();
-      assertThat(database.rows(GRANTS))
+      assertThat(database.rows(GRANTS + " AND nspname !~ '_notes$'"))
           .containsExactlyInAnyOrderElementsOf(
               delegated ? List.of("schema plain USAGE f", "function plain EXECUTE f") : List.of());
+      assertThat(database.rows(GRANTS + " AND nspname ~ '_notes$'"))
+          .as("anyone's pg_dump reads the notes")
+          .containsExactlyInAnyOrder("schema - USAGE f", "relation - SELECT f");
 
       // The trigger at a command's start has to see its caller's path. The others are called only
       // by Tidemark, under its own path, and would not be inlined with a setting.

@@ -193,7 +193,7 @@ final class PostgresSource implements Source {
   public Optional<SourceNotes> notes(Scope scope, Slot slot) throws SQLException {
     Session session = database.open(scope, "notes").withNetworkTimeout(NETWORK_TIMEOUT);
     SlotProblems.checkSystemWhileRunning(slot, system(session));
-    return SlotProblems.hasSchema(session, slot.name())
+    return SourceNotes.exist(session, slot.name())
         ? Optional.of(new SourceNotes(session, slot))
         : Optional.empty();
   }

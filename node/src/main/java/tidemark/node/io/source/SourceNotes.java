@@ -33,6 +33,16 @@ public final class SourceNotes {
     session.execute("SET synchronous_commit = local");
   }
 
+  /** Once their schema has been dropped, others can make one of that name. */
+  static boolean exist(Session session, String objectsSchema) throws SQLException {
+    return SlotProblems.hasSchema(session, objectsSchema)
+        && session.number(
+                "SELECT count(*) FROM pg_class JOIN pg_namespace ON nspowner = relowner"
+                    + " WHERE relnamespace = to_regnamespace(nspname || '_notes') AND nspname = ?",
+                objectsSchema)
+            >= Note.values().length;
+  }
+
   public Lsn read(Note note) throws SQLException {
     return raise(note, Lsn.ZERO, Lsn.ZERO);
   }
@@ -44,7 +54,10 @@ public final class SourceNotes {
 
   /** Returns the note as it was, and leaves it so if that is below {@code expected}. */
   Lsn raise(Note note, Lsn lsn, Lsn expected) throws SQLException {
-    SlotProblems.checkSchema(session, objectsSchema);
+    if (!exist(session, objectsSchema)) {
+      SlotProblems.checkSchema(session, objectsSchema);
+      throw SlotProblems.lost("a sequence of " + objectsSchema + "_notes");
+    }
     return new Lsn(
         session.number(
             "SELECT " + objectsSchema + ".raise_note(?, ?, ?)",

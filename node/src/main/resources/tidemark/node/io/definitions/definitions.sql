@@ -25,7 +25,7 @@ WITH locked AS MATERIALIZED (
 ), space AS MATERIALIZED (
   SELECT oid, nspname, nspowner, nspacl FROM pg_namespace
   WHERE nspname !~ '^(pg_|information_schema$|tidemark$|tidemark_data$|tidemark_[0-9a-f]+_[0-9]+$|tidemark_grants_|tidemark_stop_[0-9a-f]+$)'
-    AND nspname !~ '^tidemark_(retired_|portions$)'
+    AND nspname !~ '^tidemark_(retired_|portions$|[0-9a-f]+_[0-9]+_notes$)'
 ), rel AS MATERIALIZED (
   SELECT c.oid, c.oid::regclass::text AS name, relkind, relpersistence, relowner, relacl, relispartition, relpartbound,
     relrowsecurity, relforcerowsecurity, relreplident, relispopulated, reltype,

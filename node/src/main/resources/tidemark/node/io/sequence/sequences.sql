@@ -8,5 +8,5 @@ SELECT c.oid::int4, c.oid::regclass::text, relfilenode::int8,
     WHERE database = d.oid AND relation IS NOT NULL AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock'))
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_database d ON datname = current_database()
 WHERE CASE
-  WHEN relkind = 'S' AND relpersistence <> 't' AND nspname !~ '^tidemark_[0-9a-f]{12}_[0-9]+$'
+  WHEN relkind = 'S' AND relpersistence <> 't' AND nspname !~ '^tidemark_[0-9a-f]{12}_[0-9]+_notes$'
     THEN has_sequence_privilege(c.oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') END

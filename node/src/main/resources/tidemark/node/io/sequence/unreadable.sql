@@ -8,6 +8,6 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE CASE
     WHEN relkind = 'S' AND relpersistence <> 't'
       THEN NOT (has_sequence_privilege(c.oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')) END
-  AND nspname !~ '^tidemark(_[0-9a-f]+_[0-9]+|_data)?$'
+  AND nspname !~ '^tidemark(_[0-9a-f]+_[0-9]+(_notes)?|_data)?$'
   AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (c.tableoid, c.oid) AND deptype = 'e')
 ORDER BY 1

@@ -27,7 +27,7 @@ import tidemark.node.base.postgres.Sql;
 
 /**
  * One installation of Tidemark's objects on a source: a slot, a pool of publications, and a schema
- * with the functions of three event triggers; and the replica identity of tables that had none.
+ * with the functions of three event triggers, and another with notes; and the replica identity of tables that had none.
  * They share one name, which holds the number of the attempt at the initial sync, so that a
  * replaced attempt can never remove what its successor made.
  */
@@ -227,6 +227,9 @@ public final class SourceObjects {
     values.put(
         "described",
         "OUT _complete boolean, OUT _relations json, OUT _roots oid[], OUT _row_types oid[], OUT _unprepared oid[]");
+    values.put(
+        "make_notes_private",
+        new SourceCatalog(name + "_notes").query("revoke-default-privileges.sql", Map.of()));
     values.put("describe_common", Sql.literal(catalog.describingInTrigger(false)));
     values.put("describe_thoroughly", Sql.literal(catalog.describingInTrigger(true)));
     String types = catalog.query("types.sql", Map.of("roots", "SELECT unnest($1)"));
@@ -310,13 +313,22 @@ public final class SourceObjects {
     for (Matcher name : all(session)) {
       if (name.group(1).equals(replicator) && Integer.parseInt(name.group(2)) < attempt) {
         terminateWalsender(session, name.group());
-        remove(session, name.group());
+        withdraw(session, name.group());
+        tryDropping(session, name.group()); // What is left does nothing, and a later call finds it.
       }
     }
   }
 
   /** Fails, having changed nothing, if the slot is in use. */
   public static void remove(Session session, String name) throws SQLException {
+    withdraw(session, name);
+    while (!tryDropping(session, name)) {
+      BUSY.warn("waiting for a transaction on the source that has read Tidemark's objects to end");
+      session.execute("SELECT pg_sleep(1)");
+    }
+  }
+
+  private static void withdraw(Session session, String name) throws SQLException {
     session.call(
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
         name);
@@ -334,13 +346,28 @@ public final class SourceObjects {
         awaitRunningDdl(session);
       }
     }
-    if (!DelegatedInstall.remove(session, name)) {
-      session.execute(
-          "BEGIN; %s DROP SCHEMA IF EXISTS %s CASCADE; DROP PUBLICATION IF EXISTS %s; COMMIT"
-              .formatted(
-                  new SourceCatalog(name).query("silence-triggers.sql", Map.of()),
-                  name,
-                  String.join(", ", publications(name))));
+  }
+
+  /** A dump keeps the notes locked, and the next must not queue up behind us. */
+  private static boolean tryDropping(Session session, String name) throws SQLException {
+    try {
+      session.execute("BEGIN; SET LOCAL lock_timeout = '200ms'");
+      if (!DelegatedInstall.remove(session, name)) {
+        session.execute(
+            "%s DROP SCHEMA IF EXISTS %s, %<s_notes CASCADE; DROP PUBLICATION IF EXISTS %s"
+                .formatted(
+                    new SourceCatalog(name).query("silence-triggers.sql", Map.of()),
+                    name,
+                    String.join(", ", publications(name))));
+      }
+      session.execute("COMMIT");
+      return true;
+    } catch (SQLException e) {
+      if (!Database.isLockWait(e)) {
+        throw e;
+      }
+      session.execute("ROLLBACK");
+      return false;
     }
   }
 

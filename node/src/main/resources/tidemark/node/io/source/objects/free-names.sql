@@ -8,7 +8,7 @@ BEGIN
   FOR kind, taken IN
   SELECT found.kind, found.name
   FROM (
-    SELECT 'SCHEMA', nspname, nspowner FROM pg_catalog.pg_namespace WHERE nspname = '{name}'
+    SELECT 'SCHEMA', nspname, nspowner FROM pg_catalog.pg_namespace WHERE nspname IN ('{name}', '{name}_notes')
     UNION ALL SELECT 'PUBLICATION', pubname, pubowner FROM pg_catalog.pg_publication
     WHERE pubname = ANY ({publication_names})) found(kind, name, owner)
   WHERE NOT pg_catalog.pg_has_role(owner, current_user, 'MEMBER')

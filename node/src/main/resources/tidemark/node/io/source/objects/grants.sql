@@ -25,7 +25,7 @@ BEGIN
     RAISE 'that is not a name of Tidemark''s' USING ERRCODE = '42501';
   END IF;
   removal := concat(
-    format('DROP SCHEMA IF EXISTS %I CASCADE;', objects_schema),
+    format('DROP SCHEMA IF EXISTS %I, %I CASCADE;', objects_schema, objects_schema || '_notes'),
     (SELECT string_agg(format('DROP PUBLICATION %I;', pubname), ' ') FROM pg_publication
      WHERE pubname ~ ('^' || objects_schema || '(_[0-9]+)?$') AND pg_has_role(pubowner, 'USAGE')));
   {silence_triggers}

@@ -131,17 +131,22 @@ END $body$;
 -- Notes ---------------------------------------------------------------------------------------------------------------
 
 -- What must outlast Tidemark's own disks; see SourceNotes. Each holds an LSN, which only rises. Unlike a table, a
--- sequence is in no FOR ALL TABLES publication, and leaves no dead rows.
-CREATE SEQUENCE {name}.read_limit MINVALUE 0;
-CREATE SEQUENCE {name}.paused_at MINVALUE 0;
-CREATE SEQUENCE {name}.resumed_from MINVALUE 0;
-CREATE SEQUENCE {name}.waited_until MINVALUE 0;
+-- sequence is in no FOR ALL TABLES publication, and leaves no dead rows. Anyone's pg_dump has to read it. It has a
+-- schema of its own for that, since whoever may use a schema can lock what is in it.
+CREATE SCHEMA {name}_notes;
+CREATE SEQUENCE {name}_notes.read_limit MINVALUE 0;
+CREATE SEQUENCE {name}_notes.paused_at MINVALUE 0;
+CREATE SEQUENCE {name}_notes.resumed_from MINVALUE 0;
+CREATE SEQUENCE {name}_notes.waited_until MINVALUE 0;
+{make_notes_private}
+GRANT USAGE ON SCHEMA {name}_notes TO PUBLIC;
+GRANT SELECT ON ALL SEQUENCES IN SCHEMA {name}_notes TO PUBLIC;
 
 -- Returns the note $1 as it was. Raises it to $2 unless that is 0, or the note was below $3.
 CREATE FUNCTION {name}.raise_note(text, int8, int8) RETURNS int8
   LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
-  note regclass := format('{name}.%I', $1);
+  note regclass := format('{name}_notes.%I', $1);
   was int8 := coalesce(pg_sequence_last_value(note), 0);
 BEGIN
   IF $2 > 0 AND was >= $3 THEN

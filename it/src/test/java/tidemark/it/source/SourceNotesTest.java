@@ -1,0 +1,87 @@
+package tidemark.it.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.WatchedSource;
+import tidemark.lab.rig.Postgres;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.SourceNotes;
+import tidemark.node.io.source.SourceNotes.Note;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/** The notes on the source, beside its other users. */
+class SourceNotesTest {
+  private static final String SCHEMAS = "SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'";
+
+  private static Postgres server;
+
+  @BeforeAll
+  static void start() {
+    server = Servers.small(Postgres.Version.DEFAULT);
+    server.database("postgres").execute("CREATE ROLE guest");
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  @Test
+  void anyoneCanReadThemButNotChangeThem() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server)) {
+      String note = source.name() + "_notes.read_limit";
+      assertThat(refusal(source.database(), "SET ROLE guest; TABLE " + note)).isEmpty();
+      for (String change :
+          List.of("SELECT setval('%s', 1)", "SELECT nextval('%s')", "DROP SEQUENCE %s")) {
+        assertThat(refusal(source.database(), "SET ROLE guest; " + change.formatted(note)))
+            .isEqualTo("42501");
+      }
+    }
+  }
+
+  @Test
+  void aDumpHoldsUpNeitherANoteNorTheNextSync() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server);
+        Scope scope = new Scope()) {
+      source.session().execute("SET statement_timeout = '60s'");
+      try (OpenTransaction unused =
+          OpenTransaction.on(
+              source.database(), "BEGIN; TABLE %s_notes.read_limit".formatted(source.name()))) {
+        notes(scope, source).raise(Note.READ_LIMIT, new Lsn(7));
+        SourceObjects.removeEarlier(source.session(), "0123456789ab", Integer.MAX_VALUE);
+        assertThat(source.database().rows("TABLE pg_event_trigger")).isEmpty();
+      }
+      source.remove();
+      assertThat(source.database().rows(SCHEMAS)).isEmpty();
+    }
+  }
+
+  @Test
+  void anotherRolesSequencesAreNotTakenForThem() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server);
+        Scope scope = new Scope()) {
+      SourceNotes notes = notes(scope, source);
+      source.execute("DROP SCHEMA @_notes CASCADE", "CREATE SCHEMA @_notes AUTHORIZATION guest");
+      for (Note note : Note.values()) {
+        source.execute("SET ROLE guest; CREATE SEQUENCE @_notes." + note);
+      }
+      assertThatThrownBy(() -> notes.read(Note.READ_LIMIT))
+          .hasMessageContaining("_notes is gone from the source");
+      assertThat(source.asSource().notes(scope, source.slot())).isEmpty();
+    }
+  }
+
+  private static SourceNotes notes(Scope scope, WatchedSource source) throws SQLException {
+    return source.asSource().notes(scope, source.slot()).orElseThrow();
+  }
+}
