@@ -23,6 +23,7 @@ import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Site;
@@ -34,6 +35,7 @@ import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.head.HeadSession;
 import tidemark.node.role.gate.publish.PublishSession;
+import tidemark.node.status.PauseClient;
 
 /** Queues that are new, or have gone back in time, know less than the replica's readers. */
 class NewQueuesTest {
@@ -209,6 +211,39 @@ class NewQueuesTest {
       eventually(() -> assertThat(refusal(replication.replica(), COUNT)).isEmpty());
       assertThat(replication.replica().value(COUNT)).isEqualTo("0");
       assertThat(finish(replication.cluster().command("resume"), 0)).contains("Resumed from");
+      replication.assertSame();
+    }
+  }
+
+  /** Both disks go back together, so nothing else tells that the queues are old. */
+  @SideBySide
+  @Test
+  void aPauseOutlastsADataDirectoryFromBeforeIt() throws InterruptedException {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE);
+    try (Postgres server = Site.smallServer();
+        Site other = Site.start("other", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication =
+            Replication.between(source, server.createDatabase("replica"), it -> it.site(other))) {
+      LocalCluster cluster = replication.cluster();
+      replication.catchUp();
+      awaitCount(replication, other.servers().get(0).database(), "0");
+      other.servers().get(0).postgres().stop(); // It holds the slot back.
+      withMachineDown(replication, server, Disk::keepImage);
+      awaitCount(replication, replication.replica(), "0");
+      PauseClient.pause(cluster.config());
+      source.execute(ROWS.formatted(1, 10));
+
+      withMachineDown(replication, server, Disk::restoreImage);
+      Lsn end = replication.sourceLsn();
+      eventually(
+          () ->
+              assertThat(cluster.status().path("channels").findValuesAsText("watermark_lsn"))
+                  .isNotEmpty()
+                  .allMatch(watermark -> Lsn.parse(watermark).covers(end)));
+      eventually(() -> assertThat(refusal(replication.replica(), COUNT)).isEmpty());
+      assertThat(replication.replica().value(COUNT)).isEqualTo("0");
+      assertThat(finish(cluster.command("resume"), 0)).contains("Resumed from");
       replication.assertSame();
     }
   }

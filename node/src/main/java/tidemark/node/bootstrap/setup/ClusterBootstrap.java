@@ -125,12 +125,10 @@ public final class ClusterBootstrap {
     Optional<SourceNotes> notes = source.notes(scope, setup.slot());
     if (notes.isPresent()) {
       notes.get().raise(SourceNotes.Note.WAITED_UNTIL, new Lsn(setup.madeAt().bits() - 1));
-      Optional<Lsn> paused = notes.get().pause();
-      if (paused.isPresent() && StoredPause.read(zooKeeper).isEmpty()) {
-        LOG.info("the source has a note of a pause at {}, which stays in force", paused.get());
-        StoredPause.write(
-            leadership,
-            Optional.of(new Pause(new TimedLsn(paused.get(), 0), System.currentTimeMillis())));
+      Optional<Pause> paused = StoredPause.forgotten(zooKeeper, notes.get().pause());
+      if (paused.isPresent()) {
+        LOG.info("the source has a note of a pause at {}, which stays in force", paused.get().at().lsn());
+        StoredPause.write(zooKeeper, leadership, paused);
       }
     }
   }

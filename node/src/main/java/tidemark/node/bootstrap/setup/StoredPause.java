@@ -2,18 +2,38 @@ package tidemark.node.bootstrap.setup;
 
 import java.util.Optional;
 import tidemark.core.controller.Pause;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
-/** The operator's pause in ZooKeeper. It is written as JSON, so {@code hold} is null for none. */
-public record StoredPause(Pause hold) {
+/**
+ * The operator's pause in ZooKeeper. It is written as JSON, so {@code hold} is null for none.
+ *
+ * @param latest the LSN of the latest pause, which may have ended
+ */
+public record StoredPause(Pause hold, Lsn latest) {
   private static final String PATH = "/pause";
 
   public static Optional<Pause> read(ZooKeeperSession zooKeeper) throws Exception {
     return zooKeeper.read(PATH, StoredPause.class).map(StoredPause::hold);
   }
 
-  public static void write(Leadership leadership, Optional<Pause> pause) throws Exception {
-    leadership.write(PATH, new StoredPause(pause.orElse(null)));
+  public static void write(ZooKeeperSession zooKeeper, Leadership leadership, Optional<Pause> pause)
+      throws Exception {
+    Lsn latest = latest(zooKeeper).max(pause.map(it -> it.at().lsn()).orElse(Lsn.ZERO));
+    leadership.write(PATH, new StoredPause(pause.orElse(null), latest));
+  }
+
+  /** The pause that the source has a note of, if ZooKeeper is new or from before it. */
+  public static Optional<Pause> forgotten(ZooKeeperSession zooKeeper, Optional<Lsn> noted)
+      throws Exception {
+    return noted.isEmpty() || latest(zooKeeper).covers(noted.get())
+        ? Optional.empty()
+        : Optional.of(new Pause(new TimedLsn(noted.get(), 0), System.currentTimeMillis()));
+  }
+
+  private static Lsn latest(ZooKeeperSession zooKeeper) throws Exception {
+    return zooKeeper.read(PATH, StoredPause.class).map(StoredPause::latest).orElse(Lsn.ZERO);
   }
 }

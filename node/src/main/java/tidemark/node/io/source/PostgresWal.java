@@ -85,6 +85,11 @@ final class PostgresWal implements Source.Wal {
   }
 
   @Override
+  public Optional<Lsn> notedPause() throws SQLException {
+    return new SourceNotes(session, slot).pause();
+  }
+
+  @Override
   public SourceEncoding encoding() {
     return encoding;
   }

@@ -109,6 +109,11 @@ public interface Source {
     /** No capture has passed on anything above this LSN. Known after {@link #checkContinues}. */
     Lsn readAtMost();
 
+    /** See {@link SourceNotes#pause}. */
+    default Optional<Lsn> notedPause() throws SQLException {
+      return Optional.empty();
+    }
+
     /** The encoding of the names and values in its stream. */
     default SourceEncoding encoding() {
       return new SourceEncoding.Utf8();

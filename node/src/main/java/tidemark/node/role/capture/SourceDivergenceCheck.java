@@ -1,5 +1,6 @@
 package tidemark.node.role.capture;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import tidemark.core.ProblemException;
@@ -10,6 +11,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.ReceivedWal;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.StoredPause;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
@@ -41,6 +43,7 @@ final class SourceDivergenceCheck {
 
   private final Config config;
   private final Setup setup;
+  private final ZooKeeperSession zooKeeper;
   private final Leadership leadership;
   private final TimedLsn resume;
   private final TimedLsn queued;
@@ -66,6 +69,7 @@ final class SourceDivergenceCheck {
       throws Exception {
     this.config = config;
     this.setup = setup;
+    this.zooKeeper = zooKeeper;
     this.leadership = leadership;
     resume = attempt.captureLoop().lowestWatermark();
     queued = attempt.highestWatermark();
@@ -96,6 +100,9 @@ final class SourceDivergenceCheck {
     } catch (ProblemException e) {
       refusal = Optional.of(new Refusal(now, e, System.nanoTime()));
       throw e;
+    }
+    if (config.canQueuesGoBack() && StoredPause.forgotten(zooKeeper, wal.notedPause()).isPresent()) {
+      throw new IOException("the source has a note of a pause, which the gate has yet to take over");
     }
     record(
         now,

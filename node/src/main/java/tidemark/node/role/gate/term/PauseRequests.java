@@ -8,6 +8,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.core.controller.Action;
 import tidemark.core.controller.Event;
+import tidemark.core.controller.Pause;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
@@ -62,7 +63,7 @@ public final class PauseRequests {
     if (!(outcome instanceof Action.StorePause store)) {
       return Message.PauseAnswer.refused("The gate cannot learn where the queues end.");
     }
-    StoredPause.write(term.leadership(), Optional.of(store.pause()));
+    StoredPause.write(term.zooKeeper(), term.leadership(), Optional.of(store.pause()));
     LOG.info("paused at {}", store.pause().at());
     if (store.coversPublished()) {
       covering = store.pause().at().lsn();
@@ -84,7 +85,7 @@ public final class PauseRequests {
       return Message.PauseAnswer.refused(
           "The source has to note the end of the pause, and does not answer. If it is gone for good, \"tidemark promote --source-lost\" ends the pause.");
     }
-    StoredPause.write(term.leadership(), Optional.empty());
+    StoredPause.write(term.zooKeeper(), term.leadership(), Optional.empty());
     term.controller().post(new Event.Resumed());
     unnoted.raise();
     ended.ifPresent(lsn -> LOG.info("resumed from {}", lsn));
@@ -122,12 +123,25 @@ public final class PauseRequests {
       notes.get().raise(Note.PAUSED_AT, covering);
     }
     Optional<Lsn> noted = notes.get().pause();
+    if (noted.isPresent() && term.config().canQueuesGoBack()) {
+      takeOverIfForgotten(noted);
+    }
     if (noted.isPresent() && !noted.equals(inForce())) {
       term.leadership().confirm(); // Otherwise it may be a successor's pause.
       notes.get().raise(Note.RESUMED_FROM, noted.get());
       LOG.warn("the source had a note of a pause at {}, which is no longer in force", noted.get());
     } else if (noted.isPresent() && term.config().canQueuesGoBack()) {
       term.controller().post(new Event.PauseConfirmed(noted.get()));
+    }
+  }
+
+  /** Capture reads nothing until ZooKeeper knows of it, so nothing above it has been published. */
+  private synchronized void takeOverIfForgotten(Optional<Lsn> noted) throws Exception {
+    Optional<Pause> forgotten = StoredPause.forgotten(term.zooKeeper(), noted);
+    if (forgotten.isPresent()) {
+      LOG.info("the source has a note of a pause at {}, which stays in force", noted.get());
+      term.controller().post(new Event.PauseRestored(forgotten.get()));
+      StoredPause.write(term.zooKeeper(), term.leadership(), forgotten);
     }
   }
 
