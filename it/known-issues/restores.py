@@ -73,3 +73,18 @@ def two_bad_disks_lose_frames_behind_a_stalled_site(rig):
     rig.start()
     eventually(lambda: attempt(rig.replica, "TABLE bystander") == [(1,)] or "tidemark resync --all" in rig.log(), 120)
     assert attempt(rig.replica, "TABLE bystander") == [(1,)], "the replica never gets the row"
+
+
+@expected_to_fail("setting-a-note-on-the-source-stops-replication", fails_with="is taken for a restored one")
+@case()
+def setting_a_note_on_the_source_stops_replication(rig):
+    """A member of pg_write_all_data resets a sequence of Tidemark's."""
+    rig.follow()
+    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+    assert rig.caught_up(120), "the set-up has failed"
+    rig.kill()
+    rig.source.sql("SET ROLE pg_write_all_data; SELECT setval(oid, 1) FROM pg_class WHERE relname = 'read_limit'")
+    rig.source.sql("DELETE FROM bystander")
+    rig.start()
+    eventually(lambda: attempt(rig.replica, "TABLE bystander") == [] or "has noted no reading" in rig.log(), 120)
+    assert "has noted no reading" not in rig.log(), "the source is taken for a restored one"
