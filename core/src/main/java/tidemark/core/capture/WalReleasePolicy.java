@@ -25,7 +25,13 @@ public final class WalReleasePolicy {
   public Lsn advance(Lsn gate, Lsn consistent, long spareBytes) {
     long keptBytes = queuesAreRedundant ? spareBytes : Long.MAX_VALUE;
     long sinceCandidate = gate.bits() - candidate.bits();
+    // Otherwise each new capture would keep as much again.
+    boolean startsBeyond =
+        released.equals(Lsn.ZERO)
+            && !consistent.equals(Lsn.ZERO)
+            && gate.bits() - consistent.bits() > keptBytes;
     if (consistent.covers(gate)
+        || startsBeyond
         || (!candidate.equals(Lsn.ZERO) && sinceCandidate > keptBytes)
         || keptBytes == 0) {
       released = released.max(gate);

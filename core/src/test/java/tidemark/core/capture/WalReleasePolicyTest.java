@@ -24,11 +24,18 @@ class WalReleasePolicyTest {
   @Test
   void redundantQueuesKeepWhatIsNotAppliedAsFarAsTheSourceCanSpareIt() {
     WalReleasePolicy walRelease = new WalReleasePolicy(true);
-    assertThat(advance(walRelease, 5000, 100, 1000)).isZero();
-    assertThat(advance(walRelease, 5400, 100, 1000)).isZero();
-    assertThat(advance(walRelease, 5600, 100, 1000)).isEqualTo(5000);
+    assertThat(advance(walRelease, 5000, 4900, 1000)).isZero();
+    assertThat(advance(walRelease, 5400, 4900, 1000)).isZero();
+    assertThat(advance(walRelease, 5600, 4900, 1000)).isEqualTo(5000);
     assertThat(advance(walRelease, 5700, 5650, 1000)).isEqualTo(5600);
     assertThat(advance(walRelease, 9000, 5650, 1000)).isEqualTo(9000);
+  }
+
+  @Test
+  void aNewCaptureKeepsNoMoreBehindACopyThatIsFarBehindAlready() {
+    WalReleasePolicy walRelease = new WalReleasePolicy(true);
+    assertThat(advance(walRelease, 5000, 0, 1000)).as("the gate has not reported").isZero();
+    assertThat(advance(walRelease, 5000, 100, 1000)).isEqualTo(5000);
   }
 
   @Test
