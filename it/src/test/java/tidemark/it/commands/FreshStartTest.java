@@ -91,8 +91,9 @@ class FreshStartTest {
         replication.run().restart();
 
         replication.assertSame();
-        assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'")).containsExactlyInAnyOrder(source.value(SLOTS), source.value(SLOTS) + "_notes");
-assertThat(source.rows(SLOTS)).hasSize(1);
+        assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'"))
+            .containsExactlyInAnyOrder(source.value(SLOTS), source.value(SLOTS) + "_notes");
+        assertThat(source.rows(SLOTS)).hasSize(1);
       }
     }
   }

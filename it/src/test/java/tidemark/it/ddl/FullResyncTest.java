@@ -194,8 +194,9 @@ class FullResyncTest {
     replication.awaitOpen();
     replication.assertSame();
     assertThat(Replication.refusal(replica, "TABLE dropped")).isEqualTo("42P01");
-    assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark'")).containsExactlyInAnyOrder(source.value(SLOTS), source.value(SLOTS) + "_notes");
-assertThat(source.rows(SLOTS)).hasSize(1);
+    assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark'"))
+        .containsExactlyInAnyOrder(source.value(SLOTS), source.value(SLOTS) + "_notes");
+    assertThat(source.rows(SLOTS)).hasSize(1);
 
     assertThat(
             replica.value(

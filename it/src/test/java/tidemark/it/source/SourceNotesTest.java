@@ -21,7 +21,8 @@ import tidemark.node.io.source.objects.SourceObjects;
 
 /** The notes on the source, beside its other users. */
 class SourceNotesTest {
-  private static final String SCHEMAS = "SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'";
+  private static final String SCHEMAS =
+      "SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'";
 
   private static Postgres server;
 

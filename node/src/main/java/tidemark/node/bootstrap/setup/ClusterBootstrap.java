@@ -127,7 +127,9 @@ public final class ClusterBootstrap {
       notes.get().raise(SourceNotes.Note.WAITED_UNTIL, new Lsn(setup.madeAt().bits() - 1));
       Optional<Pause> paused = StoredPause.forgotten(zooKeeper, notes.get().pause());
       if (paused.isPresent()) {
-        LOG.info("the source has a note of a pause at {}, which stays in force", paused.get().at().lsn());
+        LOG.info(
+            "the source has a note of a pause at {}, which stays in force",
+            paused.get().at().lsn());
         StoredPause.write(zooKeeper, leadership, paused);
       }
     }

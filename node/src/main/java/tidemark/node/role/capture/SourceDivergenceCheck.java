@@ -101,8 +101,10 @@ final class SourceDivergenceCheck {
       refusal = Optional.of(new Refusal(now, e, System.nanoTime()));
       throw e;
     }
-    if (config.canQueuesGoBack() && StoredPause.forgotten(zooKeeper, wal.notedPause()).isPresent()) {
-      throw new IOException("the source has a note of a pause, which the gate has yet to take over");
+    if (config.canQueuesGoBack()
+        && StoredPause.forgotten(zooKeeper, wal.notedPause()).isPresent()) {
+      throw new IOException(
+          "the source has a note of a pause, which the gate has yet to take over");
     }
     record(
         now,

@@ -27,9 +27,9 @@ import tidemark.node.base.postgres.Sql;
 
 /**
  * One installation of Tidemark's objects on a source: a slot, a pool of publications, and a schema
- * with the functions of three event triggers, and another with notes; and the replica identity of tables that had none.
- * They share one name, which holds the number of the attempt at the initial sync, so that a
- * replaced attempt can never remove what its successor made.
+ * with the functions of three event triggers, and another with notes; and the replica identity of
+ * tables that had none. They share one name, which holds the number of the attempt at the initial
+ * sync, so that a replaced attempt can never remove what its successor made.
  */
 public final class SourceObjects {
   private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(5);
