@@ -21,6 +21,7 @@ import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.LocalCluster;
@@ -35,7 +36,6 @@ import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.head.HeadSession;
 import tidemark.node.role.gate.publish.PublishSession;
-import tidemark.node.status.PauseClient;
 
 /** Queues that are new, or have gone back in time, know less than the replica's readers. */
 class NewQueuesTest {
@@ -218,7 +218,7 @@ class NewQueuesTest {
   /** Both disks go back together, so nothing else tells that the queues are old. */
   @SideBySide
   @Test
-  void aPauseOutlastsADataDirectoryFromBeforeIt() throws InterruptedException {
+  void aPauseOutlastsADataDirectoryFromBeforeIt() {
     Database source = Servers.newDatabase();
     source.execute(TABLE);
     try (Postgres server = Site.smallServer();
@@ -231,7 +231,10 @@ class NewQueuesTest {
       other.servers().get(0).postgres().stop(); // It holds the slot back.
       withMachineDown(replication, server, Disk::keepImage);
       awaitCount(replication, replication.replica(), "0");
-      PauseClient.pause(cluster.config());
+      ChildProcess pause = cluster.command("pause"); // It would wait for the other site.
+      String noted = "SELECT last_value > 0 FROM pg_sequences WHERE sequencename = 'paused_at'";
+      eventually(() -> assertThat(source.rows(noted)).containsExactly("t"));
+      pause.kill();
       source.execute(ROWS.formatted(1, 10));
 
       withMachineDown(replication, server, Disk::restoreImage);
