@@ -130,7 +130,7 @@ final class CatalogDraft {
     NestedTypes nested = new NestedTypes(types.values());
     for (Table table : relations.values()) {
       if (!partitioned.contains(table.id())
-          && (!isAwaitingResync(table.id()) || closed.get(table.id()).intact())
+          && !hasNothingToLose(table.id())
           && !Collections.disjoint(ObjectKind.printedBy(table, nested), kinds)) {
         requireResync(table.id(), Cause.NAMES_CHANGED);
       }
@@ -148,6 +148,11 @@ final class CatalogDraft {
 
   boolean isAwaitingResync(int relation) {
     return closed.containsKey(relation) && closed.get(relation).token() == Catalog.STALE;
+  }
+
+  /** It awaits a resync, and not even a promotion counts on its rows. */
+  boolean hasNothingToLose(int relation) {
+    return isAwaitingResync(relation) && !closed.get(relation).intact();
   }
 
   /** The table is known to have no rows. A resync that is under way may still bring some. */

@@ -148,7 +148,7 @@ public final class UnreportedDdl {
   private List<SchemaChange> close(Set<Integer> relations) {
     List<Integer> open =
         relations.stream()
-            .filter(id -> known.tracked.containsKey(id) && !known.isAwaitingResync(id))
+            .filter(id -> known.tracked.containsKey(id) && !known.hasNothingToLose(id))
             .toList();
     return open.isEmpty() ? List.of() : List.of(new SchemaChange.Close(open, Cause.UNSEEN_DDL, ""));
   }

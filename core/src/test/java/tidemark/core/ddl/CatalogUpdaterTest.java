@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidemark.core.ddl.RelationState.ColumnState;
 import tidemark.core.ddl.RelationState.Flag;
@@ -111,6 +112,25 @@ class CatalogUpdaterTest {
         assertThat(after.isClosedIntact(LEAF)).as("%s", other).isFalse();
         assertThat(request.applyTo(after).catalog().isClosedIntact(LEAF)).isFalse();
       }
+    }
+  }
+
+  @Test
+  void norThroughDdlThatNoTriggerReports() {
+    start(new Relation(LEAF));
+    Catalog requested =
+        new SchemaChange.Close(List.of(LEAF), Cause.REQUESTED, "").applyTo(catalog).catalog();
+
+    for (Relation altered :
+        List.of(new Relation(LEAF).storage(2, 2), new Relation(LEAF).publishedAs(0))) {
+      SchemaChange.Ddl outline = ddl(Origin.COMPARISON, now(), altered);
+      List<SchemaChange> closing =
+          new UnreportedDdl(requested, List.of(LEAF), outline).closing(Set.of());
+
+      assertThat(closing).hasSize(1);
+      Catalog after = closing.get(0).applyTo(requested).catalog();
+      assertThat(after.isClosedIntact(LEAF)).isFalse();
+      assertThat(new UnreportedDdl(after, List.of(LEAF), outline).closing(Set.of())).isEmpty();
     }
   }
 
