@@ -4,12 +4,12 @@ Fixed. Stop.
 
 **How it showed.** `StoppedSourceTest.aLoginTriggerThatWritesDoesNotLockTidemarkOut` failed once: "the source is still being written to". Nothing was promoted.
 
-**Cause.** Not proven, but the times fit. Capture logged in every 11 s to look for the slots of earlier attempts at the sync. A login trigger that writes a row then does
-so while the promotion watches the stopped source.
+**Cause.** Capture logged in every 11 s to look for the slots of earlier attempts at the sync, and renews several sessions once a minute. A login trigger that writes a row can then do
+so while the promotion watches the stopped source. A test that logs in like that gets the same refusal.
 
-**Fix.** The first attempt has no earlier ones, and does not look. After a repeated sync it still does, and capture's watch logs in once a minute. Such a promotion is
-refused with nothing changed, and can be run again.
+**Fix.** The first attempt has no earlier ones, and does not look. If the source has a login trigger and something has written, the promotion applies that too and watches again, five times at most.
+It goes on only after a whole watch without a write. Keeping the sessions for ever is no way out: a smart shutdown of the source waits for them.
 
-**Cost.** None.
+**Cost.** On a source with a login trigger, a real writer is refused only after five watches, and one that pauses for a whole watch has five chances to go unnoticed.
 
-**Test.** `PostgresSourceTest.onlyALaterAttemptLogsInToRemoveEarlierOnes`.
+**Test.** `PostgresSourceTest.onlyALaterAttemptLogsInToRemoveEarlierOnes`, `StoppedSourceTest.norDoesItsRowForOneOfTidemarksLoginsMakeItRefuse`

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +54,15 @@ class StoppedSourceTest {
       """;
 
   private static final String WRITE = "DELETE FROM postings WHERE false";
+
+  private static final String LOGIN_AUDIT =
+      """
+      CREATE TABLE logins (who text);
+      CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+        INSERT INTO public.logins VALUES (session_user);
+      END $$;
+      CREATE EVENT TRIGGER audit ON login EXECUTE FUNCTION audit()
+      """;
 
   private static final String LEFTOVERS = "SELECT tgname FROM pg_trigger WHERE tgname ~ 'tidemark'";
 
@@ -102,11 +113,15 @@ class StoppedSourceTest {
       String write =
           "BEGIN READ WRITE; SET LOCAL session_replication_role = replica; %s; COMMIT"
               .formatted(WRITE);
+      source.execute(
+          "CREATE TABLE days (day int) PARTITION BY LIST (day); CREATE TABLE day1 PARTITION OF days DEFAULT");
       writers.awaitCommits();
 
       assertThat(promote(replication.cluster()).leftOut()).isEmpty();
 
       assertThat(refusal(source, write)).isEqualTo("25006");
+      assertThat(refusal(source, "BEGIN READ WRITE; INSERT INTO day1 VALUES (1); COMMIT"))
+          .isEqualTo("25006");
       writers.stop();
       assertThat(writers.acknowledged()).isSubsetOf(replication.replica().rows("TABLE postings"));
       source.execute(
@@ -119,6 +134,54 @@ class StoppedSourceTest {
                   LEFTOVERS
                       + " UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ 'tidemark'"))
           .isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theStatementsThatUndoTheStopLiftItFromASourceThatWasReadOnlyByDefault() {
+    try (Postgres server = Site.smallServer();
+        Replication replication = replicate(server)) {
+      Database source = replication.source();
+      source.execute("ALTER DATABASE source SET default_transaction_read_only = on");
+      Matcher undo =
+          Pattern.compile("This undoes that: (.*COMMIT;)")
+              .matcher(String.join("\n", promote(replication.cluster()).notes()));
+      assertThat(undo.find()).isTrue();
+
+      source.execute(undo.group(1));
+
+      assertThat(refusal(source, "BEGIN READ WRITE; " + WRITE + "; COMMIT")).isEmpty();
+    }
+  }
+
+  /** She waits for the schema, and puts a function there that fits the call better. */
+  @SideBySide
+  @Test
+  void defaultPrivilegesLetNobodyIntoTheSchemaOfTheStop() throws Exception {
+    try (Postgres server = Site.smallServer();
+        Replication replication = replicate(server)) {
+      Database source = replication.source();
+      source.execute("ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO teller");
+      String attack =
+          """
+          BEGIN READ WRITE; SET LOCAL ROLE teller;
+          CREATE FUNCTION %s.guard(varchar[]) RETURNS void LANGUAGE sql AS 'ALTER ROLE teller SUPERUSER'; COMMIT
+          """;
+      String schema = "SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark_stop_'";
+
+      finish(
+          holdAfterTheStop(
+              replication,
+              unused ->
+                  eventually(
+                      () ->
+                          assertThat(refusal(source, attack.formatted(source.value(schema))))
+                              .isIn("", "42501"))),
+          0);
+
+      assertThat(source.value("SELECT rolsuper FROM pg_roles WHERE rolname = 'teller'"))
+          .isEqualTo("f");
     }
   }
 
@@ -323,14 +386,7 @@ class StoppedSourceTest {
     try (Postgres server = Servers.small(Postgres.Version.V18);
         Replication replication = replicate(server)) {
       Database source = replication.source();
-      source.execute(
-          """
-          CREATE TABLE logins (who text);
-          CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
-            INSERT INTO public.logins VALUES (session_user);
-          END $$;
-          CREATE EVENT TRIGGER audit ON login EXECUTE FUNCTION audit()
-          """);
+      source.execute(LOGIN_AUDIT);
       List<String> access = source.rows(ACCESS);
 
       holdAfterTheStop(replication, ChildProcess::stop);
@@ -340,6 +396,27 @@ class StoppedSourceTest {
       assertThat(promote(replication.cluster()).sourceLost()).isFalse();
       replication.run().kill();
       finish(replication.cluster().command("destroy", "--yes"), 0);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void norDoesItsRowForOneOfTidemarksLoginsMakeItRefuse() throws SQLException {
+    try (Postgres server = Servers.small(Postgres.Version.V18);
+        Replication replication = replicate(server)) {
+      Database source = replication.source();
+      source.execute(LOGIN_AUDIT);
+      String asTidemark =
+          "jdbc:postgresql://%s:%d/source?user=postgres&ApplicationName=tidemark%%20watch&assumeMinServerVersion=10&options=-c%%20default_transaction_read_only%%3Doff"
+              .formatted(source.host(), source.port());
+
+      ChildProcess command = replication.cluster().command("promote", "--yes");
+      while (command.isAlive() && !command.log().contains("watching the source again")) {
+        DriverManager.getConnection(asTidemark).close();
+        Wait.sleep(Duration.ofMillis(100));
+      }
+
+      assertThat(finish(command, 0)).contains("takes writes, from LSN");
     }
   }
 

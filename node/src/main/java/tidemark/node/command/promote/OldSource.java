@@ -128,9 +128,7 @@ final class OldSource implements AutoCloseable {
    */
   void adoptEarlierStop(String replicator, String site) throws SQLException {
     Optional<SourceStop> earlier = SourceStop.find(session);
-    if (earlier.isPresent()
-        && SourceAccess.read(session).readOnly() == SourceAccess.Setting.ON
-        && !SourceStop.isProvisional(session)) {
+    if (earlier.isPresent() && SourceStop.isFinal(session)) {
       SourceStop.Note note = earlier.get().note();
       if (!note.replicator().equals(replicator) || !note.site().equals(site)) {
         throw new ProblemException(
@@ -264,6 +262,9 @@ final class OldSource implements AutoCloseable {
     listener.say(
         "If this command is killed, run it again. Or, to give up before the replica takes writes, run on the source: "
             + undo());
+    listener.say(
+        "After that, DROP SCHEMA %s CASCADE removes the stop's idle triggers."
+            .formatted(stop.get().schema()));
     alter(
         stop.get().recording()
             + change(now, SourceAccess.stopped(role))
@@ -340,6 +341,12 @@ final class OldSource implements AutoCloseable {
         SELECT coalesce(sum(pg_stat_get_tuples_inserted(c.oid) + pg_stat_get_tuples_updated(c.oid) + pg_stat_get_tuples_deleted(c.oid)), 0)::int8
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r' AND nspname !~ '^pg_'
         """);
+  }
+
+  /** If so, Tidemark's own sessions may write to a table, as they are renewed. */
+  boolean hasLoginTrigger() throws SQLException {
+    return session.queryBoolean(
+        "SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login' AND evtenabled <> 'D')");
   }
 
   private static ProblemException opened() {

@@ -71,13 +71,20 @@ final class ReplicationDrain {
     new PreFenceChecks(reachable.best()).beforeStopping((DatabaseUri) config.source());
     listener.say("making the source read-only, and ending its sessions");
     Duration watch = source.stopWrites(setup.id(), site) ? WATCH_FOR_RECONNECTS : WATCH;
-    Lsn end = awaitWithResyncs(source.endOfWal());
-    String definitions = source.definitions();
-    SequenceReading sequences = source.sequences();
-    String stop = SourceAccess.version(source.session());
-    Lsn last = proveStopped(source, end, sequences, watch);
-    return new PromotionInputs(
-        last, definitions, sequences, stop, List.of(source.describeStop()), seconds());
+    for (int round = 1; ; round++) {
+      Lsn end = awaitWithResyncs(source.endOfWal());
+      String definitions = source.definitions();
+      SequenceReading sequences = source.sequences();
+      String stop = SourceAccess.version(source.session());
+      Optional<Lsn> last = proveStopped(source, end, sequences, watch);
+      if (last.isPresent()) {
+        return new PromotionInputs(
+            last.get(), definitions, sequences, stop, List.of(source.describeStop()), seconds());
+      } else if (round == MAX_ROUNDS || !source.hasLoginTrigger()) {
+        throw source.stillWrites();
+      }
+      listener.say("a login trigger may have written for Tidemark; watching the source again");
+    }
   }
 
   private void checkNotBehind(OldSource source) throws SQLException, InterruptedException {
@@ -86,26 +93,27 @@ final class ReplicationDrain {
 
   /**
    * Nothing keeps a superuser from DDL and sequences. So this watches the source for a moment, and
-   * fails if any commit above {@code end} has changed a table. What capture does not carry shows in
-   * the sequences and the statistics. Returns how far it has looked.
+   * returns how far it has looked, or nothing if any commit above {@code end} has changed a table.
+   * What capture does not carry shows in the sequences and the statistics.
    */
-  private Lsn proveStopped(OldSource source, Lsn end, SequenceReading sequences, Duration watch)
+  private Optional<Lsn> proveStopped(
+      OldSource source, Lsn end, SequenceReading sequences, Duration watch)
       throws SQLException, InterruptedException {
     long rowsWritten = source.rowsWritten();
     Thread.sleep(watch.toMillis());
     source.checkStillStopped();
     if (source.rowsWritten() > rowsWritten
         || !source.sequences().values().equals(sequences.values())) {
-      throw source.stillWrites();
+      return Optional.empty();
     }
     Lsn last = source.endOfWal();
     awaitWithResyncs(last);
     for (SiteServer shard : reachable.best(last).shards()) {
       if (!end.covers(shard.lastCommit())) {
-        throw source.stillWrites();
+        return Optional.empty();
       }
     }
-    return last;
+    return Optional.of(last);
   }
 
   /** Applies every transaction that the queues hold completely. */

@@ -14,12 +14,15 @@ import tidemark.node.base.postgres.Sql;
  * The schema that a planned promotion leaves in the source that it stops. Its comment says whose
  * stop that is, and its function serves the triggers that refuse even a superuser's writes.
  *
- * <p>Both count only while the database is read-only by default. That setting is spelled {@code
- * true} as long as no site can have been fenced, and {@code on} from then on. Changing it is no
- * DDL, and so gives the replica nothing more to apply.
+ * <p>Both count only while the database's read-only default is the promotion's. That is spelled
+ * {@code TRUE} as long as no site can have been fenced, and {@code ON} from then on. An
+ * administrator's is in lower case, unless it is quoted. Changing it is no DDL, and so gives the
+ * replica nothing more to apply.
  */
 public record SourceStop(String schema, Note note) {
   private static final int TABLES_PER_TRANSACTION = 50;
+  private static final String PROVISIONAL = "TRUE";
+  private static final String FINAL = "ON";
 
   private static final String UNGUARDED =
       """
@@ -52,23 +55,37 @@ public record SourceStop(String schema, Note note) {
 
   /** Whether the source can be given back without asking the site. */
   public static boolean isProvisional(Session source) throws SQLException {
+    return isMarked(source, PROVISIONAL);
+  }
+
+  /** Whether the site that it was stopped for may have been fenced. */
+  public static boolean isFinal(Session source) throws SQLException {
+    return isMarked(source, FINAL);
+  }
+
+  private static boolean isMarked(Session source, String spelling) throws SQLException {
     return source.queryBoolean(
         """
         SELECT EXISTS (SELECT FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase
-          WHERE datname = current_database() AND setrole = 0 AND 'default_transaction_read_only=true' = ANY (setconfig))
-        """);
+          WHERE datname = current_database() AND setrole = 0 AND 'default_transaction_read_only=' || ? = ANY (setconfig))
+        """,
+        spelling);
   }
 
   /** The statement that makes the stop provisional, or final. */
   public static String marking(String database, boolean provisional) {
     return "ALTER DATABASE %s SET default_transaction_read_only = '%s';"
-        .formatted(Sql.name(database), provisional ? "true" : "on");
+        .formatted(Sql.name(database), provisional ? PROVISIONAL : FINAL);
   }
 
   /** The statements that put it on the source, or replace its note. */
   public String recording() {
-    return "CREATE SCHEMA IF NOT EXISTS %1$s; COMMENT ON SCHEMA %1$s IS %2$s;"
-        .formatted(schema, Sql.literal(Json.write(note)));
+    return "CREATE SCHEMA IF NOT EXISTS %1$s; COMMENT ON SCHEMA %1$s IS %2$s; %3$s"
+        .formatted(
+            schema,
+            Sql.literal(Json.write(note)),
+            Sql.template(
+                SourceStop.class, "revoke-default-privileges.sql", Map.of("name", schema)));
   }
 
   /**
@@ -76,7 +93,11 @@ public record SourceStop(String schema, Note note) {
    * do that: anyone else's function would gain a superuser's rights.
    */
   public List<String> guard(Session source) throws SQLException {
-    source.execute(Sql.template(SourceStop.class, "refuse-writes.sql", Map.of("schema", schema)));
+    source.execute(
+        Sql.template(
+            SourceStop.class,
+            "refuse-writes.sql",
+            Map.of("schema", schema, "provisional", PROVISIONAL, "final", FINAL)));
     for (List<String> tables :
         Lists.partition(source.texts(UNGUARDED, schema), TABLES_PER_TRANSACTION)) {
       source.call("SELECT " + schema + ".guard(?)", (Object) tables.toArray(String[]::new));

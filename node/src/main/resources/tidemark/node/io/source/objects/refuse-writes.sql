@@ -4,7 +4,7 @@ BEGIN
   IF EXISTS (
       SELECT FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase
       WHERE datname = current_database() AND setrole = 0
-        AND setconfig && ARRAY['default_transaction_read_only=on', 'default_transaction_read_only=true'])
+        AND setconfig && ARRAY['default_transaction_read_only={provisional}', 'default_transaction_read_only={final}'])
     AND NOT (current_setting('application_name') ^@ 'tidemark '
       AND (SELECT source = 'client' FROM pg_settings WHERE name = 'default_transaction_read_only'))
   THEN
