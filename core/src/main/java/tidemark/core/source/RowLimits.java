@@ -32,7 +32,10 @@ public record RowLimits(String slot, List<Heap> heaps) {
     return heapBytes / 32;
   }
 
-  /** For an attempt with this heap, if no commit above {@code queued} has reached any channel. */
+  /**
+   * For an attempt with this heap, if no commit above {@code queued} has reached any channel, or
+   * the history of catalogs.
+   */
   public RowLimits then(long heapBytes, Lsn queued) {
     if (heaps.isEmpty()) {
       return new RowLimits(slot, List.of(new Heap(Lsn.ZERO, heapBytes)));

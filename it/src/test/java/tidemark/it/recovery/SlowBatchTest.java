@@ -3,6 +3,7 @@ package tidemark.it.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -20,6 +21,35 @@ class SlowBatchTest {
 
       // So many rows go by COPY, and the server cannot commit them without hearing from us again.
       replication.assertSameAfter("INSERT INTO docs SELECT generate_series(1, 2000)");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aWideRowMayWaitForItsTurnLongerThanAConnectionMayBeSilent() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE docs (v text, id serial PRIMARY KEY); CREATE TABLE scans (LIKE docs INCLUDING ALL)");
+    try (Replication replication =
+        Replication.between(
+            source,
+            Servers.newDatabase(),
+            cluster ->
+                cluster
+                    .channels(2)
+                    .plan(Map.of("public.docs", "0", "public.scans", "1"))
+                    .jvmOption("-Dtidemark.replicaTimeoutSeconds=10"))) {
+      replication.catchUp();
+      // One batch is slow, when the other channel too is amid its staged rows.
+      replication.replica().execute("CREATE SEQUENCE public.batches");
+      afterEachWrite(replication, "PERFORM pg_sleep(13) WHERE nextval(''public.batches'') = 5");
+      String rows = " (v) SELECT repeat('x', 1500000) FROM generate_series(1, 12);";
+
+      source.execute("INSERT INTO scans" + rows + "INSERT INTO docs" + rows);
+
+      replication.catchUp();
+      assertThat(replication.replica().value("SELECT count(*) FROM docs, scans")).isEqualTo("144");
+      assertThat(replication.run().log()).doesNotContain("neither works on a batch");
     }
   }
 

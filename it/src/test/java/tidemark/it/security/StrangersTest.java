@@ -51,6 +51,7 @@ class StrangersTest {
   private static final int NO_SUCH_LEDGER = 1;
   private static final int UNAUTHORIZED = 102;
   private static final int HUNG_UP = -1;
+  private static final long LEDGER = 1L << 30;
   private static final int NOBODY = 65534;
   private static final String SETPRIV = "/usr/bin/setpriv";
 
@@ -125,6 +126,12 @@ class StrangersTest {
             assertThat(answers(NOBODY, request.getKey(), request.getValue())).isFalse();
             await().atMost(TIMEOUT).until(() -> answers(0, request.getKey(), request.getValue()));
           }
+          // Netty reads what a client has left behind, even if it was told not to read.
+          ByteBuffer entry = ByteBuffer.allocate(80).putInt(0x02010000).putLong(24, LEDGER);
+          assertThat(send(NOBODY, worker.queuePort(), RawClient.framed(entry.array()), "true"))
+              .isFalse();
+          assertThat(answers(NOBODY, worker.queuePort(), readRequest())).isFalse();
+          assertThat(read(RawClient.PLAIN)).isEqualTo(NO_SUCH_LEDGER);
           // A voter would be kept, without an answer.
           byte[] voter = ByteBuffer.allocate(8).putLong(99).array();
           assertThat(answers(NOBODY, leader.electionPort(), voter)).isFalse();
@@ -133,13 +140,18 @@ class StrangersTest {
 
   /** Sends the request as that user. Returns whether a byte came before the other side hung up. */
   private static boolean answers(int user, int port, byte[] request) throws Exception {
+    return send(user, port, request, "head -c 1");
+  }
+
+  /** Returns whether {@code reader}, a command that gets the answer, has printed anything. */
+  private static boolean send(int user, int port, byte[] request, String reader) throws Exception {
     Process client =
         new ProcessBuilder(
                 SETPRIV,
                 "--reuid=" + user,
                 "bash",
                 "-c",
-                "exec 3<>/dev/tcp/127.0.0.1/%d && cat >&3; exec head -c 1 <&3".formatted(port))
+                "exec 3<>/dev/tcp/127.0.0.1/%d && cat >&3; exec %s <&3".formatted(port, reader))
             .start();
     try {
       try (OutputStream out = client.getOutputStream()) {
@@ -258,7 +270,7 @@ class StrangersTest {
   }
 
   private static byte[] readRequest() {
-    return RawClient.framed(ByteBuffer.allocate(20).putInt(0x02020000).putLong(1L << 30).array());
+    return RawClient.framed(ByteBuffer.allocate(20).putInt(0x02020000).putLong(LEDGER).array());
   }
 
   private int exchange(RawClient caller, byte[] before, byte[] after) throws IOException {

@@ -9,11 +9,17 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.log.Lsn;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
+import tidemark.node.bootstrap.setup.SchemaHistory;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.cluster.ZooKeeperSession;
 
 /** Nothing that a user of the source writes is too large for capture to get past it. */
 class OversizedMessageTest {
@@ -159,6 +165,40 @@ class OversizedMessageTest {
         assertGoesOn(replication);
         assertClosed(replication, "wide", "values of less than 2 MB");
       }
+    }
+  }
+
+  /** The next attempt, and a rebuilt copy, would start from a catalog that no copy has. */
+  @Test
+  void aLargerHeapAgreesWithACatalogWhoseFramesWereNeverQueued(@TempDir Path folder)
+      throws Exception {
+    Path heap = Files.writeString(folder.resolve("heap"), HEAP);
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE bystander (k serial PRIMARY KEY); CREATE TABLE wide (a text, b text, c text, k int PRIMARY KEY)");
+    ClusterShape shape = ClusterShape.parse("coordination,capture+gate+apply,queue");
+    try (Replication replication =
+            Replication.between(
+                source, Servers.newDatabase(), usual -> usual.shape(shape).jvmOption("@" + heap));
+        ZooKeeperSession zooKeeper = new ZooKeeperSession(replication.cluster().config())) {
+      LocalCluster cluster = replication.cluster();
+      replication.catchUp();
+      assertGoesOn(replication);
+      zooKeeper.awaitConnection();
+      SchemaHistory history = new SchemaHistory(zooKeeper, Setup.await(zooKeeper));
+
+      cluster.node("queue1").kill();
+      source.execute("INSERT INTO wide SELECT v, v, v, 1 FROM repeat('x', 2000000) v");
+      eventually(() -> assertThat(history.at(Lsn.MAX).closed()).isNotEmpty());
+      cluster.node("capture1").kill();
+      Files.writeString(heap, "-Xmx400m");
+      cluster.node("queue1").restart();
+      cluster.node("capture1").restart();
+
+      assertGoesOn(replication);
+      eventually(() -> assertThat(history.at(Lsn.MAX).closed()).isEmpty());
+      assertGoesOn(replication);
+      assertThat(replication.replica().rows("SELECT k FROM wide")).containsExactly("1");
     }
   }
 }

@@ -89,7 +89,8 @@ public final class LocalNodes {
   private static void start(Scope scope, Config config, NodeConfig member) {
     Optional<CertificateFolder> certificates = config.tls().map(CertificateFolder::new);
     certificates.ifPresentOrElse(
-        folder -> TlsIdentity.assume(folder, folder.node(member.name())), LocalUsers::refuseOthers);
+        folder -> TlsIdentity.assume(folder, folder.node(member.name())),
+        () -> LocalUsers.refuseOthers(member.dataDir()));
     Node.runWithin(scope, config, member);
   }
 

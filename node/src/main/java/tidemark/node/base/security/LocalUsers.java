@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ public final class LocalUsers {
   /** The list changes while it is read, so a reading can miss a socket. */
   private static final int READINGS = 3;
 
-  private static final int ROOT = 0;
+  private static final long ROOT = 0;
   private static volatile Optional<LocalUsers> current = Optional.empty();
 
   private record Ends(SocketAddress local, SocketAddress remote) {}
@@ -63,17 +64,14 @@ public final class LocalUsers {
     this.trusted = trusted;
   }
 
-  /** From now on this process serves no other user of the machine. */
-  public static synchronized void refuseOthers() {
+  /**
+   * From now on this process serves no other user of the machine, but the owner of a given data
+   * directory: root may run a stopped node inside a command, beside nodes that run as that owner.
+   */
+  public static synchronized void refuseOthers(Path... dataDirs) {
     try {
       if (current.isEmpty()) {
-        long own =
-            Integer.toUnsignedLong((int) Files.getAttribute(Path.of("/proc/self"), "unix:uid"));
-        LocalUsers users = new LocalUsers(Set.copyOf(List.of(own, (long) ROOT)));
-        Thread thread = new Thread(users::keepAnswering, "local users");
-        thread.setDaemon(true);
-        thread.start();
-        current = Optional.of(users);
+        current = Optional.of(start(dataDirs));
       }
     } catch (IOException e) {
       throw new ConfigException(
@@ -83,13 +81,33 @@ public final class LocalUsers {
     }
   }
 
+  static LocalUsers start(Path... dataDirs) throws IOException {
+    Set<Long> trusted = new HashSet<>(List.of(ROOT, ownerOf(Path.of("/proc/self"))));
+    for (Path dataDir : dataDirs) {
+      trusted.add(ownerOf(dataDir));
+    }
+    LocalUsers users = new LocalUsers(trusted);
+    Thread thread = new Thread(users::keepAnswering, "local users");
+    thread.setDaemon(true);
+    thread.start();
+    return users;
+  }
+
+  private static long ownerOf(Path path) throws IOException {
+    return Integer.toUnsignedLong((int) Files.getAttribute(path, "unix:uid"));
+  }
+
+  CompletableFuture<Boolean> ask(SocketAddress own, SocketAddress peer) {
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    questions.add(new Question(new Ends(peer, own), 0, answer));
+    return answer;
+  }
+
   /** For a connection that this process has accepted. */
   public static CompletableFuture<Boolean> admits(SocketAddress own, SocketAddress peer) {
-    CompletableFuture<Boolean> answer = new CompletableFuture<>();
-    current.ifPresentOrElse(
-        users -> users.questions.add(new Question(new Ends(peer, own), 0, answer)),
-        () -> answer.complete(true));
-    return answer;
+    return current
+        .map(users -> users.ask(own, peer))
+        .orElseGet(() -> CompletableFuture.completedFuture(true));
   }
 
   public static boolean admits(Socket accepted) {
@@ -104,10 +122,14 @@ public final class LocalUsers {
       return;
     }
     for (int reading = 0; reading < READINGS; reading++) {
-      List<Listed> listeners =
-          read(Listed::listens).stream()
-              .filter(socket -> takes((InetSocketAddress) socket.ends().local(), peer))
-              .toList();
+      List<Listed> listeners = new ArrayList<>();
+      read(
+          socket -> {
+            if (socket.listens() && takes((InetSocketAddress) socket.ends().local(), peer)) {
+              listeners.add(socket);
+            }
+            return socket.listens();
+          });
       if (!listeners.isEmpty()) {
         if (listeners.stream().allMatch(socket -> current.get().trusts(socket))) {
           return;
@@ -138,9 +160,16 @@ public final class LocalUsers {
           new ArrayList<>(List.of(Uninterruptibles.takeUninterruptibly(questions)));
       questions.drainTo(asked);
       Map<Ends, Listed> sockets = new HashMap<>();
+      Set<Ends> missing = new HashSet<>(asked.stream().map(Question::ends).toList());
       try {
-        read(any -> true).forEach(socket -> sockets.put(socket.ends(), socket));
-      } catch (IOException | UncheckedIOException e) {
+        read(
+            socket -> {
+              if (missing.remove(socket.ends())) {
+                sockets.put(socket.ends(), socket);
+              }
+              return !missing.isEmpty();
+            });
+      } catch (IOException | RuntimeException e) {
         REFUSALS.warn("cannot tell which user has connected: " + e);
       }
       for (Question question : asked) {
@@ -154,17 +183,15 @@ public final class LocalUsers {
     }
   }
 
-  /** Reads each list for as long as the condition holds. The listeners come first. */
-  private static List<Listed> read(Predicate<Listed> condition) throws IOException {
-    List<Listed> sockets = new ArrayList<>();
+  /** Reads each list for as long as the visitor says true. The listeners come first. */
+  private static void read(Predicate<Listed> visitor) throws IOException {
     for (Path list : LISTS) {
       if (Files.exists(list)) {
         try (Stream<String> lines = Files.lines(list)) {
-          lines.skip(1).flatMap(LocalUsers::parse).takeWhile(condition).forEach(sockets::add);
+          var unused = lines.skip(1).flatMap(LocalUsers::parse).allMatch(visitor);
         }
       }
     }
-    return sockets;
   }
 
   /** A line has a number, both ends, the state, three fields, the user, a timeout and the inode. */

@@ -317,12 +317,13 @@ final class ApplyConnection {
 
   /**
    * A connection is lost if we wait for the server while that waits for us. It is judged by its
-   * channel, since it may also be waiting for that channel's batch on another connection.
+   * channel, since it may also be waiting for that channel's batch on another connection. One that
+   * waits for its turn at a large item has asked the server nothing.
    */
   private void requireServed(Activity slow, ReplicaBackends backends) throws SQLException {
     long now = System.nanoTime();
     long silentNanos = Math.min(now - slow.sinceNanos(), now - slow.channels().get(0).servedNanos);
-    if (backends.isWorking(session.backendPid())) {
+    if (largeItem.isAwaited() || backends.isWorking(session.backendPid())) {
       slow.channels().forEach(channel -> channel.servedNanos = now);
     } else if (silentNanos > Replica.NETWORK_TIMEOUT.toNanos()) {
       throw new SQLException("the replica neither works on a batch nor answers it", "08006");

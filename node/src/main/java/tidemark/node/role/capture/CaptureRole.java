@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import tidemark.core.log.Lsn;
 import tidemark.core.source.RowLimits;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
@@ -195,9 +196,14 @@ public final class CaptureRole {
             .read(path, RowLimits.class)
             .filter(stored -> stored.slot().equals(slot))
             .orElse(new RowLimits(slot, List.of()));
-    RowLimits limits =
-        found.then(
-            Runtime.getRuntime().maxMemory(), attempt.highestWatermark().lsn().max(setup.madeAt()));
+    // A catalog is stored before its frames are, and says which tables a row has closed.
+    Lsn judged =
+        attempt
+            .highestWatermark()
+            .lsn()
+            .max(setup.madeAt())
+            .max(new SchemaHistory(zooKeeper, setup).lastCommit());
+    RowLimits limits = found.then(Runtime.getRuntime().maxMemory(), judged);
     if (!limits.equals(found)) {
       leadership.write(path, limits);
     }

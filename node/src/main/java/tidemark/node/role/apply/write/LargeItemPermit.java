@@ -11,6 +11,7 @@ import java.util.concurrent.Semaphore;
 public final class LargeItemPermit {
   private final Semaphore shared;
   private boolean held;
+  private volatile boolean awaited;
 
   public LargeItemPermit(Semaphore shared) {
     this.shared = shared;
@@ -23,9 +24,19 @@ public final class LargeItemPermit {
 
   public void acquire() throws InterruptedException {
     if (!held) {
-      shared.acquire();
+      awaited = true;
+      try {
+        shared.acquire();
+      } finally {
+        awaited = false;
+      }
       held = true;
     }
+  }
+
+  /** Whether its connection is waiting for another's turn to end. Any thread may ask. */
+  public boolean isAwaited() {
+    return awaited;
   }
 
   boolean isHeld() {
