@@ -16,9 +16,10 @@ be published. It does not follow from the WAL, so the leader stores it in ZooKee
 A publication `FOR ALL TABLES` was not built: it needs a superuser, sends the rows of excluded tables, and shows only inserts into new tables.
 [What the look can miss](ddl-that-the-look-at-the-catalogs-misses.md) is still open.
 
-**Cost.** One more session on the source, which takes up to a third of a core under load. The lag grows by one look and the pause after it: some
-milliseconds, and more with thousands of tables. A commit that waits for a synchronous standby now holds the replica, and one that was received
-but not vouched for when the source goes away is not replicated until it is back. A backlog of over 16 MB in which a table has changed is decoded twice.
+**Cost.** One more session on the source, which takes a third of a core under load, and most of one with 10,000 tables. The lag grows by one or two looks and a pause.
+On a busy machine a look took 5 ms with 300 tables of ten columns, 20 ms with 2,000, and 130 ms with 10,000. A commit that waits for a synchronous standby now holds the replica, and one that was received
+but not vouched for when the source goes away is not replicated until it is back. A backlog of over 16 MB in which a table has changed is decoded twice,
+and again for each new attempt of capture; the replica waits meanwhile.
 Beside an open transaction, an LSN without a commit is reached up to half a second later (`SettledWal`). Capture holds up to 16 MB more. A table that is renamed unreported is now resynced. ZooKeeper has a new value, `/early-closures`.
 
 **Test.** `UnreportedDdlTest`, `HeldEventsTest`, `CaptureTest.anEarlyClosureIsCommittedWhenReadingPassesIt`

@@ -32,6 +32,11 @@ public final class EarlyClosures {
     return isCommit(lsn) ? new Lsn(lsn.bits() - 1) : lsn;
   }
 
+  /** The first LSN from this one on at which a record can end. */
+  public static Lsn aligned(Lsn lsn) {
+    return new Lsn((lsn.bits() + ALIGNMENT - 1) / ALIGNMENT * ALIGNMENT);
+  }
+
   public void add(Lsn commit, List<SchemaChange> changes) {
     byCommit.put(commit, changes);
   }

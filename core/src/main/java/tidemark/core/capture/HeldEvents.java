@@ -103,6 +103,13 @@ public final class HeldEvents {
     return awaitsSettling(next) && commits == 0;
   }
 
+  /** The commit that holds up all the rest until {@link #vouch} is called. */
+  public Optional<WalEvent.Commit> awaitedCommit() {
+    return events.peek() instanceof WalEvent.Commit commit && awaitsLook()
+        ? Optional.of(commit)
+        : Optional.empty();
+  }
+
   private boolean awaitsSettling(WalEvent event) {
     return event instanceof WalEvent.Keepalive keepalive
         && !vouchedEarlier.max(settled).covers(keepalive.lsn());

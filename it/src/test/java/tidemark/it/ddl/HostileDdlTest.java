@@ -47,7 +47,7 @@ class HostileDdlTest {
   private static final String LENGTHEN = "ALTER INDEX i RENAME TO i_" + "x".repeat(23);
 
   private static final String WAITING =
-      "SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type IN ('Lock', 'Timeout')";
+      "SELECT FROM pg_stat_activity WHERE datname = current_database() AND (wait_event_type = 'Lock' OR wait_event = 'PgSleep')";
 
   /** What the version of p1 is made of. */
   private static final String VERSION =

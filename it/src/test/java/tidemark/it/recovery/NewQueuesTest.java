@@ -42,6 +42,17 @@ class NewQueuesTest {
   private static final String TABLE = "CREATE TABLE t (k int PRIMARY KEY)";
   private static final String ROWS = "INSERT INTO t SELECT generate_series(%d, %d)";
   private static final String COUNT = "SELECT count(*) FROM t";
+  private static final String SLOT =
+      "FROM pg_replication_slots WHERE database = current_database() AND NOT temporary AND slot_name LIKE 'tidemark%'";
+
+  /** The last barrier of an early closure has the negated LSN as its id. */
+  private static final String HOLD_AT_THE_END =
+      """
+      CREATE FUNCTION public.hold() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM pg_advisory_xact_lock(1) FROM unnest(NEW.made) id WHERE id % 8 = -1; RETURN NEW; END $$;
+      CREATE TRIGGER hold BEFORE INSERT ON tidemark_data.arrival FOR EACH ROW EXECUTE FUNCTION public.hold();
+      ALTER TABLE tidemark_data.arrival ENABLE ALWAYS TRIGGER hold""";
+
   private static final Duration STAYS_CLOSED = Duration.ofSeconds(3);
 
   @SideBySide
@@ -68,6 +79,83 @@ class NewQueuesTest {
 
       replication.assertSame();
     }
+  }
+
+  /** One channel has passed the slot's position, and the others have had nothing to apply. */
+  @SideBySide
+  @Test
+  void unreportedDdlIsClosedAboveAllThatTheChannelsHaveApplied() {
+    try (Replication replication = Replication.of(TABLE)) {
+      keepSlot(replication);
+      replication.assertSameAfter(ROWS.formatted(1, 1));
+      loseQueuesAndRewindSlot(replication);
+      replication.source().execute("EXPLAIN ANALYZE CREATE TABLE unreported AS SELECT 1 AS k");
+      Lsn created = replication.sourceLsn();
+      replication.run().restart();
+
+      replication.cluster().awaitLsn(created, TIMEOUT);
+      assertThat(refusal(replication.replica(), "TABLE unreported")).isIn("", "40001");
+      replication.awaitOpen();
+      replication.assertSameAfter(ROWS.formatted(2, 100));
+    }
+  }
+
+  /** A lock holds the channels between the barriers of a commit that is not in the WAL. */
+  @SideBySide
+  @Test
+  void channelsAmidAnEarlyClosureSkipNoRow() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE, "CREATE TABLE altered (k int PRIMARY KEY, v int)");
+    try (Replication replication =
+        Replication.between(
+            source, Servers.newDatabase(), it -> it.set("apply.evict-after", "1h"))) {
+      keepSlot(replication);
+      replication.replica().execute(HOLD_AT_THE_END);
+      try (OpenTransaction unused =
+          OpenTransaction.on(replication.replica(), "BEGIN; SELECT pg_advisory_xact_lock(1)")) {
+        String triggers =
+            "DO $$ DECLARE t name; BEGIN FOR t IN SELECT evtname FROM pg_event_trigger LOOP EXECUTE format('ALTER EVENT TRIGGER %%I %s', t); END LOOP; END $$";
+        source.execute(
+            "BEGIN; %s; ALTER TABLE altered DROP v; %s; %s; COMMIT"
+                .formatted(
+                    triggers.formatted("DISABLE"),
+                    triggers.formatted("ENABLE ALWAYS"),
+                    ROWS.formatted(1, 100)));
+        String amid = "SELECT min(ordinal) > 0 FROM tidemark_data.channel WHERE channel >= 0";
+        eventually(() -> assertThat(replication.replica().value(amid)).isEqualTo("t"));
+        loseQueuesAndRewindSlot(replication);
+      }
+      replication.run().restart();
+
+      replication.catchUp();
+      assertThat(replication.replica().value(COUNT)).isEqualTo("100");
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+  }
+
+  /** Copies the slot once it has passed all that the start has written. */
+  private static void keepSlot(Replication replication) {
+    Database source = replication.source();
+    replication.assertSame();
+    String passed =
+        "SELECT confirmed_flush_lsn >= '%s' %s".formatted(replication.sourceLsn(), SLOT);
+    eventually(() -> assertThat(source.value(passed)).isEqualTo("t"));
+    source.execute(
+        "SELECT pg_copy_logical_replication_slot(slot_name, 'kept_' || slot_name) " + SLOT);
+  }
+
+  /** As if the source had not heard from capture since {@link #keepSlot}. */
+  private static void loseQueuesAndRewindSlot(Replication replication) {
+    Database source = replication.source();
+    replication.run().kill();
+    dataDirectory(replication).erase();
+    eventually(() -> assertThat(source.value("SELECT active " + SLOT)).isEqualTo("f"));
+    String slot = source.value("SELECT slot_name " + SLOT);
+    source.execute(
+        "SELECT pg_drop_replication_slot('%s')".formatted(slot),
+        "SELECT pg_copy_logical_replication_slot('kept_%1$s', '%1$s')".formatted(slot),
+        "SELECT pg_drop_replication_slot('kept_%s')".formatted(slot));
   }
 
   @SideBySide

@@ -9,6 +9,7 @@ import static tidemark.it.source.Sources.assertStoppedAt;
 import static tidemark.it.source.Sources.createSource;
 
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,8 @@ import tidemark.node.io.source.Source;
 
 /** A source on which reading would lose data is refused at first, and whenever it becomes so. */
 class UnfitSourceTest {
+  private static final String SCHEMA_SESSIONS =
+      "SELECT FROM pg_stat_activity WHERE application_name = 'tidemark schema'";
   private static final String AS_STANDBY = "would take Tidemark for a synchronous standby";
   private static final String WAITING_FOR_A_STANDBY =
       "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
@@ -138,6 +141,60 @@ class UnfitSourceTest {
       server.database("postgres").execute(admit + true);
       assertThat(watch.confirmable()).isEqualTo(confirmable);
       assertThat(failure).hasMessageContaining("not currently accepting connections");
+    }
+  }
+
+  /** The comparison of the schemas tries to renew its session after a minute. */
+  @SideBySide
+  @Test
+  void captureGoesOnWhileTheSourceAdmitsNoNewSession() throws SQLException {
+    try (Postgres server = Postgres.start()) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TABLE counted (k int PRIMARY KEY)");
+      try (Replication replication = Replication.between(source, Servers.newDatabase());
+          OpenTransaction writer = OpenTransaction.on(source, "INSERT INTO counted VALUES (0)")) {
+        replication.assertSame();
+        eventually(() -> assertThat(source.rows(SCHEMA_SESSIONS)).hasSize(2));
+        server.database("postgres").execute("ALTER DATABASE source ALLOW_CONNECTIONS false");
+        eventually(() -> assertThat(replication.run().log()).contains("comparing the schemas"));
+        for (int k = 1; k <= 50; k++) {
+          writer.execute("INSERT INTO counted VALUES (%d)".formatted(k));
+          String last = Integer.toString(k);
+          eventually(() -> assertThat(replication.replica().rows("TABLE counted")).contains(last));
+        }
+        server.database("postgres").execute("ALTER DATABASE source ALLOW_CONNECTIONS true");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theStatusNamesACommitThatWaitsForAStandby() {
+    try (Postgres server = Postgres.start(Map.of("synchronous_commit", "local"))) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TABLE counted (k int PRIMARY KEY)");
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.assertSame();
+        setStandbys(source, "absent");
+        List<CompletableFuture<Void>> commits = new ArrayList<>();
+        eventually(
+            () -> {
+              if (commits.stream().allMatch(CompletableFuture::isDone)) {
+                commits.add(
+                    commitSynchronously(
+                        source, "INSERT INTO counted VALUES (%d)".formatted(commits.size())));
+              }
+              assertThat(source.rows(WAITING_FOR_A_STANDBY)).isNotEmpty();
+            });
+        eventually(
+            () ->
+                assertThat(replication.cluster().status().toString())
+                    .contains("capture holds a commit back"));
+        assertThat(replication.replica().rows("TABLE counted")).hasSizeLessThan(commits.size());
+        setStandbys(source, "");
+        commits.forEach(CompletableFuture::join);
+        replication.assertSame();
+      }
     }
   }
 

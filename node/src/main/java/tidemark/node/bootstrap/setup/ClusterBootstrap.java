@@ -327,7 +327,12 @@ public final class ClusterBootstrap {
     }
     checkNothingLost(consistent, released);
     LOG.info("found a replica at {} but no queues; rebuilding them from the source", consistent);
-    Setup setup = earlier.withNewQueues(NewQueues.after(released, catalogs), madeAt);
+    Lsn taken = released;
+    for (Target target : targets) {
+      target.installation().leaveEarlyClosure();
+      taken = taken.max(target.installation().taken().orElse(madeAt));
+    }
+    Setup setup = earlier.withNewQueues(NewQueues.after(released, catalogs), madeAt, taken);
     for (Target target : targets) {
       target.attach(setup);
     }

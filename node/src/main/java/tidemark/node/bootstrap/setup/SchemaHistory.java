@@ -19,7 +19,8 @@ import tidemark.node.io.cluster.ZooKeeperSession;
 /**
  * The catalogs since the queues began, kept in ZooKeeper by commit LSN, for a role that starts in
  * the middle of the WAL. Each is written before any frame of its commit. They are derived from the
- * WAL alone, so a deposed capture can write nothing that its successor would not.
+ * WAL and the stored early closures alone, so a deposed capture can write nothing that its
+ * successor would not.
  *
  * <p>With thousands of tables, writing a whole catalog would be most of what a schema change costs
  * capture. So most entries hold only their commit's schema changes, and name the previous entry.

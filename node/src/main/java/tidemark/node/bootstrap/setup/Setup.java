@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
 import tidemark.core.Problem;
+import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.NewQueues;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.VersionedFormat;
@@ -35,6 +36,8 @@ import tidemark.node.io.source.Source;
  * @param queues distinguishes these queues from any earlier ones, whose frames had other boundaries
  * @param start the LSN from which these queues follow the WAL
  * @param madeAt nothing above this LSN was published before these queues were made
+ * @param vouched the copies had taken nothing above this LSN then, so capture may add commits of
+ *     its own only above it
  */
 public record Setup(
     int format,
@@ -46,7 +49,8 @@ public record Setup(
     List<RoutingPlan> plans,
     long queues,
     Lsn start,
-    Lsn madeAt) {
+    Lsn madeAt,
+    Lsn vouched) {
   private static final String PATH = "/setup";
   private static final long WATCH_MILLIS = 500;
 
@@ -71,6 +75,7 @@ public record Setup(
         config.captures(),
         List.of(plan),
         new SecureRandom().nextLong(),
+        plan.since(),
         plan.since(),
         plan.since());
   }
@@ -146,7 +151,7 @@ public record Setup(
     return new CapturePartition(number, captures, channels());
   }
 
-  Setup withNewQueues(NewQueues next, Lsn now) {
+  Setup withNewQueues(NewQueues next, Lsn now, Lsn taken) {
     return new Setup(
         format,
         id,
@@ -157,7 +162,8 @@ public record Setup(
         plans,
         new SecureRandom().nextLong(),
         next.start(),
-        now);
+        now,
+        EarlyClosures.aligned(taken));
   }
 
   /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */

@@ -298,6 +298,19 @@ public final class Installation {
   }
 
   /**
+   * No channel has taken or passed a commit above this LSN. Empty if one is amid a commit, whose
+   * LSN it does not record.
+   */
+  public Optional<Lsn> taken() throws SQLException {
+    return session.first(Sql.load(Installation.class, "taken.sql"), row -> new Lsn(row.getLong(1)));
+  }
+
+  /** See {@code leave-early-closure.sql}. */
+  public void leaveEarlyClosure() throws SQLException {
+    session.execute(Sql.load(Installation.class, "leave-early-closure.sql"));
+  }
+
+  /**
    * The lowest LSN that the copy's rows can show. After a build from the source, it is above the
    * consistent LSN at first.
    */

@@ -129,7 +129,13 @@ final class CaptureAttempt {
             new Capture.Recovered(number, ends, watermarks),
             scope.own(new SpilledTextFile(spillArea)));
     earlyClosures.copyTo(capture.earlyClosures());
-    Lsn vouched = highestWatermark.lsn().max(schemaHistory.last()).max(earlyClosures.inherited());
+    Lsn vouched =
+        Collections.max(
+            List.of(
+                highestWatermark.lsn(),
+                schemaHistory.last(),
+                earlyClosures.inherited(),
+                setup.vouched()));
     captureLoop =
         new CaptureLoop(
             capture,

@@ -161,6 +161,11 @@ final class CaptureLoop {
     return held.isFull();
   }
 
+  /** See {@link HeldEvents#awaitedCommit}. */
+  synchronized Optional<WalEvent.Commit> heldCommit() {
+    return held.awaitedCommit();
+  }
+
   /** Whether a commit has been received that is not in a frame yet. */
   synchronized boolean holdsAny() {
     return !held.isEmpty() || capture.hasItems();

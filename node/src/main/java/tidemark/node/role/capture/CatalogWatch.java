@@ -37,13 +37,15 @@ final class CatalogWatch {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogWatch.class);
   private static final RateLimitedLog WARNINGS = new RateLimitedLog(LOG);
 
-  /** The pause is this many times as long as a look, so it takes a third of a core at most. */
+  /** The pause is this many times as long as a look, so quick ones take a third of a core. */
   private static final int PAUSE_FACTOR = 2;
 
   private static final long SHORTEST_PAUSE_NANOS = Duration.ofMillis(3).toNanos();
 
   /** A look that was slow for a passing reason must not hold up the next for long. */
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final Source source;
   private final Source.Slot slot;
@@ -75,20 +77,19 @@ final class CatalogWatch {
     this.record = record;
   }
 
-  void run(Scope parent) throws Exception {
+  /**
+   * Keeps one session, since the source may give no other. In a "smart" shutdown the source's
+   * {@link Source.Watch} ends the attempt, and with it this session.
+   */
+  void run(Scope attempt) throws Exception {
+    Optional<SchemaProbe> probe = source.schemaProbe(attempt, slot);
+    if (probe.isEmpty()) {
+      captureLoop.vouch(Lsn.MAX, xid -> true, Lsn.MAX);
+      Thread.sleep(Long.MAX_VALUE);
+    }
     while (true) {
-      try (Scope scope = parent.own(new Scope())) {
-        Optional<SchemaProbe> probe = source.schemaProbe(scope, slot);
-        if (probe.isEmpty()) {
-          captureLoop.vouch(Lsn.MAX, xid -> true, Lsn.MAX);
-          Thread.sleep(Long.MAX_VALUE);
-        }
-        long end = System.nanoTime() + SchemaComparison.SESSION_LIFE.toNanos();
-        while (end - System.nanoTime() > 0) {
-          if (captureLoop.awaitHeld(end - System.nanoTime())) {
-            TimeUnit.NANOSECONDS.sleep(lookUnlessLocked(probe.get()));
-          }
-        }
+      if (captureLoop.awaitHeld(IDLE_NANOS)) {
+        TimeUnit.NANOSECONDS.sleep(lookUnlessLocked(probe.get()));
       }
     }
   }

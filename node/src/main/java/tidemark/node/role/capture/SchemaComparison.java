@@ -41,7 +41,7 @@ final class SchemaComparison {
    * The session is reopened this often, since a "smart" shutdown of the source waits for every
    * session to end.
    */
-  static final Duration SESSION_LIFE = Duration.ofMinutes(1);
+  private static final Duration SESSION_LIFE = Duration.ofMinutes(1);
 
   /** A definition can change with no change of version, as when a function in it is renamed. */
   private static final Duration FULL_COMPARISON = Duration.ofMinutes(10);

@@ -40,6 +40,7 @@ final class SourceReader {
   private static final long THROTTLED_MILLIS = 5;
   private static final long WATCH_MILLIS = 1000;
   private static final int POLLS_BEHIND = 5;
+  private static final int POLLS_HELD = 10;
 
   private final Source source;
   private final Setup setup;
@@ -56,6 +57,8 @@ final class SourceReader {
   private volatile boolean isBetweenTransactions;
 
   private volatile boolean farBehind;
+  private Optional<WalEvent.Commit> heldCommit = Optional.empty();
+  private int pollsHeld;
   private Source.Watch watch;
   private RowTranscoder transcoder = RowTranscoder.NONE;
   private long lastReleaseNanos = System.nanoTime();
@@ -266,8 +269,23 @@ final class SourceReader {
   }
 
   private void poll() throws SQLException {
-    Optional<Problem> risk = watch.poll();
+    Optional<Problem> risk = watch.poll().or(this::commitHeldForLong);
     notes.warning(risk.map(Problem::toString).orElse(""));
     risk.ifPresent(problem -> warnings.warn(problem.message(), problem.toString()));
+  }
+
+  private Optional<Problem> commitHeldForLong() {
+    Optional<WalEvent.Commit> held = captureLoop.heldCommit();
+    pollsHeld = held.equals(heldCommit) ? pollsHeld + 1 : 0;
+    heldCommit = held;
+    return held.filter(unused -> pollsHeld >= POLLS_HELD)
+        .map(
+            commit ->
+                new Problem(
+                    "capture holds a commit back until the source's catalogs show it",
+                    "It is that of transaction %s, at %s."
+                        .formatted(Integer.toUnsignedString(commit.xid()), commit.commit().lsn()),
+                    "Look in pg_stat_activity on the source for a wait for a synchronous standby, for a lock on a system catalog,"
+                        + " or for the session \"tidemark reports\", which searches a backlog for DDL."));
   }
 }

@@ -57,6 +57,7 @@ class SchemaHistoryTest {
           List.of(),
           1,
           Lsn.ZERO,
+          Lsn.ZERO,
           Lsn.ZERO);
 
   private final Scope scope = new Scope();
