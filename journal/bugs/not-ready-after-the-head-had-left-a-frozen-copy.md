@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**How it showed.** Readers got answers from the spare copy, and `/readyz` gave 503 until 10 s after the freeze.
+**How it showed.** If the copy froze during a query of the probe, readers got answers from the spare copy, and `/readyz` gave 503 for 8 s.
 
 **Cause.** The probe's session on the head was waiting for the frozen copy. Such a session cannot be terminated, since it first cancels its query there.
 

@@ -129,12 +129,15 @@ class ObservedHealthTest {
       String options = "SELECT srvoptions FROM pg_foreign_server WHERE srvname = 'tidemark_0'";
       List<String> earlier = head.rows(probes);
       String read = head.value(options);
+      Site.Server first = site.copies().get(0);
+      Site.Server copy =
+          read.contains("port=" + first.postgres().port()) ? first : site.copies().get(1);
 
-      site.copies().stream()
-          .filter(copy -> read.contains("port=" + copy.postgres().port()))
-          .forEach(copy -> copy.postgres().kill());
-
-      eventually(() -> assertThat(head.rows(probes)).isNotEmpty().isNotEqualTo(earlier));
+      try (ReplicaLock unused = ReplicaLock.onTable(copy.database(), "items")) {
+        replication.source().execute("UPDATE items SET v = 1");
+        replication.catchUp();
+        eventually(() -> assertThat(head.rows(probes)).isNotEmpty().isNotEqualTo(earlier));
+      }
       awaitAllWell(replication);
     }
   }
