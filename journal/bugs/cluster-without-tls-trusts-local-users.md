@@ -11,6 +11,6 @@ of links, of the bookie, and of ZooKeeper's clients, quorum and election. A node
 user, and the fix. [ZooKeeper's and BookKeeper's clients do not ask](without-tls-another-user-can-pose-as-a-stopped-node.md).
 
 **Cost.** Without TLS, all nodes and commands must run as one user, or the commands as root. Each new connection waits for a reading of
-`/proc/net/tcp`, which took 40 ms with 3,000 sockets. `--insecure` turns the check off.
+`/proc/net/tcp`, which took 40 ms with 3,000 sockets. `--insecure` turns the check off. A system without `/proc` needs that, or TLS.
 
 **Test.** `StrangersTest.withoutTlsOtherUsersOfTheMachineAreNotServed`, which needs root

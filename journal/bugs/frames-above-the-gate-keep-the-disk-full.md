@@ -12,6 +12,6 @@ priority of a recovery, which a full bookie takes. What is written there does no
 The bookie takes no such entry once half of the reserve is gone, and the queue tries again every 10 s.
 
 **Cost.** Up to half of `queue.reserve` is now used for frames. A bookie needs up to 250 MB above its reserve even with empty queues, for its journal, its last
-entry log and its indexes' logs. With less, the disk is too small, and the status says that it is full.
+entry log and its indexes' logs. With less, [the disk stays full](a-bookies-own-files-keep-a-small-disk-full.md), and the status says that it is full.
 
 **Test.** `QueueWriterTest.aQueueThatIsBehindTheOthersCatchesUpInTheReserveAndGoesNoFurther`
