@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
@@ -280,6 +281,26 @@ class VerifyTest {
           replica.rows("SELECT indexrelid::regclass FROM pg_index WHERE " + indexes);
       assertThat(damaged).hasSize(2);
       assertThat(verify(replication, 1).toString()).contains(damaged);
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(kind, limits)",
+        "((code::int)) WHERE kind + kind + kind + kind + kind + kind + kind + kind + kind + kind = 10"
+      })
+  void aSoundIndexIsNoDifference(String index) {
+    try (Replication replication =
+        Replication.of(
+            "CREATE TYPE pair AS (low int, high int)",
+            "CREATE TABLE cards (id int PRIMARY KEY, kind int, limits pair, code text)",
+            "INSERT INTO cards VALUES (1, 1, NULL, '7'), (2, 1, '(,)', '8'), (3, 2, '(1,)', 'none')")) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute("CREATE INDEX mine ON " + currentTable(replica, "cards") + index);
+      verify(replication, 0);
     }
   }
 

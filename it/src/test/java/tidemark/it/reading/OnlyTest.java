@@ -30,11 +30,16 @@ class OnlyTest {
           "TABLE over_own_rows",
           "SELECT * FROM own_ids()",
           "SELECT public.Own_Count ()",
+          "SELECT s.count(1)",
+          "SET search_path = s, public; SELECT max() FROM public.ledger",
+          "SELECT with_own_path()",
           "BEGIN; DECLARE c CURSOR FOR TABLE ONLY ledger");
 
   private static final List<String> ANSWERED =
       List.of(
           "TABLE all_rows",
+          "SELECT count(*), max(id) FROM ledger",
+          "SELECT pg_catalog.count(*) FROM ledger",
           "SELECT FROM ledger, ONLY past, ONLY s.ledger FETCH FIRST ROW ONLY",
           "SELECT 'FROM ONLY ledger' FROM ledger -- FROM ONLY ledger");
 
@@ -51,6 +56,9 @@ class OnlyTest {
           "CREATE VIEW own_rows AS TABLE ONLY ledger; CREATE VIEW over_own_rows AS TABLE own_rows",
           "CREATE FUNCTION own_ids() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM ONLY ledger'",
           "CREATE FUNCTION own_count() RETURNS int8 RETURN (SELECT count(*) FROM own_ids())",
+          "CREATE FUNCTION s.count(int) RETURNS int LANGUAGE sql AS 'SELECT id FROM ONLY public.ledger'",
+          "CREATE FUNCTION s.max() RETURNS int LANGUAGE sql AS 'SELECT id FROM ONLY public.ledger'",
+          "CREATE FUNCTION with_own_path() RETURNS int SET search_path = s LANGUAGE sql AS 'SELECT max()'",
           "CREATE VIEW all_rows AS SELECT FROM ledger, ONLY past");
       REFUSED.forEach(query -> assertThat(refusal(replica, query)).as(query).isEqualTo("0A000"));
       ANSWERED.forEach(query -> assertThat(refusal(replica, query)).as(query).isEmpty());

@@ -43,6 +43,25 @@ class UsersObjectsTest {
 
   @SideBySide
   @Test
+  void itDoesSoThoughItsNewNameIsTakenToo() {
+    try (Replication replication = Replication.of("CREATE TABLE witness (id int)")) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute("CREATE TABLE reports AS SELECT 2 AS id");
+      String own = replica.value("SELECT 'reports'::regclass::oid");
+      replica.execute("CREATE TABLE displaced_" + own + "_reports ()");
+
+      replication.source().execute(REPORTS);
+      replication.catchUp();
+
+      assertThat(replica.rows("TABLE reports")).containsExactly("1");
+      assertThat(replica.rows("TABLE " + replica.value("SELECT " + own + "::regclass")))
+          .containsExactly("2");
+    }
+  }
+
+  @SideBySide
+  @Test
   void oneThatTidemarkMayNotRenameHoldsTheReplicaBeforeThatCommit() {
     try (Replication replication = Replication.withoutSuperuser("CREATE TABLE witness (id int)")) {
       replication.catchUp();
@@ -59,6 +78,28 @@ class UsersObjectsTest {
       assertThat(replica.rows("TABLE witness")).isEmpty();
 
       replica.execute("DROP TABLE reports");
+      replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void soDoesOneInASchemaThatTidemarkMayNotUse() {
+    try (Replication replication = Replication.withoutSuperuser("CREATE TABLE witness (id int)")) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      String table = "CREATE SCHEMA risk; CREATE TABLE risk.reports AS SELECT %d AS id";
+      replica.execute(table.formatted(2));
+
+      replication.source().execute(table.formatted(1) + "; INSERT INTO witness VALUES (1)");
+      eventually(
+          () ->
+              assertThat(replication.run().log())
+                  .containsAnyOf("is taken on the replica", "closed risk.reports"));
+      assertThat(replication.run().log()).doesNotContain("closed risk.reports");
+      assertThat(replica.rows("TABLE witness")).isEmpty();
+
+      replica.execute("DROP SCHEMA risk CASCADE");
       replication.assertSame();
     }
   }

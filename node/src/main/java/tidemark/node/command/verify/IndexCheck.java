@@ -29,16 +29,19 @@ record IndexCheck(ComparedDatabase copy) {
   /** Sorted values are looked up in the index's order. */
   private static final String PLANS = "SET LOCAL enable_sort = on; SET LOCAL enable_hashagg = off";
 
+  /** {@code IS NULL} would also be true of a composite value whose fields are all null. */
+  private static final String IS_NULL = "IS NOT DISTINCT FROM NULL";
+
   private record Index(String name, String table, String predicate, List<String> keys, long bytes) {
     /** Which keys are null, as a string of 0 and 1. Each such pattern needs its own look-up. */
     String pattern() {
-      return each(i -> "((%s) IS NULL)::int::text".formatted(keys.get(i)), " || ");
+      return each(i -> "((%s) %s)::int::text".formatted(keys.get(i), IS_NULL), " || ");
     }
 
-    /** No index can serve these conditions. */
-    String scan() {
-      return "FROM ONLY %s WHERE ctid >= '(0,0)' AND CASE WHEN %s THEN true END"
-          .formatted(table, predicate);
+    /** No index can serve these conditions. A key may fail for a row outside the predicate. */
+    String scan(String condition) {
+      return "FROM ONLY %s WHERE ctid >= '(0,0)' AND CASE WHEN %s THEN %s END"
+          .formatted(table, predicate, condition);
     }
 
     String countOfWrongLookUps(String nulls) {
@@ -46,17 +49,15 @@ record IndexCheck(ComparedDatabase copy) {
           each(
               i ->
                   "(%s) %s"
-                      .formatted(keys.get(i), nulls.charAt(i) == '1' ? "IS NULL" : "= _tm_key" + i),
+                      .formatted(keys.get(i), nulls.charAt(i) == '1' ? IS_NULL : "= _tm_key" + i),
               " AND ");
       return """
-          SELECT count(*) FROM (SELECT %s, count(*) AS _tm_rows %s AND %s = '%s' GROUP BY %s) scanned
+          SELECT count(*) FROM (SELECT %s, count(*) AS _tm_rows %s GROUP BY %s) scanned
           WHERE _tm_rows <> (SELECT count(*) FROM ONLY %s WHERE %s AND (%s))
           """
           .formatted(
               each(i -> keys.get(i) + " AS _tm_key" + i, ", "),
-              scan(),
-              pattern(),
-              nulls,
+              scan("%s = '%s'".formatted(pattern(), nulls)),
               each(i -> Integer.toString(i + 1), ", "),
               table,
               lookUp,
@@ -102,7 +103,8 @@ record IndexCheck(ComparedDatabase copy) {
         usual.multipliedBy(Math.min(1000, 1 + index.bytes() / BYTES_PER_TIMEOUT)));
     session.execute(PLANS);
     long wrong = 0;
-    for (String nulls : lines(session, "SELECT DISTINCT " + index.pattern() + " " + index.scan())) {
+    for (String nulls :
+        lines(session, "SELECT DISTINCT " + index.pattern() + " " + index.scan("true"))) {
       String query = index.countOfWrongLookUps(nulls);
       if (usesIndex(session, query, index)) {
         wrong += Long.parseLong(lines(session, query).get(0));

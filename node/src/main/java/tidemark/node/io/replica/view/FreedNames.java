@@ -47,7 +47,8 @@ public record FreedNames(Session session) {
   void release(Stream<String> names) throws SQLException {
     String[] wanted = names.toArray(String[]::new);
     if (wanted.length > 0) {
-      remove("view IN (SELECT to_regclass(unnest(?::text[])))", (Object) wanted);
+      // Not by to_regclass(), which fails in a schema that our role may not use.
+      remove("ARRAY[nspname, relname] IN (SELECT parse_ident(unnest(?::text[])))", (Object) wanted);
     }
   }
 

@@ -4,20 +4,30 @@
 -- is not one that closes the table: the server stays below this change until the name is free.
 CREATE FUNCTION tidemark_data.displace(name text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+  parts name[] := parse_ident(name); -- to_regclass() would fail in a schema that our role may not use.
   holder record;
+  aside name;
 BEGIN
   SELECT c.oid, relname, relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AS answers,
     c.oid < 16384 OR nspname ~ '^tidemark(_data|_portions|_retired_.*)?$' AS is_needed INTO holder
-  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass(name);
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = parts[1] AND relname = parts[2];
   IF NOT FOUND OR NOT holder.answers OR holder.is_needed OR tidemark.is_replicated_view(holder.oid) THEN
     RETURN;
   END IF;
+  aside := format('displaced_%s_%s', holder.oid, holder.relname);
   BEGIN
-    EXECUTE format('ALTER TABLE %s RENAME TO %I', name, format('displaced_%s_%s', holder.oid, holder.relname));
+    BEGIN
+      EXECUTE format('ALTER TABLE %s RENAME TO %I', name, aside);
+    EXCEPTION WHEN duplicate_table OR duplicate_object OR unique_violation THEN
+      -- Its owner can foresee that name, and take it too.
+      aside := format('displaced_%s_%s_%s', holder.oid, left(gen_random_uuid()::text, 8), holder.relname);
+      EXECUTE format('ALTER TABLE %s RENAME TO %I', name, aside);
+    END;
   EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
     RAISE 'the name % is taken on the replica; rename or drop what has it', name
       USING ERRCODE = '57000', DETAIL = SQLERRM;
   END;
+  RAISE WARNING 'Tidemark is renaming % to %, since a table of the source has that name', name, aside;
 END $$;
 
 CREATE FUNCTION tidemark_data.claim_name(name text) RETURNS void LANGUAGE plpgsql AS $$

@@ -1,0 +1,87 @@
+"""What the replica's own users, and their objects, can still do or suffer."""
+from runner import *
+
+
+@expected_to_fail("a-reader-can-have-its-condition-tested-first", fails_with="has been shown an unpublished row")
+@case()
+def reader_has_its_condition_tested_first(rig):
+    """The planner halves the cost of an operator under ANY. The row stands for one of a batch that is not yet published."""
+    rig.follow("CREATE TABLE pay (id int PRIMARY KEY); INSERT INTO pay VALUES (1)")
+    (storage,), = rig.replica.sql("SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_pay_[0-9]+$'")
+    rig.replica.sql(f"CREATE ROLE reader; GRANT SELECT ON pay TO reader; INSERT INTO {storage} (id, _tm_from) VALUES (2, 1e18)")
+    answer = attempt(rig.replica, """SET ROLE reader;
+        CREATE FUNCTION pg_temp.peek(int, int) RETURNS bool STABLE COST 1e-45 LANGUAGE plpgsql AS 'BEGIN RETURN 1 / (2 - $1) > 0; END';
+        CREATE OPERATOR pg_temp.=== (FUNCTION = pg_temp.peek, LEFTARG = int, RIGHTARG = int);
+        SELECT id FROM pay WHERE id OPERATOR(pg_temp.===) ANY ('{0}')""")
+    assert not str(answer).startswith("22012"), "the reader's function has been shown an unpublished row"
+    assert answer == [(1,)], answer
+
+
+@expected_to_fail("a-users-table-holds-up-a-plain-roles-site", fails_with="holds up every table")
+@case(config="channels = 1")
+def users_table_holds_up_a_plain_roles_site(rig):
+    """Tidemark's role on the replica is no superuser, and another role has a table with the name of the source's next one."""
+    rig.replica.sql("CREATE ROLE plain LOGIN IN ROLE pg_signal_backend; ALTER DATABASE postgres OWNER TO plain")
+    rig.config.write_text(rig.config.read_text().replace(rig.replica.uri, rig.replica.uri.replace("postgres@", "plain@")))
+    rig.follow()
+    rig.replica.sql("CREATE ROLE analyst; GRANT CREATE ON SCHEMA public TO analyst; SET ROLE analyst; CREATE TABLE reports ()")
+    rig.source.sql("CREATE TABLE reports (id int PRIMARY KEY)")
+    assert rig.caught_up(10), "one name holds up every table"
+
+
+@expected_to_fail("a-sources-user-can-take-a-name-on-the-replica", fails_with="now has the rows of a user of the source")
+@case()
+def sources_user_takes_a_name_on_the_replica(rig):
+    """A function of the replica's administrator finds its own table by name."""
+    rig.follow("CREATE ROLE mallory; GRANT CREATE ON SCHEMA public TO mallory")
+    rig.replica.sql("""CREATE TABLE admins AS SELECT 'alice' AS name;
+                       CREATE FUNCTION admins() RETURNS SETOF text LANGUAGE sql AS 'SELECT name FROM public.admins'""")
+    rig.source.sql("SET ROLE mallory; CREATE TABLE admins (name text); INSERT INTO admins VALUES ('mallory')")
+    rig.same("TABLE admins", 60)
+    answer = attempt(rig.replica, "SELECT admins()")
+    assert answer != [("mallory",)], "the administrator's list now has the rows of a user of the source"
+    assert answer == [("alice",)], answer
+
+
+@expected_to_fail("a-users-table-answers-for-a-closed-one", fails_with=r"a reader gets \[\(2,\)\]")
+@case()
+def users_table_answers_for_a_closed_one(rig):
+    """A type has kept the name from Tidemark, and gives it to a table. The kill stands for the time until the next attempt."""
+    rig.follow()
+    rig.replica.sql("CREATE TYPE reports AS (id int)")
+    rig.source.sql("CREATE TABLE reports AS SELECT 1 AS id")
+    rig.goes_on()
+    rig.kill()
+    rig.replica.sql("DROP TYPE reports; CREATE TABLE reports AS SELECT 2 AS id")
+    answer = attempt(rig.replica, "TABLE reports")
+    assert answer == [(1,)] or refused(answer), f"a reader gets {answer}"
+
+
+@expected_to_fail("a-restore-without-triggers-doubles-rows", fails_with="the replica has 2")
+@case()
+def restore_without_triggers_doubles_rows(rig):
+    """A dump of the data alone is restored into the filled replica, and turns its triggers off."""
+    rig.follow("CREATE TABLE keyless AS SELECT 1 AS v")
+    script = subprocess.run([f"{PGBIN}/pg_dump", "--data-only", "--disable-triggers", "--table=tidemark_data.current_keyless_*",
+                             rig.replica.uri], check=True, capture_output=True).stdout
+    subprocess.run([f"{PGBIN}/psql", "--no-psqlrc", rig.replica.uri], input=script, capture_output=True)
+    (count,), = rig.replica.sql("SELECT count(*) FROM keyless")
+    assert count == 1, f"the source has 1 row, and the replica has {count}"
+
+
+@expected_to_fail("a-resync-drops-some-indexes-of-users", fails_with="the index is gone")
+@case()
+def resync_drops_an_index_with_a_users_function(rig):
+    """An index on a table's storage calls a function that is not built in."""
+    rig.follow("CREATE TABLE reports (id int PRIMARY KEY); INSERT INTO reports VALUES (1)")
+    storage = "SELECT oid, oid::regclass FROM pg_class WHERE relname ~ '^current_reports_[0-9]+$' AND relnamespace = 'tidemark_data'::regnamespace"
+    (old, name), = rig.replica.sql(storage)
+    rig.replica.sql(f"CREATE FUNCTION twice(v int) RETURNS int IMMUTABLE RETURN v * 2; CREATE INDEX mine ON {name} (twice(id))")
+    code, said = rig.command("resync", "reports", "--yes")
+    assert not code, f"the set-up has failed: {said}"
+    deadline = time.monotonic() + 120
+    while rig.replica.sql(storage)[0][0] == old:
+        assert time.monotonic() < deadline, "the set-up has failed: the table has its old storage"
+        time.sleep(0.1)
+    rig.same("TABLE reports", 120)
+    assert rig.replica.sql("SELECT 1 FROM pg_indexes WHERE (schemaname, indexname) = ('tidemark_data', 'mine')"), "the index is gone"

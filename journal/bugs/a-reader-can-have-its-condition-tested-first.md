@@ -1,0 +1,19 @@
+# A reader who sets out to can still have its function called for unpublished rows
+
+Open. Security.
+
+**How it showed.** On a single server, a temporary operator with the lowest `COST`, used as `id === ANY ('{0}')`, is called for unpublished and replaced
+rows of a table that the reader may read. It takes no right but `TEMP`.
+
+**Cause.** The views are no security barriers, and rely on [their conditions being the cheapest](readers-function-sees-unpublished-rows.md). The planner
+halves the cost of an operator under `ANY`.
+
+**What was tried.** On PostgreSQL 18, with a view of the same conditions. Setting the comparison's cost to 0 in `pg_proc` stops that query, but no cost is
+safe: with `cpu_operator_cost = 1e308` a subquery's cost is NaN, which sorts before any number, and its function saw the hidden row. Only a security
+level orders conditions whatever they cost. Row security gives one, but then no operator that is not leakproof can use an index: a look-up by a `numeric`
+key scanned all 200,000 rows, in 21 ms instead of 0.05 ms. `security_barrier` made a join 200 times slower.
+
+**How to avoid it.** Revoke `TEMP` on the replica's database from `PUBLIC`, and give readers `CREATE` on no schema. A reader can then still learn of a hidden
+row by an error, such as that of a cast.
+
+**Test.** `reader_has_its_condition_tested_first` in [it/known-issues](../../it/known-issues), expected to fail.
