@@ -26,8 +26,11 @@ public sealed interface HeadEvent extends Event {
    *
    * @param former another head that may still hold a lease without end, from when it was the site's
    *     only one
+   * @param afterTimedLease whether the last lease may be one that ends, as when the site had a
+   *     spare
    */
-  record Activated(String site, TimedLsn consistent, Optional<FormerHead> former)
+  record Activated(
+      String site, TimedLsn consistent, Optional<FormerHead> former, boolean afterTimedLease)
       implements HeadEvent {}
 
   /** Fences stop it only if every copy that it may read is still in the file. */

@@ -68,6 +68,9 @@ final class HeadPublisher {
   /** The old head, for as long as it may hold a lease without end. */
   private Optional<HeadEvent.FormerHead> former = Optional.empty();
 
+  /** Whether another head may hold a lease that ends. It need not be in the file any longer. */
+  private boolean afterTimedLease;
+
   /** What the head was last told in this session: to serve, or to refuse. */
   private Optional<Boolean> serving = Optional.empty();
 
@@ -160,6 +163,7 @@ final class HeadPublisher {
       }
     } else if (answer instanceof HeadEvent.Activated activated) {
       former = activated.former();
+      afterTimedLease = activated.afterTimedLease() || site.spec().heads() > 1;
       begin(Phase.AWAITING_OLD_HEAD, session.orElseThrow().token(), activated.consistent(), step);
     } else if (action instanceof HeadAction.Serve) {
       site.opened();
@@ -218,8 +222,7 @@ final class HeadPublisher {
 
   private boolean hasOldHeadStopped(Step step) {
     boolean leaseIsOver =
-        former.isEmpty()
-            && (site.spec().heads() == 1 || step.since(leasedNanos) >= LEASE_OVER_NANOS);
+        former.isEmpty() && (!afterTimedLease || step.since(leasedNanos) >= LEASE_OVER_NANOS);
     return leaseIsOver
         || (former.map(HeadEvent.FormerHead::canBeFenced).orElse(true)
             && site.copies().stream().allMatch(copy -> copy.fence() >= site.headEpoch()));

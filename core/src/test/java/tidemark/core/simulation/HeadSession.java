@@ -154,7 +154,8 @@ final class HeadSession {
         unused ->
             call(
                 () ->
-                    new HeadEvent.Activated(name, server.activate(step.epoch()), Optional.empty())),
+                    new HeadEvent.Activated(
+                        name, server.activate(step.epoch()), Optional.empty(), false)),
         () -> fail("the active head could not be recorded"));
   }
 

@@ -107,15 +107,17 @@ public final class HeadConnection {
     while (true) {
       HeadAction action = controller.take(HeadAction.class, name);
       if (action instanceof HeadAction.Activate activate) {
+        boolean isFirst = recorded.value().epoch() == 0;
         EndlessLease lease =
-            recorded.value().epoch() == 0
-                ? EndlessLease.foundOnCopies(scope, site)
-                : recorded.value().endlessLease();
+            isFirst ? EndlessLease.foundOnCopies(scope, site) : recorded.value().endlessLease();
         store(new ActiveHeadRecord(activate.head(), activate.epoch(), lease));
         Optional<EndlessLease> former = Optional.of(lease).filter(it -> it.isHeldByOtherThan(head));
         controller.post(
             new HeadEvent.Activated(
-                name, session.activate(activate.epoch()), former.map(it -> it.formerHeadOf(site))));
+                name,
+                session.activate(activate.epoch()),
+                former.map(it -> it.formerHeadOf(site)),
+                !isFirst && lease.equals(EndlessLease.NONE)));
         if (former.isPresent()) {
           awaitStop(scope, inner -> lease.end(inner, layout, token), token);
           awaitStop(scope, inner -> lease.isConfirmedOver(inner, head), token);
