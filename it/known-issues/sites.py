@@ -22,3 +22,34 @@ def machine_that_gets_its_address_back_answers_with_less(rig):
     move_address(rig.other, rig.replica)
     answer = attempt(rig.replica, "TABLE bystander")
     assert refused(answer) or answer == [(1,)], f"a reader had seen one row, and now gets {answer}"
+
+
+@expected_to_fail("many-changes-behind-a-frozen-read-stop-the-site", fails_with="the site stands still")
+@case(shards=1, config='channels = 4\napply.evict-after = "1s"',
+      replica={"extra": "max_connections = 100\nmax_locks_per_transaction = 32"})
+def many_changes_behind_a_frozen_read_stop_the_site(rig):
+    """A prepared transaction stands for the reader. The head can keep 106 names."""
+    rig.follow()
+    rig.replica.sql("BEGIN; LOCK bystander IN ACCESS SHARE MODE; PREPARE TRANSACTION 'reader'")
+    rig.source.sql("ALTER TABLE bystander ADD later int")
+    assert rig.caught_up(150), "the set-up has failed"
+    rig.source.sql("".join(f"CREATE TABLE t{number} (id int);" for number in range(110)))
+    assert eventually(lambda: "too many tables have changed" in rig.log() or rig.caught_up(1), 150), "the set-up has failed"
+    assert rig.caught_up(5), "the site stands still"
+
+
+@expected_to_fail("copy-whose-disk-hangs-in-a-rebuild-stops-the-site", fails_with="the site stands still")
+@case(Cluster, **TWO_COPIES, config='channels = 4\nqueue.cap = "2MB"\napply.give-up = "2s"')
+def copy_whose_disk_hangs_in_a_rebuild_stops_the_site(rig):
+    """An event trigger that sleeps stands for the disk. The spare copy answers every ping."""
+    rig.b.sql("""CREATE FUNCTION pg_catalog.hang() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(3600); END';
+                 CREATE EVENT TRIGGER hang ON ddl_command_start WHEN TAG IN ('CREATE SCHEMA') EXECUTE FUNCTION pg_catalog.hang()""")
+    rig.source.sql("CREATE TABLE notes (id serial PRIMARY KEY, note text)")
+    rig.start()
+    assert rig.caught_up(150), "the set-up has failed"
+    hanging = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND application_name <> 'tidemark probe'"
+    assert eventually(lambda: rig.b.sql(hanging), 150), "the set-up has failed"
+    for _ in range(30):
+        rig.source.sql("""INSERT INTO notes (note) SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 30000) i
+                          GROUP BY i % 1000""")
+    assert rig.caught_up(15), "the site stands still"

@@ -33,6 +33,10 @@ class OneMachineTest {
         EXECUTE FUNCTION pg_catalog.hold()
       """;
 
+  /** A prepared transaction stands for a backend that cancels a statement on a frozen copy. */
+  private static final String HOLD_LOCK =
+      "BEGIN; LOCK %s IN ACCESS SHARE MODE; PREPARE TRANSACTION 'reader'";
+
   @SideBySide
   @Test
   void aCopyThatFreezesInItsRebuildIsGivenUp() {
@@ -71,7 +75,7 @@ class OneMachineTest {
       frozen.postgres().pause();
       try {
         eventually(() -> assertThat(refusal(spare, "SELECT later FROM items")).isEmpty());
-        assertThat(replication.run().log()).contains("has not answered for 3 s");
+        eventually(() -> assertThat(replication.run().log()).contains("has not answered for 3 s"));
       } finally {
         frozen.postgres().resume();
       }
@@ -109,7 +113,6 @@ class OneMachineTest {
     }
   }
 
-  /** A prepared transaction stands for a backend that cancels a statement on a frozen copy. */
   @SideBySide
   @Test
   void aReaderThatCannotBeTerminatedClosesOnlyTheTablesThatChange() {
@@ -122,7 +125,7 @@ class OneMachineTest {
       replication.assertSameAfter("CREATE TABLE others (k int PRIMARY KEY)");
       head.execute(
           "GRANT SELECT ON items TO pg_monitor; CREATE VIEW own AS SELECT k FROM items",
-          "BEGIN; LOCK items IN ACCESS SHARE MODE; PREPARE TRANSACTION 'reader'");
+          HOLD_LOCK.formatted("items"));
 
       replication.source().execute("ALTER TABLE items RENAME v TO w; CREATE TABLE fresh (k int)");
       for (int round = 1; round <= 2; round++) {
@@ -148,6 +151,92 @@ class OneMachineTest {
       assertThat(head.value("SELECT has_table_privilege('pg_monitor', 'items', 'SELECT')"))
           .isEqualTo("t");
     }
+  }
+
+  /** The last change gives a table the form that the head still has. */
+  @SideBySide
+  @Test
+  void aHeadThatPassesAReaderDeniesNoNameOrValueAndLosesNoRevoke() {
+    try (Site site = siteWithSmallLockTables();
+        Replication replication = replicate(site, each -> each.set("apply.evict-after", "1s"))) {
+      Database head = replication.replica();
+      replication.assertSameAfter(
+          "CREATE TYPE state AS ENUM ('open'); CREATE TABLE holds (k int PRIMARY KEY, s state[]);"
+              + " CREATE TABLE base (k int PRIMARY KEY); CREATE TABLE heir () INHERITS (base)");
+      head.execute(
+          "GRANT SELECT ON items TO pg_monitor; CREATE TABLE fresh AS SELECT 1 AS k",
+          HOLD_LOCK.formatted("items"));
+
+      publish(replication, "ALTER TABLE items RENAME v TO w");
+      publish(replication, "ALTER TYPE state ADD VALUE 'paid'; CREATE TABLE fresh (k int)");
+      publish(replication, "INSERT INTO holds VALUES (1, '{paid}')");
+      assertThat(
+              List.of(
+                  "TABLE holds",
+                  "TABLE fresh",
+                  "REVOKE SELECT ON items FROM pg_monitor",
+                  "REVOKE SELECT (k) ON items FROM pg_monitor"))
+          .map(statement -> refusal(head, statement))
+          .containsOnly("40001");
+      assertThat(refusal(head, "GRANT SELECT ON heir TO pg_monitor")).isEmpty();
+      publish(replication, "ALTER TABLE base ADD later int");
+      assertThat(refusal(head, "SELECT later FROM base")).isEqualTo("40001");
+      publish(replication, "ALTER TABLE items RENAME w TO v");
+      assertThat(refusal(head, "TABLE items")).isIn("", "40001");
+
+      head.execute("ROLLBACK PREPARED 'reader'");
+      replication.awaitOpen();
+      replication.assertSameAfter("UPDATE items SET v = 1");
+      assertThat(refusal(head, "REVOKE SELECT ON items FROM pg_monitor")).isEmpty();
+    }
+  }
+
+  /** The head changes 21 tables in one step, and keeps the names of 64. */
+  @SideBySide
+  @Test
+  void aHeadPassesAReaderOnlyAsFarAsItCanKeepEveryName() {
+    String each =
+        "DO $$ BEGIN FOR i IN %s LOOP EXECUTE replace('%s', '#', i::text); END LOOP; END $$";
+    try (Site site = siteWithSmallLockTables();
+        Replication replication = replicate(site, it -> it.set("apply.evict-after", "1s"))) {
+      Database head = replication.replica();
+      replication.assertSameAfter(each.formatted("1..25", "CREATE TABLE t# (k int PRIMARY KEY)"));
+      head.execute(HOLD_LOCK.formatted("t25"));
+      publish(replication, "ALTER TABLE t25 RENAME TO last");
+
+      publish(replication, each.formatted("1..24", "ALTER TABLE t# ADD later int"));
+      eventually(() -> assertThat(refusal(head, "SELECT later FROM t1")).isEmpty());
+      assertThat(refusal(head, "TABLE last")).isEqualTo("40001");
+
+      replication.source().execute(each.formatted("26..115", "CREATE TABLE t# (k int)"));
+      String passed = "SELECT tidemark.consistent_lsn() >= '%s'".formatted(replication.sourceLsn());
+      eventually(
+          () ->
+              assertThat(
+                      head.value(passed).equals("t")
+                          || replication.run().log().contains("too many tables have changed"))
+                  .isTrue());
+      assertThat(head.value(passed + " AND to_regclass('t99') IS NULL")).isEqualTo("f");
+
+      head.execute("ROLLBACK PREPARED 'reader'");
+      replication.catchUp();
+      eventually(() -> assertThat(refusal(head, "SELECT later FROM t24, last, t99")).isEmpty());
+    }
+  }
+
+  private static Site siteWithSmallLockTables() {
+    Map<String, String> settings =
+        Map.of(
+            "shared_buffers", "32MB",
+            "max_prepared_transactions", "1",
+            "max_connections", "60",
+            "max_locks_per_transaction", "32");
+    return Site.start(new Site.Layout(1, 1, 1, false), () -> Postgres.start(settings));
+  }
+
+  private static void publish(Replication replication, String statement) {
+    replication.source().execute(statement);
+    replication.catchUp();
   }
 
   private static void awaitHeld(Site.Server server) {

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import tidemark.core.ProblemException;
 import tidemark.core.ddl.CatalogSteps;
@@ -142,26 +143,33 @@ final class HeadMigrator {
   /**
    * For a head that cannot get the locks to follow this catalog. It keeps its own, and returns the
    * relations that differ, which must be published as mismatched. Placeholders get their names, so
-   * that no new table or column is denied. The next change undoes that.
+   * that no new table or column is denied. The next change undoes that. Empty if they are more than
+   * the lock table has room for.
    */
-  Set<Integer> lagBehind(Catalog catalog) throws SQLException {
+  Optional<Set<Integer>> lagBehind(Catalog catalog) throws SQLException {
     Catalog own = storedUpTo(Lsn.MAX).orElseThrow().source();
-    Set<Integer> differing = new CatalogDiff(own, catalog, Set.of()).views();
-    PlaceholderViews placeholders = new PlaceholderViews(session);
-    placeholders.removeFromHead();
-    // A view that gets no placeholder must keep its name.
-    int room =
-        LockBudget.tablesOnHead(session, layout.site().shards())
-            - placeholders.missing(catalog, differing::contains).size();
-    String[] names =
+    Set<Integer> differing = new TreeSet<>(new CatalogDiff(own, catalog, Set.of()).views());
+    // Only in this direction does an enum with a new label differ.
+    differing.addAll(new CatalogDiff(catalog, own, Set.of()).views());
+    Set<String> hidden = Set.copyOf(session.texts("SELECT held FROM tidemark_data.hidden_view"));
+    List<Table> closed =
         Stream.concat(
                 catalog.tables().stream(), catalog.parents().stream().map(ParentTable::asTable))
-            .filter(table -> differing.contains(table.id()))
-            .map(Sql::name)
-            .toArray(String[]::new);
-    session.call("SELECT tidemark_data.hide_views(?, ?)", names, Math.max(0, room));
-    createPlaceholders(placeholders.missing(catalog, differing::contains));
-    return differing;
+            .filter(table -> differing.contains(table.id()) || hidden.contains(Sql.name(table)))
+            .toList();
+    // Each has its placeholder dropped, and made again.
+    if (closed.size() > LockBudget.placeholders(session) / 2) {
+      return Optional.empty();
+    }
+    closed.forEach(table -> differing.add(table.id()));
+    PlaceholderViews placeholders = new PlaceholderViews(session);
+    placeholders.removeFromHead();
+    session.call(
+        "SELECT tidemark_data.hide_views(?)",
+        (Object) closed.stream().map(Sql::name).distinct().toArray(String[]::new));
+    placeholders.createOnHead(placeholders.missing(catalog, differing::contains));
+    session.call("SELECT tidemark_data.forbid_grants_on_placeholders()");
+    return Optional.of(differing);
   }
 
   private void createPlaceholders(List<Table> tables) throws SQLException {

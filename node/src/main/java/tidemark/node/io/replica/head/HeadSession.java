@@ -11,6 +11,8 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -20,6 +22,7 @@ import tidemark.core.quarantine.StorageForm;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
+import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
@@ -41,6 +44,7 @@ import tidemark.node.io.replica.view.PlaceholderViews;
 
 /** The gate's connection to one head. */
 public final class HeadSession {
+  private static final Logger LOG = LoggerFactory.getLogger(HeadSession.class);
   private static final Duration NETWORK_TIMEOUT_WITH_A_SPARE = Duration.ofMillis(1500);
   private static final Duration NETWORK_TIMEOUT = Duration.ofMinutes(1);
 
@@ -51,6 +55,9 @@ public final class HeadSession {
       "a session on the head holds up a schema change, and cannot be terminated;"
           + " it may be waiting for a frozen copy, or be a prepared transaction";
 
+  private static final String TOO_MANY = "too many tables have changed to go on without them";
+
+  private final RateLimitedLog problemLog = new RateLimitedLog(LOG);
   private final Session session;
   private final HeadLayout layout;
   private final Duration networkTimeout;
@@ -258,10 +265,8 @@ public final class HeadSession {
     }
     long started = System.nanoTime();
     try {
-      if (lags && !retry) {
-        lagBehind(catalogNumber, goal, next);
-      } else {
-        migrate(catalogNumber, goal, retry, next);
+      if (!lags || retry || !lagBehind(catalogNumber, goal, next)) {
+        migrate(catalogNumber, goal, retry || lags, next);
       }
       return has(catalogNumber, goal);
     } finally {
@@ -283,6 +288,7 @@ public final class HeadSession {
     Scope evicting = eviction.clearWayFor(session);
     Progress now;
     Optional<TimedLsn> publishing;
+    boolean stillLags;
     CatalogVersions.Entry current = published.orElse(catalogNumber);
     try (evicting) {
       now = migrator.follow(catalogNumber, goal, retry);
@@ -298,6 +304,9 @@ public final class HeadSession {
       if (now == Progress.ALL) {
         mismatched = migrator.mismatchedWith(catalogNumber);
       }
+      // The tables of the later steps are published already.
+      stillLags =
+          lags && now == Progress.SOME_TABLES && migrator.lagBehind(current.source()).isPresent();
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
         throw Database.isUnavailable(e) ? e : SchemaChangeBarriers.cannotFollow("on the head", e);
@@ -322,7 +331,7 @@ public final class HeadSession {
     }
     failedEvictions = 0;
     if (lags) {
-      lags = false;
+      lags = stillLags;
       reached.clear();
     }
     reached.put(now, catalogNumber.since());
@@ -331,24 +340,31 @@ public final class HeadSession {
   /**
    * Closes the tables that have changed, and lets the others go on, until a retry gets the locks. A
    * backend that is cancelling a statement on a frozen copy can keep them for as long as the
-   * freeze.
+   * freeze. Returns false if not even this can be done.
    */
-  private void lagBehind(CatalogVersions.Entry target, Progress goal, Optional<TimedLsn> next)
+  private boolean lagBehind(CatalogVersions.Entry target, Progress goal, Optional<TimedLsn> next)
       throws SQLException {
     CatalogVersions.Entry shown = goal == Progress.ALL ? target : published.orElse(target);
     session
         .withNetworkTimeout(NETWORK_TIMEOUT)
         .execute("BEGIN; " + ReaderEviction.SHORT_LOCK_TIMEOUT);
+    Optional<Set<Integer>> differing = Optional.empty();
     try {
-      mismatched = new HeadMigrator(session, layout).lagBehind(shown.source());
+      differing = new HeadMigrator(session, layout).lagBehind(shown.source());
+      if (differing.isEmpty() && problemLog.isDue(TOO_MANY)) {
+        LOG.warn("{}; {}", CANNOT_EVICT, TOO_MANY);
+      }
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
         throw e;
       }
-      session.withNetworkTimeout(networkTimeout).execute("ROLLBACK");
-      return;
     }
     session.withNetworkTimeout(networkTimeout);
+    if (differing.isEmpty()) {
+      session.execute("ROLLBACK");
+      return false;
+    }
+    mismatched = differing.get();
     if (next.isPresent() && !layout.site().waitsForClosedTables()) {
       publish(next.get());
     }
@@ -371,6 +387,7 @@ public final class HeadSession {
                         StorageForm.FULL,
                         CANNOT_EVICT))
             .toList();
+    return true;
   }
 
   private boolean has(CatalogVersions.Entry catalogNumber, Progress goal) {

@@ -16,7 +16,8 @@ CREATE TABLE tidemark_data.head AS SELECT {replicator}::text AS replicator, {que
   NULL::text AS shut_down, false AS lags;
 
 -- While the head "lags": the views whose names placeholders have taken. See HeadMigrator.lagBehind().
-CREATE TABLE tidemark_data.hidden_view (view regclass PRIMARY KEY, name name NOT NULL);
+-- "held" is the name with its schema.
+CREATE TABLE tidemark_data.hidden_view (view regclass PRIMARY KEY, name name NOT NULL, held text NOT NULL);
 
 -- Planning asks the shards for estimates, which fixes their snapshots. Under READ COMMITTED the head
 -- would then take a newer one to run the statement, with an LSN that the shards' do not reach.
@@ -177,15 +178,17 @@ BEGIN
 END $$;
 
 -- Renames views as ALTER VIEW would, but without the lock, which is not to be had. Whoever has one open goes by its OID.
-CREATE FUNCTION tidemark_data.hide_views(names text[], most int) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.hide_views(names text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   hidden record;
 BEGIN
+  DROP EVENT TRIGGER IF EXISTS tidemark_placeholders;
+  PERFORM tidemark_data.displace(name) FROM unnest(names) name;
   FOR hidden IN
-    SELECT c.oid, relname, reltype FROM unnest(names) name JOIN pg_class c ON c.oid = to_regclass(name)
-    WHERE tidemark.is_replicated_view(c.oid) LIMIT most
+    SELECT c.oid, relname, reltype, name FROM unnest(names) name JOIN pg_class c ON c.oid = to_regclass(name)
+    WHERE tidemark.is_replicated_view(c.oid)
   LOOP
-    INSERT INTO tidemark_data.hidden_view VALUES (hidden.oid, hidden.relname);
+    INSERT INTO tidemark_data.hidden_view VALUES (hidden.oid, hidden.relname, hidden.name);
     UPDATE pg_class SET relname = '_tm_hidden_' || oid WHERE oid = hidden.oid;
     UPDATE pg_type SET typname = '_tm_hidden_' || typrelid WHERE oid = hidden.reltype;
   END LOOP;
@@ -196,11 +199,51 @@ CREATE FUNCTION tidemark_data.unhide_views() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   hidden record;
 BEGIN
+  DROP EVENT TRIGGER IF EXISTS tidemark_placeholders;
   FOR hidden IN DELETE FROM tidemark_data.hidden_view RETURNING * LOOP
     IF EXISTS (SELECT FROM pg_class WHERE oid = hidden.view) THEN
+      PERFORM tidemark_data.displace(hidden.held);
       EXECUTE format('ALTER VIEW %s RENAME TO %I', hidden.view, hidden.name);
     END IF;
   END LOOP;
+END $$;
+
+-- On a head, no other view of Tidemark's selects from refusal().
+CREATE FUNCTION tidemark_data.placeholders() RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT DISTINCT v.oid
+  FROM pg_depend JOIN pg_rewrite r ON r.oid = objid JOIN pg_class v ON v.oid = ev_class
+  WHERE (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_proc'::regclass, 'tidemark_data.refusal'::regproc)
+    AND relnamespace <> 'tidemark_retired_views'::regnamespace AND tidemark.is_replicated_view(v.oid);
+END $$;
+
+-- A REVOKE on a placeholder would go with it, and the role could read the table again. An event trigger is not told
+-- what the statement is about, but that has just written the row of the view, or of a column that has privileges.
+CREATE FUNCTION tidemark_data.refuse_grant() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  written regclass := (
+    SELECT c.oid FROM tidemark_data.placeholders() view JOIN pg_class c ON c.oid = view
+    JOIN pg_attribute a ON attrelid = c.oid WHERE age(c.xmin) <= 0 OR age(a.xmin) <= 0 LIMIT 1);
+BEGIN
+  IF written IS NOT NULL THEN
+    RAISE 'the privileges of % cannot be changed while the head has it closed', written USING ERRCODE = '40001',
+      HINT = 'Try again once it is open. See "tidemark status".';
+  END IF;
+END $$;
+
+CREATE FUNCTION tidemark_data.forbid_grants_on_placeholders() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  statement text;
+BEGIN
+  FOR statement IN
+    SELECT format('GRANT SELECT (%s) ON %s TO PUBLIC', string_agg(quote_ident(attname), ', '), view::regclass)
+    FROM tidemark_data.placeholders() view JOIN pg_attribute ON attrelid = view AND attnum > 0 GROUP BY view
+  LOOP
+    EXECUTE statement;
+  END LOOP;
+  CREATE EVENT TRIGGER tidemark_placeholders ON ddl_command_end WHEN TAG IN ('GRANT', 'REVOKE')
+    EXECUTE FUNCTION tidemark_data.refuse_grant();
 END $$;
 
 CREATE FUNCTION tidemark_data.limit_readers(sessions int) RETURNS void LANGUAGE plpgsql AS $$
