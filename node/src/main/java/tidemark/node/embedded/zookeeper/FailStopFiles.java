@@ -33,14 +33,18 @@ final class FailStopFiles extends FileTxnSnapLog {
   /** No other server may be using the directories. */
   FailStopFiles(File logs, File snapshots) throws IOException {
     super(logs, snapshots);
-    // Such a log has no record, and ZooKeeper would fail on it at every start.
     try (DirectoryStream<Path> all = Files.newDirectoryStream(getDataLogDir().toPath(), "log.*")) {
       for (Path log : all) {
         if (Files.size(log) < LOG_HEADER_BYTES) {
+          // It has no record, and ZooKeeper would fail on it at every start.
           Files.delete(log);
+        } else {
+          // The last server may have left records unsynced, and this one will build on them.
+          force(log);
         }
       }
     }
+    force(getDataLogDir().toPath());
   }
 
   /** Throws if a write to the log has failed. The server must then be started anew. */

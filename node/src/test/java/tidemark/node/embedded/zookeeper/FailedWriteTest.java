@@ -9,11 +9,14 @@ import java.io.OutputStream;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.jute.BinaryOutputArchive;
 import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.KeeperException;
@@ -90,6 +93,25 @@ class FailedWriteTest {
 
     assertThat(scope.own(new ZooKeeperSession(config)).read(acknowledged.get(0), String.class))
         .contains("written");
+  }
+
+  /** Or a power loss takes its last record, and leaves a gap before the next log's first. */
+  @Test
+  void aLogThatTheLastServerDidNotSyncIsSyncedBeforeItIsRead() throws Exception {
+    Path log = Files.createDirectory(folder.resolve("version-2")).resolve("log.1");
+    Files.write(log, new byte[64]);
+    Path events = folder.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+      recording.start();
+      new FailStopFiles(folder.toFile(), folder.toFile()).release();
+      recording.dump(events);
+    }
+
+    assertThat(RecordingFile.readAllEvents(events))
+        .filteredOn(event -> event.hasField("path"))
+        .map(event -> event.getString("path"))
+        .contains(log.toString());
   }
 
   @Test
