@@ -33,6 +33,15 @@ class SyncInterferenceTest {
   /** Only a test that is failing waits this long. */
   private static final String PATIENT = "SET statement_timeout = " + Replication.TIMEOUT.toMillis();
 
+  /** This stands for thousands of tables. */
+  private static final String A_SECOND_FOR_EACH_TABLE =
+      """
+      CREATE FUNCTION dawdle() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM pg_sleep(1) FROM pg_event_trigger_ddl_commands() WHERE object_identity ~ '[.]versions_t\\d+_\\d+$';
+      END $$;
+      CREATE EVENT TRIGGER dawdle ON ddl_command_end WHEN TAG IN ('CREATE TABLE') EXECUTE FUNCTION dawdle()
+      """;
+
   private static final String LOCK = LIMITED + "; BEGIN; LOCK t; COMMIT";
 
   /** The planner calls this function, so a reader of the table waits with its lock held. */
@@ -113,6 +122,35 @@ class SyncInterferenceTest {
       source.execute(PATIENT, "CREATE INDEX CONCURRENTLY ON other (k)");
 
       assertThatThrownBy(scope::join).hasMessageContaining("no rows were being read");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSyncThatIsSlowToCreateItsTablesEndsAmidIndexBuilds() {
+    try (Postgres server = Servers.small(Postgres.Version.NEWEST)) {
+      Database source = server.createDatabase("source");
+      for (int i = 0; i < 12; i++) {
+        source.execute("CREATE TABLE t%d (k int PRIMARY KEY)".formatted(i));
+      }
+      Database replica = Servers.newDatabase();
+      replica.execute(A_SECOND_FOR_EACH_TABLE);
+      try (Replication replication = Replication.between(source, replica)) {
+        eventually(
+            () ->
+                assertThat(replica.rows("SELECT FROM pg_class WHERE relname ~ '^versions_t'"))
+                    .isNotEmpty());
+
+        eventually(
+            () -> {
+              source.execute(PATIENT, "REINDEX TABLE CONCURRENTLY t0");
+              assertThat(refusal(replica, "TABLE t11"))
+                  .as(replication.cluster()::logTails)
+                  .isEmpty();
+            });
+        replication.awaitOpen();
+        replication.assertSame();
+      }
     }
   }
 

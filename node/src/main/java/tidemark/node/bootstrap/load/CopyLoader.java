@@ -106,12 +106,18 @@ public final class CopyLoader {
   private volatile ReducedCatalog created = ReducedCatalog.of(Catalog.EMPTY);
   private volatile Set<Integer> reduced = Set.of();
   private volatile boolean mayHaveTypes;
+  private volatile Runnable afterCommit = () -> {};
 
   public CopyLoader(Scope scope, Copy copy, int attempt) {
     this.scope = scope;
     this.copy = copy;
     this.attempt = attempt;
     mayHaveTypes = attempt > 1;
+  }
+
+  /** The listener hears of each transaction that the copy has finished, other than a load. */
+  void afterEachCommit(Runnable listener) {
+    afterCommit = listener;
   }
 
   /**
@@ -338,5 +344,6 @@ public final class CopyLoader {
   private void commit(Session session) throws SQLException {
     session.execute("COMMIT");
     idle.add(session);
+    afterCommit.run();
   }
 }

@@ -72,6 +72,7 @@ public final class InitialSync {
               .map(table -> new TableSync(snapshot, router.route(table.id()).orElseThrow(), meter))
               .toList();
       for (Map.Entry<Shard, CopyLoader> shard : loaders.entrySet()) {
+        shard.getValue().afterEachCommit(snapshot::progressed);
         create(shard.getKey(), shard.getValue(), tables, since);
       }
       load(scope, tables, meter, connections);

@@ -141,6 +141,11 @@ final class PostgresSnapshot implements Source.Snapshot {
   }
 
   @Override
+  public void progressed() {
+    watchdog.rowsMoved();
+  }
+
+  @Override
   public void release() throws SQLException {
     synchronized (present) {
       watchdog.stop();

@@ -75,7 +75,7 @@ public final class SnapshotWatchdog {
     readers.add(reader.backendPid());
   }
 
-  /** Call whenever a reader has got rows. */
+  /** Call whenever a reader has got rows, or the way has been cleared for more. */
   public void rowsMoved() {
     if (!hasRead) {
       hasRead = true;

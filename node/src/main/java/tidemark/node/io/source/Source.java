@@ -90,6 +90,9 @@ public interface Source {
     /** Reads all other rows of the piece. Several threads may do so at once. */
     void read(Table table, int piece, long horizon, Rows rows) throws IOException, SQLException;
 
+    /** Call when work that must come before more reading has got further, so that it may go on. */
+    default void progressed() {}
+
     /** No more rows will be read, so the source need not keep them. */
     default void release() throws SQLException {}
   }
