@@ -14,19 +14,28 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A generated column outlives an upgrade of the source's libraries](a-generated-column-outlives-what-proved-it.md) |
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
 | Wrong answer | [A promotion misses a `setval` of the source's last second](promotion-misses-a-setval-of-the-last-second.md) |
+| Wrong answer | [A restore with `--disable-triggers` into a filled replica doubles rows](a-restore-without-triggers-doubles-rows.md) |
 | Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
 | Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
+| Wrong answer | [A user's table answers for a closed table that has no view](a-users-table-answers-for-a-closed-one.md) |
 | Wrong answer | [A very short restore of the source can go unnoticed if its commits have the same LSNs and times](short-restore-with-the-same-commit-times-goes-unnoticed.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Wrong answer | [Types that are kept as text compare and sort as text](types-kept-as-text-compare-as-text.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
+| Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
 | Security | [A stranger's function can be called if Tidemark's schema is dropped by hand](a-stranger-can-replace-a-schema-that-is-dropped-by-hand.md) |
+| Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [Without a superuser on the replica, a promotion undoes a change of owner in the source's last moments](plain-role-undoes-a-lost-change-of-owner.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
+| Stop | [A bookie's own files keep a small disk full](a-bookies-own-files-keep-a-small-disk-full.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
+| Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
+| Stop | [A spare copy whose disk hangs during its rebuild stops the site](copy-whose-disk-hangs-in-a-rebuild-stops-the-site.md) |
+| Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
+| Stop | [Another heap and new queues, both inside a commit with a wide row, stop the replica](record-of-the-heaps-is-lost-with-the-data-directory.md) |
 | Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
 | Harm to the source | [`SET UNLOGGED` and `SET EXPRESSION` can fail, or lock their table early](set-unlogged-fails-or-locks-early.md) |
@@ -40,6 +49,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [An open `ALTER TYPE`, or a flood of DDL, holds up all tables](open-alter-type-holds-up-all-tables.md) |
 | Stall | [Capture cannot start during an open refresh of the signing secret](capture-cannot-start-during-a-refresh-of-the-secret.md) |
 | Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |
+| Stall | [Setting one of Tidemark's sequences on the source stops replication](setting-a-note-on-the-source-stops-replication.md) |
+| Status | [A resync drops a user's index that calls a function of the user's](a-resync-drops-some-indexes-of-users.md) |
 
 ## Fixed
 
@@ -86,6 +97,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A generated column that the replica computes differed for good](a-generated-column-differed-for-good.md) |
 | Wrong answer | [A head misread money under another lc_monetary](head-misread-money-under-another-locale.md) |
 | Wrong answer | [A head read the wrong shard](head-read-the-wrong-shard.md) |
+| Wrong answer | [A head that had passed a reader denied tables and values, or showed a user's table](head-that-passed-a-reader-denied-tables.md) |
 | Wrong answer | [A head took a null element of an array for the text NULL](head-took-a-null-element-for-text.md) |
 | Wrong answer | [A head's old snapshot of a shard outlived the shard's rebuild](old-snapshot-of-a-shard-outlived-its-rebuild.md) |
 | Wrong answer | [A join with a LIMIT through a head returned rows that its WHERE excludes](join-with-a-limit-lost-its-conditions.md) |
@@ -97,6 +109,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A planned promotion did not notice a writer that touched only sequences, or tables that are not replicated](promotion-missed-a-writer-of-sequences.md) |
 | Wrong answer | [A promoted sequence gave values that had been given before](promoted-sequence-gave-values-again.md) |
 | Wrong answer | [A promoted sequence was at its start for a while](promoted-sequence-was-at-its-start-for-a-while.md) |
+| Wrong answer | [A promotion could bring a table in a requested resync forward across DDL that no trigger had reported](promotion-restored-a-table-across-unreported-ddl.md) |
 | Wrong answer | [A promotion rewrote a trigger's name and arguments, or let it miss updates](promotion-rewrote-a-triggers-name-and-arguments.md) |
 | Wrong answer | [A promotion said that it had everything, and did not list what it lacked](promotion-was-silent-about-what-it-lacked.md) |
 | Wrong answer | [A replaced head answered a transaction that had begun early](replaced-head-answered-after-an-early-begin.md) |
@@ -116,6 +129,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A temporary type hid a table's rewrite and its drop](a-temporary-type-hid-a-tables-rewrite-and-drop.md) |
 | Wrong answer | [A type that was in use could go with a temporary object unseen](a-type-can-come-to-rest-on-a-temporary-object.md) |
 | Wrong answer | [A user's object on the replica answered for a new table of that name](users-object-answers-for-a-new-table.md) |
+| Wrong answer | [A user's table in a schema that Tidemark may not use answered for a new table](a-table-in-a-private-schema-answered-for-a-new-one.md) |
 | Wrong answer | [A value kept the name of a temporary table](a-value-kept-the-name-of-a-temporary-table.md) |
 | Wrong answer | [A value showed a role's old name](a-value-showed-a-roles-old-name.md) |
 | Wrong answer | [A view that was kept across a change of type dropped trailing spaces](kept-view-dropped-trailing-spaces.md) |
@@ -125,6 +139,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
 | Wrong answer | [An extension's type compared and sorted as text](an-extensions-type-compared-as-text.md) |
 | Wrong answer | [An old snapshot saw empty tables after a rebuild](old-snapshot-saw-empty-tables-after-a-rebuild.md) |
+| Wrong answer | [An only head opened while the head that had left the file still had its lease](only-head-opened-within-its-predecessors-lease.md) |
 | Wrong answer | [An only head that left the file with its copy went on answering](head-that-left-the-file-goes-on-answering.md) |
 | Wrong answer | [An unusual spelling hid a concurrent detach](an-unusual-spelling-hid-a-concurrent-detach.md) |
 | Wrong answer | [DDL that fired no event trigger showed half a transaction](ddl-without-a-trigger-shows-half-a-transaction.md) |
@@ -153,10 +168,11 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A publication with a name like Tidemark's stopped replication](a-publication-with-a-like-name-stopped-replication.md) |
 | Security | [A reader went on reading after a REVOKE, through what it had built before a schema change](a-revoked-reader-went-on-reading-a-former-view.md) |
 | Security | [A reader's column grant passed to another column](a-column-grant-passed-to-another-column.md) |
+| Security | [A reader's function with a low cost was called for unpublished rows](readers-function-sees-unpublished-rows.md) |
 | Security | [A reader's grant passed to another table in a full resync](a-grant-passed-to-another-table-in-a-full-resync.md) |
-| Security | [A reader's own function could see unpublished rows](readers-function-sees-unpublished-rows.md) |
 | Security | [A replica user's function ran with Tidemark's rights](a-replica-users-function-ran-with-tidemarks-rights.md) |
 | Security | [A resync of everything turned a user's view into a table's, with that user's grants](resync-of-all-took-over-a-users-view.md) |
+| Security | [A REVOKE was lost on a head that had passed a reader](revoke-on-a-head-that-passed-a-reader-was-lost.md) |
 | Security | [A schema's name vouched for the source's history](a-schemas-name-vouched-for-the-sources-history.md) |
 | Security | [A schema's owner on the replica swapped a type after it had been checked](a-schemas-owner-swapped-a-type-after-its-check.md) |
 | Security | [A SECURITY DEFINER function that could not be handed over ran with Tidemark's rights](security-definer-function-stayed-tidemarks.md) |
@@ -179,14 +195,18 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [An index on the replica ran a user's function that a trusted one calls by name](an-index-ran-a-function-that-a-trusted-one-calls-by-name.md) |
 | Security | [Another role could take the name of the schema that a schema change was about to need](name-of-a-retired-schema-could-be-guessed.md) |
 | Security | [Another role's table was taken for a closed table's last whole rows](another-roles-table-was-taken-for-the-last-whole-rows.md) |
+| Security | [Another user could write to a bookie by hanging up at once](another-user-could-write-to-a-bookie-by-hanging-up.md) |
 | Security | [Any local user could read the queues' files in a data directory that was made beforehand](queue-files-were-readable-by-local-users.md) |
 | Security | [Any role could close a partitioned table](any-role-closed-a-partitioned-table.md) |
+| Security | [Any role could have others' queries of a partitioned table refused](a-namesake-had-every-query-of-a-parent-refused.md) |
 | Security | [Any role could stop a site with a temporary view](any-role-could-stop-a-site-with-a-temporary-view.md) |
 | Security | [Any user of the machine could read the queues of `run`](any-local-user-read-the-queues-of-run.md) |
 | Security | [Any user of the machine could read the queues of a cluster without TLS](cluster-without-tls-trusts-local-users.md) |
+| Security | [Default privileges let a role become a superuser while a promotion stopped the source](default-privileges-opened-the-schema-of-a-stop.md) |
 | Security | [Default privileges on the replica opened Tidemark's own tables](default-privileges-opened-tidemarks-own-tables.md) |
 | Security | [Default privileges reached Tidemark's schema on the source](default-privileges-reached-tidemarks-schema-on-the-source.md) |
 | Security | [Functions that give rights were open to all during a promotion](functions-were-open-to-all-during-a-promotion.md) |
+| Security | [The gate ran a user's function on a head, as a superuser](gate-ran-a-users-function-on-a-head.md) |
 | Security | [The owner of a source's table ran SQL of its choice on the replica](a-source-tables-owner-ran-sql-on-the-replica.md) |
 | Security | [The owner of two schemas on the replica could swap their views](the-owner-of-two-schemas-can-swap-their-views.md) |
 | Security | [What the source had revoked on a catalog or a language was open again after a promotion](revocations-came-back-after-a-promotion.md) |
@@ -198,15 +218,18 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A change to thousands of tables at once overflowed the replica's lock table](views-of-many-tables-overflow-the-lock-table.md) |
 | Stop | [A channel's wait for a moved row had no end](wait-for-a-moved-row-has-no-end.md) |
 | Stop | [A cluster of one node stopped when a second was added to its file](a-cluster-of-one-node-could-not-grow.md) |
+| Stop | [A command that root ran shut out the cluster's own user](roots-command-shut-out-the-clusters-own-user.md) |
 | Stop | [A commit whose changes were all rolled back was taken for a restore of the source](empty-commit-was-taken-for-a-restore.md) |
 | Stop | [A head that loses power soon after it was installed never opened again](head-stays-closed-after-an-early-power-loss.md) |
 | Stop | [A large migration in one transaction exhausted the heap](large-migration-exhausts-the-heap.md) |
+| Stop | [A larger heap left a catalog in the history that no copy had](a-larger-heap-left-a-catalog-that-no-copy-had.md) |
 | Stop | [A late fence from the earlier queues kept a site closed](late-fence-from-earlier-queues-keeps-a-site-closed.md) |
 | Stop | [A long comment killed capture, and large definitions broke a promotion](long-definitions-killed-capture-and-broke-promotion.md) |
 | Stop | [A long transaction made a rebuild from the source start over at `queue.cap`](long-transaction-made-a-rebuild-start-over-at-the-cap.md) |
 | Stop | [A node hung at its start, without a word](node-hung-at-its-start-without-a-word.md) |
 | Stop | [A node with an old data directory stood still until someone removed it](node-with-an-old-data-directory-stood-still.md) |
 | Stop | [A planned promotion refused a partition key with a collation of its own](promotion-refused-a-partition-keys-collation.md) |
+| Stop | [A power loss soon after a restart left a gap in ZooKeeper's log, and the cluster did not start](a-power-loss-left-a-gap-in-zookeepers-log.md) |
 | Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
 | Stop | [A promotion took Tidemark's own login for a writer](own-login-was-taken-for-a-writer.md) |
 | Stop | [A read that hung on a frozen copy stopped the site at the next DDL](read-on-a-frozen-copy-stops-the-site.md) |
@@ -224,8 +247,10 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A spare copy that froze during its rebuild stopped the site](frozen-copy-in-a-rebuild-stops-the-site.md) |
 | Stop | [A table whose key's index had another collation than its column stayed closed](key-with-another-collation-stays-closed.md) |
 | Stop | [A transaction with very many savepoints made capture start over for ever](many-savepoints-make-capture-start-over.md) |
+| Stop | [A user who took two names held up the whole site](a-second-name-held-up-the-site.md) |
 | Stop | [A user's `REFRESH MATERIALIZED VIEW` was taken for a restore](a-refresh-was-taken-for-a-restore.md) |
 | Stop | [A user's function that never returned held up a promotion behind the fence](endless-function-holds-up-a-promotion.md) |
+| Stop | [A wait for a turn at a wide row counted as a lost connection](a-wait-for-a-wide-row-counted-as-a-lost-connection.md) |
 | Stop | [A ZooKeeper that had gone back gave out ledger ids again, and capture stopped](restored-zookeeper-gives-out-ledger-ids-again.md) |
 | Stop | [After a power loss, a sync or rebuild waited for two hours](power-loss-hung-a-connection-for-two-hours.md) |
 | Stop | [After an unseen change of key, a channel waited for ever for a moved row](half-of-a-moved-row-was-sent.md) |
@@ -242,6 +267,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Frames above the gate kept the bookie's disk full](frames-above-the-gate-keep-the-disk-full.md) |
 | Stop | [Frames that were all applied kept the bookie's disk full](applied-frames-kept-the-disk-full.md) |
 | Stop | [Half a replay skipped a barrier after the queues were lost](half-a-replay-skipped-a-barrier-after-the-queues-were-lost.md) |
+| Stop | [Index builds on the source kept a sync from ever creating its tables](index-builds-keep-a-sync-from-creating-its-tables.md) |
 | Stop | [Key updates in a large transaction starved the channel that they waited for](key-updates-starved-the-channel-they-waited-for.md) |
 | Stop | [One silent copy stopped the site at the next key update](silent-copy-stopped-the-site-at-a-key-update.md) |
 | Stop | [One update of thousands of partitions overflowed the replica's lock table](update-of-many-partitions-overflows-the-lock-table.md) |
@@ -272,8 +298,12 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [A promotion that was killed left the source stopped, if the next attempt could not get as far](killed-promotion-leaves-the-source-stopped.md) |
 | Harm to the source | [After a refused `run`, `destroy` removed another replicator's slot](refused-run-made-destroy-remove-another-slot.md) |
 | Harm to the source | [An index build waited for `check`](an-index-build-waited-for-the-check.md) |
+| Harm to the source | [Behind a stalled copy, each new capture made the source keep more WAL](each-new-capture-kept-more-wal.md) |
 | Harm to the source | [Light DDL in an old snapshot locked out everyone](light-ddl-in-an-old-snapshot-locked-out-everyone.md) |
+| Harm to the source | [The gate's empty commit waited for the source's synchronous standby](gates-empty-commit-waited-for-a-standby.md) |
+| Harm to the source | [The notes on the source made an ordinary role's `pg_dump` fail](notes-made-an-owners-dump-fail.md) |
 | Harm to the source | [The old slot kept all WAL after the node and the replica had returned empty](slot-was-orphaned-when-node-and-replica-returned-empty.md) |
+| Harm to the source | [The statements that undo a promotion's stop could leave the source refusing all writes](undoing-a-stop-left-its-triggers-in-force.md) |
 | Harm to the source | [Tidemark undid the user's own replica identity](tidemark-undid-the-users-replica-identity.md) |
 | Harm to the source | [Under the physical decoder, the source kept ever more WAL](slot-was-advanced-ever-more-rarely.md) |
 | Harm to the source | [While Tidemark was stopped, updates failed during `DROP INDEX CONCURRENTLY` of an identity index](update-fails-while-an-identity-index-is-dropped.md) |
@@ -287,10 +317,17 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A schema change, and every table, waited for a vacuum against wraparound](schema-change-waits-for-a-wraparound-vacuum.md) |
 | Stall | [A table that one shard had changed refused while another shard was stalled](changed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A table whose column was widened refused readers for as long as its site waited](widened-table-refuses-at-a-site-that-waits.md) |
+| Stall | [After the queues were lost, unreported DDL stopped the replica for good](closure-below-a-channel-stopped-the-replica.md) |
+| Stall | [Capture stopped within a minute when the source admitted no new session](capture-stopped-when-the-source-admitted-no-session.md) |
+| Stall | [Each channel skipped a change if the queues were lost while a table was being closed](channels-amid-a-lost-closure-skipped-a-change.md) |
 | Stall | [One reader held up a schema change for twice `apply.evict-after`](reader-holds-up-the-copy-and-then-the-head.md) |
 | Status | [`/readyz` and the status reported health while no read was answered](ready-while-no-read-is-answered.md) |
+| Status | [`/readyz` gave 200 while no new reader could connect](ready-while-no-new-reader-could-connect.md) |
 | Status | [`resync` said "Done" while a site lacked the new rows](resync-said-done-while-a-site-lacked-the-new-rows.md) |
+| Status | [`verify` called a sound index damaged, or failed on it](verify-blamed-a-sound-index.md) |
+| Status | [`verify` fixed no snapshot on the shards behind a head](verify-fixed-no-snapshot-on-the-shards.md) |
 | Status | [A damaged frame in the only queue stopped its channel, and no remedy was named](damaged-frame-names-no-remedy.md) |
+| Status | [A data directory from before a pause ended it](old-data-directory-ended-a-pause.md) |
 | Status | [A data directory that was moved from a path beyond ASCII got BookKeeper's own error](a-moved-directory-with-an-accent-got-bookkeepers-error.md) |
 | Status | [A full stop in a function's comment left its index out](a-full-stop-in-a-comment-left-an-index-out.md) |
 | Status | [A pause ended without a word if the data directories were lost](pause-ends-when-the-data-directory-is-lost.md) |
@@ -299,6 +336,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [A promotion fenced another state than the one that it had named](a-promotion-fenced-another-state-than-it-had-named.md) |
 | Status | [A promotion listed a table that it had as left out](promotion-listed-a-table-that-it-had-as-left-out.md) |
 | Status | [A resync dropped a user's index on the storage](resync-drops-a-users-index.md) |
+| Status | [A site was not ready after its head had left a frozen copy](not-ready-after-the-head-had-left-a-frozen-copy.md) |
 | Status | [After a move of the database, capture tried for ever and named no remedy](database-move-named-no-remedy.md) |
 | Status | [After a promotion, `wait_for_lsn` and `fan_out` failed with errors that could not be retried](waiting-fails-for-good-after-a-promotion.md) |
 | Status | [On a head, `UPDATE` or `DELETE` with a replicated table in its `FROM` always failed](update-from-a-replicated-table-fails-on-a-head.md) |
@@ -309,5 +347,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [The status did not name a reader that held up a schema change on a head](status-does-not-name-a-reader-that-holds-up-a-head.md) |
 | Status | [The status did not name a table that refused behind a stalled shard or a backlog](status-does-not-name-a-table-that-refuses.md) |
 | Status | [The status did not name a ZooKeeper server that was outside the quorum](status-did-not-name-a-zookeeper-server-outside-the-quorum.md) |
+| Status | [The status did not say that capture was holding a commit back](status-did-not-name-a-held-commit.md) |
 | Status | [The status did not warn of a spare copy that the head could not read](no-warning-for-a-spare-copy-that-the-head-cannot-read.md) |
 | Status | [The status forgot the holder of a lock for a moment](status-forgets-the-holder-of-a-lock-for-a-moment.md) |
+| Status | [The status listed a table as closed while it answered](status-listed-a-table-that-answered-as-closed.md) |
