@@ -8,13 +8,17 @@ def promote(rig, *options):
         raise RuntimeError(said)
 
 
-def lose_source_after(rig, statement, table, known, replica=None):
-    """Once the replica's `table` has the text `known`, a lock keeps it so, as if the source were lost before capture had looked again."""
+def await_text(rig, table, known):
     deadline = time.monotonic() + 60
     while not rig.replica.sql(f"SELECT 1 FROM {table} WHERE body ~ '{known}'"):
         if time.monotonic() > deadline:
             raise TimeoutError(table)
         time.sleep(0.1)
+
+
+def lose_source_after(rig, statement, table, known, replica=None):
+    """Once the replica's `table` has the text `known`, a lock keeps it so, as if the source were lost before capture had looked again."""
+    await_text(rig, table, known)
     with contextlib.closing(session(rig.replica)) as blocker:
         ask(blocker, f"BEGIN; LOCK {table} IN SHARE MODE")
         rig.source.sql(statement)
@@ -98,6 +102,7 @@ def promoted_shards_commit_half_a_transaction(rig):
 def grant_beside_a_long_lock_counts_as_unread(rig):
     """The grant is on another table than the lock. No length of waiting helps."""
     rig.follow("CREATE TABLE busy (id serial PRIMARY KEY); CREATE ROLE clerk")
+    await_text(rig, "tidemark.definitions", "busy")
     with contextlib.closing(left_open(rig, "BEGIN; LOCK busy")):
         rig.source.sql("GRANT SELECT ON bystander TO clerk")
         rig.goes_on()
