@@ -108,3 +108,20 @@ def short_lock_timeout_fails_behind_the_initial_sync(rig):
     reading = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'tidemark copy' AND wait_event = 'PgSleep'"
     assert until(lambda: rig.source.sql(reading), 120), "the set-up has failed: no sync was seen"
     assert not (error := attempt(rig.source, "SET lock_timeout = '1ms'; ALTER TABLE big ADD c int")), error
+
+
+@expected_to_fail("index-build-waits-for-a-sync-that-is-reading", fails_with="55P03")
+@case()
+def index_build_waits_for_a_sync_that_is_reading(rig):
+    """The sleep stands for a large table. The index is on another one."""
+    rig.source.sql("""CREATE FUNCTION gate() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN  -- The planner calls it.
+                        IF current_setting('application_name') = 'tidemark copy' THEN PERFORM pg_sleep(600); END IF; RETURN 0; END $$;
+                      CREATE TABLE big (id int PRIMARY KEY); INSERT INTO big VALUES (1); CREATE INDEX ON big (id) WHERE id > gate();
+                      CREATE TABLE other (id int PRIMARY KEY)""")
+    rig.start()
+    reading = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'tidemark copy' AND wait_event = 'PgSleep'"
+    assert until(lambda: rig.source.sql(reading), 120), "the set-up has failed: no sync was seen"
+    # On a busy machine the sync can miss a heartbeat, and lose its snapshot. It then starts again.
+    for _ in range(3):
+        assert not (error := attempt(connect(rig.source.uri, "SET lock_timeout = '15s'"), "CREATE INDEX CONCURRENTLY ON other (id)")), error
+        assert until(lambda: rig.source.sql(reading), 120), "the set-up has failed: no sync was seen"

@@ -59,3 +59,20 @@ def renamed_table_refuses_while_another_shard_is_stalled(rig):
         staged(lambda: rig.a.sql("SELECT 1 FROM pg_class WHERE relname ~ '^current_former_holds'"), "the rename has not arrived")
         answer = attempt(rig.head, "SELECT count(*) FROM holds")
     assert answer == [(50000,)], f"a reader gets: {answer}"
+
+
+@expected_to_fail("new-gate-does-not-yet-name-a-table-that-refuses", fails_with="names no closed table", race=True)
+@case(Cluster, **TWO_SHARDS, config=ON_SHARD_0)
+def new_gate_does_not_yet_name_a_table_that_refuses(rig):
+    """A table refuses behind a stalled shard, and the gate restarts. A poll has to fall in its first 1.5 s."""
+    rig.follow(LEDGER)
+    with contextlib.closing(rig.stall(rig.b)):
+        rig.source.sql("UPDATE accounts SET balance = balance + 1")
+        rig.source.sql("ALTER TABLE holds RENAME TO former_holds")
+        staged(lambda: "public.holds" in json.dumps(rig.status().get("closed")), "the table is not named")
+        rig.kill()
+        rig.start()
+        status = eventually(lambda: (answer := rig.status()).get("consistent_lsn") and answer, 120)
+        assert status, "the set-up has failed: the status has no LSN"
+        assert refused(attempt(rig.head, "SELECT count(*) FROM holds")), "the set-up has failed: the table answers"
+    assert status.get("closed"), "the table refuses, and the status names no closed table"
