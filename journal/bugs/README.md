@@ -12,6 +12,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [`ONLY` in a function behind a view shows the children's rows, and `pg_dump` of a table has no rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
 | Wrong answer | [`verify` finds no difference though a GIN or GiST index of the replica lacks a row](verify-does-not-read-indexes.md) |
 | Wrong answer | [A generated column outlives an upgrade of the source's libraries](a-generated-column-outlives-what-proved-it.md) |
+| Wrong answer | [A head denies a table that was changed after its shard's old disk was made](head-denies-a-table-that-an-old-shard-lacks.md) |
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
 | Wrong answer | [A promotion misses a `setval` of the source's last second](promotion-misses-a-setval-of-the-last-second.md) |
 | Wrong answer | [A restore with `--disable-triggers` into a filled replica doubles rows](a-restore-without-triggers-doubles-rows.md) |
@@ -37,7 +38,9 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
 | Stop | [Another heap and new queues, both inside a commit with a wide row, stop the replica](record-of-the-heaps-is-lost-with-the-data-directory.md) |
 | Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
+| Stop | [Shards rebuild each other in turn, if keys of large rows are updated](shards-rebuild-each-other-in-turn.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a sync or `verify` that is reading rows](index-build-waits-for-a-sync-that-is-reading.md) |
 | Harm to the source | [`SET UNLOGGED` and `SET EXPRESSION` can fail, or lock their table early](set-unlogged-fails-or-locks-early.md) |
 | Harm to the source | [A very short `lock_timeout` expires behind a sync, and the owner's dump no longer restores](source-users-notice-the-sync-and-the-triggers.md) |
 | Harm to the source | [DDL on the source waits for a lock on the signing secret](ddl-waits-for-a-lock-on-the-secret.md) |
@@ -51,6 +54,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |
 | Stall | [Setting one of Tidemark's sequences on the source stops replication](setting-a-note-on-the-source-stops-replication.md) |
 | Status | [A resync drops a user's index that calls a function of the user's](a-resync-drops-some-indexes-of-users.md) |
+| Status | [For its first seconds, a new gate does not name a table that refuses](new-gate-does-not-yet-name-a-table-that-refuses.md) |
 
 ## Fixed
 
@@ -351,3 +355,9 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [The status did not warn of a spare copy that the head could not read](no-warning-for-a-spare-copy-that-the-head-cannot-read.md) |
 | Status | [The status forgot the holder of a lock for a moment](status-forgets-the-holder-of-a-lock-for-a-moment.md) |
 | Status | [The status listed a table as closed while it answered](status-listed-a-table-that-answered-as-closed.md) |
+
+## Refuted
+
+| Kind | Bug |
+|---|---|
+| Stop | [A head did not recover from a crash: "unexpected data beyond EOF"](head-did-not-recover-from-a-crash-on-18-1.md) |
