@@ -262,9 +262,7 @@ final class OldSource implements AutoCloseable {
     listener.say(
         "If this command is killed, run it again. Or, to give up before the replica takes writes, run on the source: "
             + undo());
-    listener.say(
-        "After that, DROP SCHEMA %s CASCADE removes the stop's idle triggers."
-            .formatted(stop.get().schema()));
+    listener.say("After that, " + stop.get().removal() + " removes the stop's idle triggers.");
     alter(
         stop.get().recording()
             + change(now, SourceAccess.stopped(role))

@@ -119,6 +119,11 @@ public record SourceStop(String schema, Note note) {
 
   public void remove(Session source) throws SQLException {
     removeTriggers(source);
-    source.execute("DROP SCHEMA IF EXISTS " + schema + " CASCADE");
+    source.execute(removal());
+  }
+
+  /** The statement that drops the stop's schema, and any of its triggers that are left. */
+  public String removal() {
+    return "DROP SCHEMA IF EXISTS " + schema + " CASCADE";
   }
 }
