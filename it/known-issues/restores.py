@@ -88,3 +88,19 @@ def setting_a_note_on_the_source_stops_replication(rig):
     rig.start()
     eventually(lambda: attempt(rig.replica, "TABLE bystander") == [] or "has noted no reading" in rig.log(), 120)
     assert "has noted no reading" not in rig.log(), "the source is taken for a restored one"
+
+
+@expected_to_fail("pause-without-the-source-is-lost-with-the-data-directory", fails_with="has moved on without a resume")
+@case()
+def pause_without_the_source_is_lost_with_the_data_directory(rig):
+    """The source cannot note the pause. A limit on the sequence stands for a source that is down, and leaves capture alone."""
+    rig.follow()
+    (note,), = rig.source.sql("SELECT oid::regclass FROM pg_class WHERE relname = 'paused_at'")
+    rig.source.sql(f"ALTER SEQUENCE {note} MAXVALUE 2")
+    assert rig.caught_up(120) and eventually(lambda: rig.command("pause")[0] == 0, 120), "the set-up has failed"
+    rig.kill()
+    shutil.rmtree(rig.folder / "one")
+    rig.source.sql(f"ALTER SEQUENCE {note} NO MAXVALUE; INSERT INTO bystander DEFAULT VALUES")
+    rig.start()
+    assert eventually(lambda: attempt(rig.replica, "TABLE bystander") == [(1,)] or "stays in force" in rig.log(), 120), "the set-up has failed"
+    assert "stays in force" in rig.log(), "the replica has moved on without a resume"

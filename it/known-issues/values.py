@@ -24,3 +24,17 @@ def text_search_changes_on_the_source_without_ddl(rig):
     query = "SELECT words::text FROM public.docs"
     wanted, got = rig.source.sql(query), attempt(rig.replica, query)
     assert got == wanted or str(got).startswith("40001"), f"the source has {wanted}, and the replica {got}"
+
+
+@expected_to_fail("key-with-its-own-equality-beside-a-virtual-column", fails_with="closed again by its resync")
+@case(source={"binaries": release("18")}, replica={"binaries": release("18")})
+def key_tells_apart_what_its_column_does_not(rig):
+    """The source's key tells a from A, and citext does not. With its virtual column, the table cannot be keyless."""
+    rig.follow("""CREATE EXTENSION citext; CREATE TABLE payees (name citext NOT NULL, v int, w int GENERATED ALWAYS AS (v + 1) VIRTUAL);
+                  CREATE UNIQUE INDEX payees_key ON payees (name text_pattern_ops); ALTER TABLE payees REPLICA IDENTITY USING INDEX payees_key""")
+    rig.source.sql("INSERT INTO payees VALUES ('a', 1), ('A', 2)")
+    deadline = time.monotonic() + 120
+    while attempt(rig.replica, "SELECT count(*) FROM payees") != [(2,)]:
+        assert len(re.findall("closed public.payees .* duplicate key", rig.log())) < 2, "the table is closed again by its resync"
+        assert time.monotonic() < deadline, "the set-up has failed"
+        time.sleep(0.1)

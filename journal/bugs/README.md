@@ -17,6 +17,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A promotion misses a `setval` of the source's last second](promotion-misses-a-setval-of-the-last-second.md) |
 | Wrong answer | [A restore with `--disable-triggers` into a filled replica doubles rows](a-restore-without-triggers-doubles-rows.md) |
 | Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
+| Wrong answer | [A table whose rename fails on the replica is said not to exist](table-whose-rename-fails-is-denied.md) |
 | Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
 | Wrong answer | [A user's table answers for a closed table that has no view](a-users-table-answers-for-a-closed-one.md) |
 | Wrong answer | [A very short restore of the source can go unnoticed if its commits have the same LSNs and times](short-restore-with-the-same-commit-times-goes-unnoticed.md) |
@@ -25,16 +26,19 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
+| Security | [A REVOKE with an old snapshot is lost on a head that has passed a reader](revoke-with-an-old-snapshot-is-lost-on-a-head.md) |
 | Security | [A stranger's function can be called if Tidemark's schema is dropped by hand](a-stranger-can-replace-a-schema-that-is-dropped-by-hand.md) |
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [Without a superuser on the replica, a promotion undoes a change of owner in the source's last moments](plain-role-undoes-a-lost-change-of-owner.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
 | Stop | [A bookie's own files keep a small disk full](a-bookies-own-files-keep-a-small-disk-full.md) |
+| Stop | [A moved row that is lost before a schema change is awaited for ever](lost-moved-row-before-a-schema-change-is-awaited-for-ever.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
 | Stop | [A spare copy whose disk hangs during its rebuild stops the site](copy-whose-disk-hangs-in-a-rebuild-stops-the-site.md) |
+| Stop | [A table with a virtual column stays closed if its key has another equality than its column](key-with-its-own-equality-beside-a-virtual-column.md) |
 | Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
 | Stop | [Another heap and new queues, both inside a commit with a wide row, stop the replica](record-of-the-heaps-is-lost-with-the-data-directory.md) |
 | Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
@@ -50,9 +54,12 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A table that one copy has closed is resynced, and refuses, though another copy has it](table-refuses-though-the-spare-copy-has-it.md) |
 | Stall | [A table that one shard has renamed or resynced refuses while another shard is stalled](renamed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [An open `ALTER TYPE`, or a flood of DDL, holds up all tables](open-alter-type-holds-up-all-tables.md) |
+| Stall | [Any role on the source can hold up capture](any-role-on-the-source-can-hold-up-capture.md) |
 | Stall | [Capture cannot start during an open refresh of the signing secret](capture-cannot-start-during-a-refresh-of-the-secret.md) |
 | Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |
+| Stall | [Index builds on the source can keep a resumed sync from ending](index-builds-keep-a-resumed-sync-from-ending.md) |
 | Stall | [Setting one of Tidemark's sequences on the source stops replication](setting-a-note-on-the-source-stops-replication.md) |
+| Status | [A pause that the source has not noted is lost with the data directory](pause-without-the-source-is-lost-with-the-data-directory.md) |
 | Status | [A resync drops a user's index that calls a function of the user's](a-resync-drops-some-indexes-of-users.md) |
 | Status | [For its first seconds, a new gate does not name a table that refuses](new-gate-does-not-yet-name-a-table-that-refuses.md) |
 
