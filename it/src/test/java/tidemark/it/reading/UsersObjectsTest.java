@@ -100,7 +100,9 @@ class UsersObjectsTest {
       assertThat(replica.rows("TABLE witness")).isEmpty();
 
       replica.execute("DROP SCHEMA risk CASCADE");
+      replication.awaitOpen(); // The rows of a CREATE TABLE AS come by a resync.
       replication.assertSame();
+      assertThat(replication.run().log()).doesNotContain("closed risk.reports");
     }
   }
 
