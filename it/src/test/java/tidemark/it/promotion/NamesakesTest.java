@@ -177,7 +177,7 @@ class NamesakesTest {
               .source()
               .execute(
                   "CREATE TABLE salaries AS SELECT 42 AS id; CREATE TABLE bonuses AS TABLE salaries");
-          replication.catchUp();
+          replication.awaitOpen();
           replica.execute(
               "DROP VIEW salaries, bonuses",
               MALLORY

@@ -38,7 +38,10 @@ class EndlessWaitsTest {
 
       source.execute("UPDATE docs SET id = -id");
 
-      replication.awaitOpen();
+      replication.catchUp();
+      // A count needs both shards, and only one of them may have closed the table.
+      eventually(
+          () -> assertThat(refusal(replication.replica(), "SELECT count(*) FROM docs")).isEmpty());
       replication.assertSame();
       assertThat(replication.run().log()).contains("missing from its former channel");
     }
