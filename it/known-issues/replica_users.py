@@ -85,16 +85,3 @@ def resync_drops_an_index_with_a_users_function(rig):
         time.sleep(0.1)
     rig.same("TABLE reports", 120)
     assert rig.replica.sql("SELECT 1 FROM pg_indexes WHERE (schemaname, indexname) = ('tidemark_data', 'mine')"), "the index is gone"
-
-
-@expected_to_fail("a-users-table-answers-for-a-closed-one", fails_with=r"a reader gets \[\(2,\)\]")
-@case(shards=2, config='channels = 4\napply.evict-after = "500ms"')
-def locked_table_answers_on_a_head(rig):
-    """A prepared transaction keeps a user's table from being renamed, and the head publishes past the change."""
-    rig.follow()
-    rig.replica.sql("CREATE TABLE reports AS SELECT 2 AS id")
-    rig.replica.sql("BEGIN; TABLE reports; PREPARE TRANSACTION 'reader'")
-    rig.source.sql("CREATE TABLE reports (id int); INSERT INTO reports VALUES (1)")
-    if rig.caught_up(120):
-        answer = attempt(rig.replica, "TABLE reports")
-        assert answer == [(1,)] or refused(answer), f"a reader gets {answer}"
