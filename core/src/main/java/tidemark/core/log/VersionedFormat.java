@@ -16,18 +16,18 @@ public enum VersionedFormat {
    * A message between nodes. In every version, the first byte is the version and the last four are
    * a checksum.
    */
-  MESSAGE(3, 3, 3),
+  MESSAGE(4, 4, 4),
   /** A frame in a queue. Like a message, it starts with its version and ends with a checksum. */
-  FRAME(3, 3, 3),
+  FRAME(4, 4, 4),
   /**
    * The values in ZooKeeper, and the functions on the source with the logical messages that they
    * write.
    */
-  STATE(3, 3, 3),
+  STATE(4, 4, 4),
   /** Tidemark's tables and functions on a copy or a head. */
-  LAYOUT(3, 3, 3),
+  LAYOUT(4, 4, 4),
   /** A node's data directory. */
-  FOLDER(3, 3, 3);
+  FOLDER(4, 4, 4);
 
   private final int oldest;
   private final int written;

@@ -47,7 +47,7 @@ class OtherReleasesTest {
   @Test
   void whatWasWrittenBeforeTheFirstReleaseIsRefused() {
     assertThat(VersionedFormat.values())
-        .allSatisfy(format -> assertThat(format.refusal("it", 2)).isPresent());
+        .allSatisfy(format -> assertThat(format.refusal("it", 3)).isPresent());
   }
 
   @SideBySide
