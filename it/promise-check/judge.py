@@ -22,7 +22,8 @@ PROMISES = {
     15: "fan_out sees one LSN", 16: "what was rolled back never shows", 17: "the physical decoder gives the same rows",
     18: "any table and value arrives as it is", 29: "a restored or other source is not followed", 34: "a cluster grows and rolls while it serves",
     40: "a change of selection touches only its tables", 41: "a user's objects on the replica stay", 66: "plain roles will do",
-    72: "resync --all checks before it discards",
+    72: "resync --all checks before it discards", 19: "a reader cannot write, or see through a view", 45: "no trigger of a user fires",
+    62: "a reader reads only what it may", 65: "no password is shown", 74: "a promoted sequence gives no value twice",
     20: "everything catches up by itself", 21: "a cluster outlives any one machine", 22: "a restarted server answers within 5 s",
     23: "killed at any time, it resumes", 24: "no process ends by itself", 25: "what was lost is rebuilt", 26: "readers are answered while it is stopped",
     27: "SIGTERM ends it with 0", 28: "it goes on after a crash of the source", 30: "resync --all recovers", 31: "no user of the source holds it up",
@@ -447,6 +448,8 @@ class Judge:
                            f"{'reached after' if mark['reached'] else 'not reached in'} {mark['end'] - mark['start']:.1f} s; {mark['summary']}")
         for note in self.record["shown"]:
             self.check(38 if note["what"] == "role" else 35, note["right"], f"after the rename of a {note['what']}", note, f"{note['answer']}, and not {note['expected']}")
+        for note in self.record["asked"]:
+            self.check(note["promise"], note["answer"] in note["allowed"], note["what"], note, f"{note['answer']}, and not one of {note['allowed']}")
         for note in self.record["retained"]:
             self.check(44, note["slots"] == 1 and note["bytes"] < 200 << 20, "slots or WAL are kept", note, f"{note['slots']} slots, {note['bytes']} bytes")
         for note in self.record["preflight"]:
