@@ -111,3 +111,12 @@ def grant_beside_a_long_lock_counts_as_unread(rig):
     rig.source.stop()
     said = rig.command("promote", "--yes", "--source-lost", "--replica", rig.replica.uri)[1]
     assert "--accept-old-grants" not in said, said
+
+
+@expected_to_fail("promotion-leaves-out-the-parent-of-a-new-partition", fails_with="42P01")
+@case()
+def promotion_leaves_out_the_parent_of_a_new_partition(rig):
+    """A partition is created just before the source is lost."""
+    rig.follow("CREATE TABLE postings (day int PRIMARY KEY) PARTITION BY LIST (day); CREATE TABLE monday PARTITION OF postings FOR VALUES IN (1)")
+    lose_source_after(rig, "CREATE TABLE tuesday PARTITION OF postings FOR VALUES IN (2); INSERT INTO postings VALUES (1), (2)", "tidemark.definitions", "monday")
+    assert (answer := attempt(rig.replica, "SELECT count(*) FROM postings")) == [(2,)], answer
