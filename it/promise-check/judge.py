@@ -243,6 +243,7 @@ class Judge:
             if note["megabytes"]:
                 self.check(7, note["megabytes"] < 1200, "a process grew above 1.2 GB", note, f"{note['machine']}: {note['megabytes']} MB")
         self.figures["largest process"] = f"{max((note['megabytes'] for note in self.record['memory']), default=0)} MB"
+        self.figures["MB of the largest backend of a replica, by round"] = " ".join(str(note["megabytes"]) for note in self.record["backend"])
 
     # The source.
 
