@@ -1,17 +1,17 @@
-# `verify` finds no difference though a GIN or GiST index of the replica lacks a row
+# `verify` exits with 0 though an index that it cannot read in full is damaged
 
 Open. Wrong answer.
 
-**How it showed.** With such an index damaged by hand, a search finds nothing, and `verify` says "No difference". The same goes for other access
-methods than B-tree and hash, for an index with a function or operator class that is not built in, and for a spare head's views. No way is known for
-Tidemark to do such damage.
+**How it showed.** With a BRIN index of the replica damaged by hand, a search finds nothing. `verify` names the index as not read, and exits with 0. The same goes for
+an index with a function or operator class that is not built in, for one that the planner passes over, for a wrong entry of a row that a GIN, GiST or SP-GiST index does have, and for
+a spare head's views. No way is known for Tidemark to do such damage.
 
-**Cause.** `verify` reads an index only by `=`, and a spare head refuses every reader.
+**Cause.** `verify` reads an index only through queries, and a spare head refuses every reader.
 
-**What was tried.** [Looking up every value](verify-missed-a-damaged-index.md) was built, and covers B-tree and hash. The others have no operator that
-finds just a row's own value: `@>` finds all that contain it, so the work grows with the square of the table, and `tsvector` has none at all.
-`amcheck` does not check GiST, nor GIN before PostgreSQL 18.
+**What was tried.** [Looking up every value](verify-missed-a-damaged-index.md) covers B-tree and hash, and [a scan of the whole index](verify-missed-rows-that-a-gin-index-lacks.md) finds the rows
+that GIN, GiST and SP-GiST have lost. A look-up in those, or in BRIN, can read most of the table, so the work for all values grows with its square. No query chooses its index.
+`amcheck` does not check GiST or BRIN, nor GIN before PostgreSQL 18.
 
-**How to avoid it.** After damage to a copy's disk, `resync` the tables that have such indexes.
+**How to avoid it.** After damage to a copy's disk, `resync` the tables whose indexes `verify` lists under "Not checked in full".
 
-**Test.** `verify_misses_a_damaged_gin_index` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `verify_misses_a_damaged_brin_index` in [it/known-issues](../../it/known-issues), expected to fail.

@@ -6,6 +6,7 @@ import static tidemark.it.commands.Verifications.differences;
 import static tidemark.it.commands.Verifications.outcome;
 import static tidemark.it.commands.Verifications.tamper;
 import static tidemark.it.commands.Verifications.verify;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Copies.currentTable;
 import static tidemark.it.fixture.Replication.TIMEOUT;
@@ -281,6 +282,53 @@ class VerifyTest {
           replica.rows("SELECT indexrelid::regclass FROM pg_index WHERE " + indexes);
       assertThat(damaged).hasSize(2);
       assertThat(verify(replication, 1).toString()).contains(damaged);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void soIsOneOfAnotherKindAndWhatCannotBeReadIsNamed() {
+    String row = "INSERT INTO cards VALUES (%d, '[7]', '{1}', 'a', '[1,2)', '(1,1)')";
+    try (Replication replication =
+        Replication.of(
+            """
+            CREATE TABLE cards (id int PRIMARY KEY, j jsonb, a int[], t tsvector, r int4range, p point);
+            CREATE INDEX ON cards USING gin (j); CREATE INDEX ON cards USING gin ((j || '1') jsonb_path_ops);
+            CREATE INDEX ON cards USING gin (a, t) WHERE abs(id) > 1; CREATE INDEX ON cards USING gist (r);
+            CREATE INDEX ON cards USING spgist (p); CREATE INDEX ON cards USING brin (id);
+            INSERT INTO cards VALUES (1), (-1); INSERT INTO cards VALUES (2, '{}', '{}', '', 'empty', '(0,0)')
+            """,
+            row.formatted(3))) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      String names = "SELECT indexrelid::regclass FROM pg_index WHERE ";
+      String brin = replica.value(names + "pg_get_indexdef(indexrelid) ~ 'current_cards.*brin'");
+      assertThat(finish(replication.cluster().command("verify"), 0))
+          .contains("No difference in what was checked.", "Not checked in full:")
+          .containsPattern(brin + " on .* could not be read");
+
+      String indexes = "pg_get_indexdef(indexrelid) ~ 'current_cards.*USING (gin|gist|spgist)'";
+      replica.execute("UPDATE pg_index SET indisready = false WHERE " + indexes);
+      replication.assertSameAfter(row.formatted(4));
+      replica.execute("UPDATE pg_index SET indisready = true WHERE " + indexes);
+
+      List<String> damaged = replica.rows(names + indexes);
+      assertThat(damaged).hasSize(5);
+      assertThat(verify(replication, 1).findPath("mismatches").toString()).contains(damaged);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anIndexThatThePlannerPassesOverIsNamed() {
+    try (Replication replication =
+        Replication.of("CREATE TABLE cards (id int PRIMARY KEY); INSERT INTO cards VALUES (1)")) {
+      replication.catchUp();
+      assertThat(finish(replication.cluster().command("verify"), 0)).contains("No difference.");
+      Database replica = replication.replica();
+      replica.execute("CREATE INDEX twin ON %s (id)".formatted(currentTable(replica, "cards")));
+      assertThat(verify(replication, 0).findValues("unread").toString())
+          .containsOnlyOnce("could not be read");
     }
   }
 

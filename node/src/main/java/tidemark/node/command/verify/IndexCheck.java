@@ -6,7 +6,9 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.schema.Table;
@@ -18,7 +20,8 @@ import tidemark.node.io.replica.collect.PastSnapshot;
 /**
  * Checks that a look-up on a copy finds the rows that a scan finds. Each value that a table has for
  * an index's keys is looked up once, so this notices a lost entry, and also an order that a new
- * version of a collation has broken. It needs no extension.
+ * version of a collation has broken. It needs no extension. Only B-tree and hash can find just one
+ * value. GIN, GiST and SP-GiST are scanned as a whole, which notices the rows that they have lost.
  */
 record IndexCheck(ComparedDatabase copy) {
   private static final String INDEXES = Sql.load(IndexCheck.class, "indexes.sql");
@@ -32,7 +35,51 @@ record IndexCheck(ComparedDatabase copy) {
   /** {@code IS NULL} would also be true of a composite value whose fields are all null. */
   private static final String IS_NULL = "IS NOT DISTINCT FROM NULL";
 
-  private record Index(String name, String table, String predicate, List<String> keys, long bytes) {
+  /** By operator class, a condition for which GIN reads all of a key's entries. */
+  private static final Map<String, String> ALL_OF_GIN =
+      Map.of(
+          "array_ops", "@> '{}'",
+          "jsonb_ops", "@? '$'",
+          "jsonb_path_ops", "@? '$'",
+          "tsvector_ops", "@@ 'a | !a'");
+
+  /** A sentence for each index that is damaged, and for each that may be so unnoticed. */
+  record Findings(List<String> damaged, List<String> unread) {}
+
+  /** {@code isComplete}: the planner has used the index for each of the queries. */
+  private record Reading(long wrong, boolean isComplete) {}
+
+  private record Index(
+      String name,
+      String table,
+      String predicate,
+      List<String> keys,
+      long bytes,
+      List<String> classes,
+      String method) {
+    boolean findsSingleValues() {
+      return method.equals("btree") || method.equals("hash");
+    }
+
+    /** Conditions that together lead to every row of the index. */
+    List<String> wholeScans() {
+      List<String> conditions = new ArrayList<>();
+      for (int i = 0; i < keys.size(); i++) {
+        if (method.equals("gin") && ALL_OF_GIN.containsKey(classes.get(i))) {
+          conditions.add("(%s) %s".formatted(keys.get(i), ALL_OF_GIN.get(classes.get(i))));
+        } else if (method.equals("gist") || method.equals("spgist")) {
+          conditions.add("(%s) IS NOT NULL".formatted(keys.get(i)));
+          conditions.add("(%s) IS NULL".formatted(keys.get(i)));
+        }
+      }
+      return conditions;
+    }
+
+    String countOfWrongRows(String condition) {
+      return "SELECT abs((SELECT count(*) %s) - (SELECT count(*) FROM ONLY %s WHERE %s AND (%s)))"
+          .formatted(scan(condition), table, condition, predicate);
+    }
+
     /** Which keys are null, as a string of 0 and 1. Each such pattern needs its own look-up. */
     String pattern() {
       return each(i -> "((%s) %s)::int::text".formatted(keys.get(i), IS_NULL), " || ");
@@ -69,8 +116,7 @@ record IndexCheck(ComparedDatabase copy) {
     }
   }
 
-  /** A sentence for each damaged index of the table's storage. */
-  List<String> damage(Table table) throws SQLException {
+  Findings check(Table table) throws SQLException {
     List<Index> indexes =
         copy.inNewSnapshot(
             session ->
@@ -82,44 +128,63 @@ record IndexCheck(ComparedDatabase copy) {
                             row.getString(2),
                             row.getString(3),
                             List.of((String[]) row.getArray(4).getArray()),
-                            row.getLong(5)),
+                            row.getLong(5),
+                            List.of((String[]) row.getArray(6).getArray()),
+                            row.getString(7)),
                     (Object) PastSnapshot.relations(table).toArray(String[]::new)));
-    List<String> found = new ArrayList<>();
-    for (Index index : indexes) {
-      long wrong =
-          index.bytes() == 0 ? 0 : copy.inNewSnapshot(session -> wrongLookUps(session, index));
-      if (wrong > 0) {
-        found.add(
-            "the index tidemark_data.%s on %s finds other rows than its table has, for %d of its values"
-                .formatted(index.name(), copy.name(), wrong));
+    Findings findings = new Findings(new ArrayList<>(), new ArrayList<>());
+    for (Index index : indexes.stream().filter(each -> each.bytes() > 0).toList()) {
+      Reading reading = copy.inNewSnapshot(session -> read(session, index));
+      String subject = "the index tidemark_data.%s on %s ".formatted(index.name(), copy.name());
+      if (reading.wrong() > 0) {
+        findings
+            .damaged()
+            .add(
+                subject
+                    + "finds other rows than its table has, in %d cases"
+                        .formatted(reading.wrong()));
+      } else if (!reading.isComplete()) {
+        findings.unread().add(subject + "could not be read");
+      } else if (!index.findsSingleValues()) {
+        findings.unread().add(subject + "has every row, but its entries were not compared");
       }
     }
-    return found;
+    return findings;
   }
 
-  private static long wrongLookUps(Session session, Index index) throws SQLException {
+  private static Reading read(Session session, Index index) throws SQLException {
     Duration usual = ComparedDatabase.NETWORK_TIMEOUT;
     session.withNetworkTimeout(
         usual.multipliedBy(Math.min(1000, 1 + index.bytes() / BYTES_PER_TIMEOUT)));
     session.execute(PLANS);
+    List<String> queries =
+        index.findsSingleValues()
+            ? lines(session, "SELECT DISTINCT " + index.pattern() + " " + index.scan("true"))
+                .stream()
+                .filter(nulls -> index.method().equals("btree") || nulls.equals("0"))
+                .map(index::countOfWrongLookUps)
+                .toList()
+            : index.wholeScans().stream().map(index::countOfWrongRows).toList();
     long wrong = 0;
-    for (String nulls :
-        lines(session, "SELECT DISTINCT " + index.pattern() + " " + index.scan("true"))) {
-      String query = index.countOfWrongLookUps(nulls);
+    boolean isComplete = index.findsSingleValues() || !queries.isEmpty();
+    for (String query : queries) {
       if (usesIndex(session, query, index)) {
         wrong += Long.parseLong(lines(session, query).get(0));
+      } else {
+        isComplete = false;
       }
     }
     session.withNetworkTimeout(usual);
-    return wrong;
+    return new Reading(wrong, isComplete);
   }
 
-  /** Otherwise no reader's look-up would use it, and this one could scan once for each value. */
+  /** Otherwise the query would prove nothing, and could scan once for each value. */
   private static boolean usesIndex(Session session, String query, Index index) throws SQLException {
     session.execute("SAVEPOINT planning");
     try {
       List<String> plan = lines(session, "EXPLAIN " + query);
-      return plan.stream().anyMatch(line -> line.contains(index.name()))
+      Pattern scan = Pattern.compile("(using|on) \"?" + Pattern.quote(index.name()) + "\"? ");
+      return plan.stream().anyMatch(scan.asPredicate())
           && plan.stream().anyMatch(line -> line.contains("Index Cond"));
     } catch (SQLException e) {
       if (!Database.isRejection(e)) {

@@ -71,7 +71,16 @@ public final class Verification {
         outcomes.values().stream()
             .sorted(Comparator.comparing(VerifyReport.Outcome::table))
             .toList(),
+        spareHeads(),
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started));
+  }
+
+  private List<String> spareHeads() {
+    List<String> sites = request.copiesIn(config).stream().map(Copy::site).toList();
+    return config.sites().stream()
+        .filter(site -> sites.contains(site.name()) && site.heads().size() > 1)
+        .map(site -> "a spare head of site %s refuses all readers".formatted(site.name()))
+        .toList();
   }
 
   private void pass(Scope scope, DatabaseUri source, boolean last) throws Exception {

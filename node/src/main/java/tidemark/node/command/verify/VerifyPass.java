@@ -166,7 +166,8 @@ final class VerifyPass {
         List.of(),
         List.of(),
         false,
-        absences);
+        absences,
+        List.of());
   }
 
   private Verdict unlessDifferent() {
@@ -219,7 +220,8 @@ final class VerifyPass {
       more |= found.more();
     }
     List<String> mismatches = new ArrayList<>(misplaced(table, copies));
-    mismatches.addAll(damagedIndexes(table, copies));
+    List<IndexCheck.Findings> indexes = checkIndexes(table, copies);
+    indexes.forEach(findings -> mismatches.addAll(findings.damaged()));
     return new Outcome(
         table.qualifiedName(),
         differences.isEmpty() && mismatches.isEmpty() ? unlessDifferent() : Verdict.DIFFERENT,
@@ -228,17 +230,18 @@ final class VerifyPass {
         List.copyOf(differences),
         mismatches,
         more,
-        absences);
+        absences,
+        indexes.stream().flatMap(findings -> findings.unread().stream()).toList());
   }
 
-  private static List<String> damagedIndexes(Table table, Map<Frozen, TableScan> copies)
+  private static List<IndexCheck.Findings> checkIndexes(Table table, Map<Frozen, TableScan> copies)
       throws Exception {
     Map<TableScan, IndexCheck> checks = new LinkedHashMap<>();
     copies.forEach((each, scan) -> checks.put(scan, new IndexCheck(each.side())));
     List<TableScan> scans = List.copyOf(checks.keySet());
-    Map<TableScan, List<String>> found =
-        TableComparison.sideBySide(scans, scan -> checks.get(scan).damage(table));
-    return scans.stream().flatMap(scan -> found.get(scan).stream()).toList();
+    Map<TableScan, IndexCheck.Findings> found =
+        TableComparison.sideBySide(scans, scan -> checks.get(scan).check(table));
+    return scans.stream().map(found::get).toList();
   }
 
   /** The shards' sums are added up, so they are right wherever a row lies. A look-up is not. */

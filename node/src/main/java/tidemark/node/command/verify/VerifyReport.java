@@ -10,9 +10,10 @@ import java.util.Map;
  * The answer to {@code tidemark verify}. It is written as JSON, so what is absent is null.
  *
  * @param copies those that were asked for, by name
+ * @param unread what {@code verify} has no means to check, other than a table's indexes
  */
 public record VerifyReport(
-    Verdict verdict, List<String> copies, List<Outcome> tables, long millis) {
+    Verdict verdict, List<String> copies, List<Outcome> tables, List<String> unread, long millis) {
   /** In order of increasing severity. */
   public enum Verdict {
     SAME,
@@ -35,6 +36,7 @@ public record VerifyReport(
    *     or what its readers get
    * @param more whether more rows may differ than are named
    * @param unchecked why it was not compared, or not on all copies
+   * @param unread its indexes that may have damage which {@code verify} has no means to find
    */
   public record Outcome(
       String table,
@@ -44,15 +46,17 @@ public record VerifyReport(
       List<Difference> differences,
       List<String> mismatches,
       boolean more,
-      List<String> unchecked) {
+      List<String> unchecked,
+      List<String> unread) {
     static Outcome notCompared(String table, Verdict verdict, String reason) {
-      return new Outcome(table, verdict, null, null, List.of(), List.of(), false, List.of(reason));
+      return new Outcome(
+          table, verdict, null, null, List.of(), List.of(), false, List.of(reason), List.of());
     }
 
     /** The same, with these mismatches. */
     Outcome with(List<String> found) {
       Verdict worst = found.isEmpty() ? verdict : Verdict.DIFFERENT;
-      return new Outcome(table, worst, lsn, rows, differences, found, more, unchecked);
+      return new Outcome(table, worst, lsn, rows, differences, found, more, unchecked, unread);
     }
   }
 
@@ -77,10 +81,11 @@ public record VerifyReport(
     }
   }
 
-  static VerifyReport of(List<String> copies, List<Outcome> tables, long millis) {
+  static VerifyReport of(
+      List<String> copies, List<Outcome> tables, List<String> unread, long millis) {
     Verdict worst =
         tables.stream().map(Outcome::verdict).max(Comparator.naturalOrder()).orElse(Verdict.SAME);
     return new VerifyReport(
-        worst == Verdict.CLOSED ? Verdict.INCOMPLETE : worst, copies, tables, millis);
+        worst == Verdict.CLOSED ? Verdict.INCOMPLETE : worst, copies, tables, unread, millis);
   }
 }

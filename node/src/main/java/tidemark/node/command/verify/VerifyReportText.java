@@ -28,7 +28,13 @@ public final class VerifyReportText {
     unchecked.forEach(
         (reason, tables) ->
             text.append("Not checked: %s%n  %s%n".formatted(String.join(", ", tables), reason)));
-    return text.append(verdict(report)).toString();
+    List<String> unread = new ArrayList<>(report.unread());
+    report.tables().forEach(table -> unread.addAll(table.unread()));
+    if (!unread.isEmpty()) {
+      text.append("Not checked in full:\n");
+      unread.forEach(what -> text.append("  ").append(what).append('\n'));
+    }
+    return text.append(verdict(report, unread.isEmpty())).toString();
   }
 
   private static String line(VerifyReport.Difference row) {
@@ -48,7 +54,7 @@ public final class VerifyReportText {
     };
   }
 
-  private static String verdict(VerifyReport report) {
+  private static String verdict(VerifyReport report, boolean isAllRead) {
     List<VerifyReport.Outcome> compared =
         report.tables().stream().filter(table -> table.lsn() != null).toList();
     String lsns =
@@ -58,7 +64,7 @@ public final class VerifyReportText {
             .collect(Collectors.joining(" and "));
     String verdict =
         switch (report.verdict()) {
-          case SAME -> "No difference.";
+          case SAME -> isAllRead ? "No difference." : "No difference in what was checked.";
           case CLOSED, INCOMPLETE -> "No difference was found, but not all could be checked.";
           case DIFFERENT -> "The replica differs from the source.";
         };
