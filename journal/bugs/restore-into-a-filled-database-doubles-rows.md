@@ -13,7 +13,6 @@ are empty at that moment. A `COPY` loads all of a table or nothing, so the gate 
 (`RestoredCopy`).
 
 **Cost.** Two triggers for each table, whose condition apply evaluates once for each statement. After a restore, tables that really are empty are
-closed until they have been resynced. A restore that disables triggers, or a promotion of a restored copy that no gate has seen, is still trusted. The
-layout changed.
+closed until they have been resynced. The layout changed. [A check has since replaced the trigger](a-restore-without-triggers-doubles-rows.md).
 
 **Test.** `RestoredDatabaseTest.aRestoreAddsNoRowsToADatabaseThatIsFilled` and `aTableThatARestoreHasLeftEmptyIsResynced`

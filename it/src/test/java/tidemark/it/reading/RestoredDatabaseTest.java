@@ -173,7 +173,21 @@ class RestoredDatabaseTest {
       Database replica = replication.replica();
       run(folder, Tools.require("pg_dump").toString(), dump, replica.uri());
       run(folder, Tools.require("psql").toString(), "--no-psqlrc", dump, replica.uri());
+      run(
+          folder,
+          Tools.require("pg_dump").toString(),
+          dump,
+          "-a",
+          "--disable-triggers",
+          replica.uri());
+      run(folder, Tools.require("psql").toString(), "--no-psqlrc", dump, replica.uri());
 
+      // Such a script may still read, as it does to fill a user's materialized view.
+      assertThat(
+              refusal(
+                  replica,
+                  "SET check_function_bodies = off; SELECT set_config('search_path', '', false); TABLE public.keyless"))
+          .isEmpty();
       assertThat(replica.rows("TABLE keyless")).hasSize(1);
       assertThat(replica.rows("TABLE tidemark.consistent")).hasSize(1);
       replication.assertSameAfter("INSERT INTO keyless VALUES (2)");
@@ -196,6 +210,28 @@ class RestoredDatabaseTest {
       replication.run().restart();
       replication.awaitOpen();
       replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aPromotionLeavesSuchATableOut(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String dump = "--file=" + folder.resolve("dump");
+    String without = "--exclude-table-data=tidemark_data.current_items_*";
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, () -> Servers.small(Postgres.Version.V15));
+        Replication replication = stopped(site)) {
+      Database replica = replication.replica();
+      run(folder, Tools.require("pg_dump").toString(), dump, without, replica.uri());
+      replica.execute("DROP SCHEMA tidemark, tidemark_data, tidemark_retired_views CASCADE");
+      run(folder, Tools.require("psql").toString(), "--no-psqlrc", dump, replica.uri());
+
+      // With the URI alone, the command starts no gate.
+      String only = "--replica=" + replica.uri();
+      assertThat(
+              finish(replication.cluster().command("promote", "--source-lost", "--yes", only), 0))
+          .contains("a restore from a dump has left the table empty");
+      assertThat(refusal(replica, "TABLE items")).isEqualTo("42P01");
     }
   }
 

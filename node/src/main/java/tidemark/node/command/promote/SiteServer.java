@@ -22,9 +22,11 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.RestoredCopy;
 
 /** One database of the site, copy or head, as it describes itself. */
 final class SiteServer {
@@ -98,7 +100,22 @@ final class SiteServer {
       return Optional.empty();
     }
     PromotionLock.acquire(session, uri);
-    return Optional.of(new SiteServer(scope, uri, session, place.get(), listener));
+    SiteServer server = new SiteServer(scope, uri, session, place.get(), listener);
+    server.closeTablesThatARestoreLeftEmpty();
+    return Optional.of(server);
+  }
+
+  /** As a gate would have, had one seen the copy since. */
+  private void closeTablesThatARestoreLeftEmpty() throws SQLException {
+    RestoredCopy restored = new RestoredCopy(session);
+    if (isHead() || PromotedCheck.isPromoted(session) || restored.emptyTables().isEmpty()) {
+      return;
+    }
+    Optional<Setup> setup = Setup.on(new Installation(session));
+    if (setup.isPresent()) {
+      restored.closeEmptyTables(
+          table -> setup.get().plan().slicesOf(table).stream().anyMatch(shard()::holds));
+    }
   }
 
   private static Optional<String> place(Session session) throws SQLException {

@@ -204,11 +204,12 @@ BEGIN
   LOOP
     EXECUTE 'DROP INDEX ' || change;
   END LOOP;
-  FOR change IN SELECT tgname FROM pg_trigger WHERE tgrelid = storage AND tgname IN ('_tm_restore', '_tm_proven') LOOP
+  FOR change IN SELECT tgname FROM pg_trigger WHERE tgrelid = storage AND tgname = '_tm_proven' LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', change, storage);
   END LOOP;
   FOR change IN
   SELECT 'NO INHERIT ' || inhparent::regclass FROM pg_inherits WHERE inhrelid = storage
+  UNION ALL SELECT 'DROP CONSTRAINT _tm_restore' FROM pg_constraint WHERE conrelid = storage AND conname = '_tm_restore'
   UNION ALL SELECT format('DROP COLUMN %I', attname) FROM pg_attribute WHERE attrelid = storage AND attname ~ '^_tm_'
   UNION ALL VALUES ('RESET (fillfactor, vacuum_truncate)'), (format('SET SCHEMA %I', schema)),
     (format('RENAME TO %I', called))
