@@ -15,7 +15,7 @@ import tidemark.lab.rig.Database;
 class OnlyTest {
   private static final String SCHEMA =
       """
-      CREATE TABLE ledger (id int PRIMARY KEY); CREATE TABLE past (PRIMARY KEY (id)) INHERITS (ledger);
+      CREATE TABLE ledger (id int PRIMARY KEY, note text); CREATE TABLE past (PRIMARY KEY (id)) INHERITS (ledger);
       CREATE SCHEMA s; CREATE TABLE s.ledger (id int); INSERT INTO past VALUES (2);
       CREATE TABLE "By Day" (id int) PARTITION BY RANGE (id); CREATE TABLE today PARTITION OF "By Day" DEFAULT
       """;
@@ -28,6 +28,10 @@ class OnlyTest {
           "SELECT FROM past LEFT JOIN ONLY\"By Day\" USING (id)",
           "DO 'BEGIN PERFORM count(*) FROM ONLY ledger; END'",
           "TABLE over_own_rows",
+          "TABLE over_a_function",
+          "SELECT ### 1",
+          "TABLE over_two_functions",
+          "TABLE over_a_standard_function",
           "SELECT * FROM own_ids()",
           "SELECT public.Own_Count ()",
           "SELECT s.count(1)",
@@ -59,10 +63,27 @@ class OnlyTest {
           "CREATE FUNCTION s.count(int) RETURNS int LANGUAGE sql AS 'SELECT id FROM ONLY public.ledger'",
           "CREATE FUNCTION s.max() RETURNS int LANGUAGE sql AS 'SELECT id FROM ONLY public.ledger'",
           "CREATE FUNCTION with_own_path() RETURNS int SET search_path = s LANGUAGE sql AS 'SELECT max()'",
+          "CREATE VIEW over_a_function AS SELECT * FROM own_ids()",
+          "CREATE VIEW over_two_functions AS SELECT own_count()",
+          "CREATE FUNCTION standard() RETURNS int8 RETURN (SELECT count(*) FROM ONLY ledger)",
+          "CREATE VIEW over_a_standard_function AS SELECT standard()",
+          "CREATE FUNCTION behind(int) RETURNS int LANGUAGE sql AS 'SELECT id FROM ONLY ledger'",
+          "CREATE OPERATOR ### (FUNCTION = behind, RIGHTARG = int)",
+          "CREATE VIEW own_ids AS SELECT id FROM ONLY ledger",
           "CREATE VIEW all_rows AS SELECT FROM ledger, ONLY past");
       REFUSED.forEach(query -> assertThat(refusal(replica, query)).as(query).isEqualTo("0A000"));
       ANSWERED.forEach(query -> assertThat(refusal(replica, query)).as(query).isEmpty());
       assertThat(refusal(replica, "PREPARE p AS TABLE ONLY ledger; EXECUTE p")).isEqualTo("0A000");
+
+      // That leaves what users have built on a former view.
+      source.execute("ALTER TABLE ledger DROP note");
+      running.replication().awaitOpen();
+      running.replication().catchUp();
+      for (String query :
+          List.of("TABLE own_ids", "SELECT standard()", "TABLE over_a_standard_function")) {
+        assertThat(refusal(replica, query)).as(query).isEqualTo("0A000");
+      }
+      assertThat(refusal(replica, "TABLE all_rows")).isEmpty();
     }
   }
 }
