@@ -78,19 +78,22 @@ def owners_dump_of_the_source_no_longer_restores(rig):
 
 @expected_to_fail("only-and-pg-dump-treat-a-table-as-a-view", fails_with=r"replica \[\(1,\)\]")
 @case()
-def only_behind_a_view_shows_the_children(rig):
-    """In an SQL function that a view calls, FROM ONLY a parent returns its children's rows too, without an error."""
+def only_behind_an_operator_shows_the_children(rig):
+    """In an SQL function off the search path that an operator calls, FROM ONLY a parent returns its children's rows too."""
     rig.follow("CREATE TABLE ledger (id int PRIMARY KEY); CREATE TABLE old (PRIMARY KEY (id)) INHERITS (ledger); INSERT INTO old VALUES (2)")
-    rig.replica.sql("CREATE FUNCTION own_rows() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM ONLY ledger'")
-    rig.replica.sql("CREATE VIEW report AS SELECT * FROM own_rows()")
-    answer = attempt(rig.replica, "SELECT count(*) FROM report")
+    rig.replica.sql("""CREATE SCHEMA aside;
+        CREATE FUNCTION aside.own_rows(int) RETURNS int8 LANGUAGE sql AS 'SELECT count(*) FROM ONLY public.ledger';
+        CREATE OPERATOR ### (FUNCTION = aside.own_rows, RIGHTARG = int)""")
+    answer = attempt(rig.replica, "SELECT ### 1")
     assert isinstance(answer, str) or answer == [(0,)], f"source [(0,)], replica {answer}"
 
 
 @expected_to_fail("only-and-pg-dump-treat-a-table-as-a-view", fails_with="without the row")
-@case()
-def dump_of_the_replica_has_no_rows(rig):
-    """pg_dump -t or -n of the replica exits with 0, and the backup has no rows."""
+@case(config="channels = 1")
+def dump_of_a_plain_roles_replica_has_no_rows(rig):
+    """Tidemark's role on the replica is no superuser. pg_dump -t or -n exits with 0, and the backup has no rows."""
+    rig.replica.sql("CREATE ROLE plain LOGIN IN ROLE pg_signal_backend; ALTER DATABASE postgres OWNER TO plain")
+    rig.config.write_text(rig.config.read_text().replace(rig.replica.uri, rig.replica.uri.replace("postgres@", "plain@")))
     rig.follow("CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (4711)")
     for choice in (("-t", "a"), ("-n", "public")):
         dump = client("pg_dump", *choice, rig.replica.uri)

@@ -21,26 +21,3 @@ def revoke_with_an_old_snapshot_is_lost(rig):
     staged(lambda: attempt(rig.replica, "SELECT w FROM cards") == [(1,)], "the table does not open")
     may_read = "SELECT has_table_privilege('clerk', 'cards', 'SELECT')"
     assert rig.replica.sql(may_read) == [(False,)], "the role reads the table after the REVOKE"
-
-
-@expected_to_fail("table-whose-rename-fails-is-denied", fails_with="the table gives 42P01")
-@case()
-def table_whose_rename_fails_is_denied(rig):
-    """A user has the name that the view passes through. The source stops before that fails, so no resync can begin."""
-    rig.follow("CREATE TABLE cards (id int PRIMARY KEY)")
-    (oid,), = rig.source.sql("SELECT 'cards'::regclass::oid")
-    rig.replica.sql(f"""CREATE TABLE _tm_moving_{oid} (); CREATE SEQUENCE arrived; CREATE SEQUENCE released;
-        CREATE FUNCTION pg_catalog.hold() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
-          IF current_query() ~ 'former_cards|_tm_moving_' THEN
-            PERFORM nextval('public.arrived');
-            WHILE NOT is_called FROM public.released LOOP PERFORM pg_sleep(0.05); END LOOP;
-          END IF; END $$;
-        CREATE EVENT TRIGGER hold ON ddl_command_start EXECUTE FUNCTION pg_catalog.hold()""")
-    (before,), = rig.source.sql("ALTER TABLE cards RENAME TO former_cards; SELECT pg_current_wal_insert_lsn()")
-    staged(lambda: rig.replica.sql("SELECT 1 FROM arrived WHERE is_called"), "the rename has not arrived")
-    rig.source.stop()
-    rig.replica.sql("SELECT nextval('released')")
-    published = f"SELECT tidemark.consistent_lsn() > '{before}'"
-    staged(lambda: "closed public.former_cards" in rig.log() and attempt(rig.replica, published) == [(True,)], "nothing is published")
-    answer = attempt(rig.replica, "TABLE former_cards")
-    assert answer == [] or refused(answer), f"the table gives {answer}"

@@ -43,32 +43,6 @@ def sources_user_takes_a_name_on_the_replica(rig):
     assert answer == [("alice",)], answer
 
 
-@expected_to_fail("a-users-table-answers-for-a-closed-one", fails_with=r"a reader gets \[\(2,\)\]")
-@case()
-def users_table_answers_for_a_closed_one(rig):
-    """A type has kept the name from Tidemark, and gives it to a table. The kill stands for the time until the next attempt."""
-    rig.follow()
-    rig.replica.sql("CREATE TYPE reports AS (id int)")
-    rig.source.sql("CREATE TABLE reports AS SELECT 1 AS id")
-    rig.goes_on()
-    rig.kill()
-    rig.replica.sql("DROP TYPE reports; CREATE TABLE reports AS SELECT 2 AS id")
-    answer = attempt(rig.replica, "TABLE reports")
-    assert answer == [(1,)] or refused(answer), f"a reader gets {answer}"
-
-
-@expected_to_fail("a-restore-without-triggers-doubles-rows", fails_with="the replica has 2")
-@case()
-def restore_without_triggers_doubles_rows(rig):
-    """A dump of the data alone is restored into the filled replica, and turns its triggers off."""
-    rig.follow("CREATE TABLE keyless AS SELECT 1 AS v")
-    script = subprocess.run([f"{PGBIN}/pg_dump", "--data-only", "--disable-triggers", "--table=tidemark_data.current_keyless_*",
-                             rig.replica.uri], check=True, capture_output=True).stdout
-    subprocess.run([f"{PGBIN}/psql", "--no-psqlrc", rig.replica.uri], input=script, capture_output=True)
-    (count,), = rig.replica.sql("SELECT count(*) FROM keyless")
-    assert count == 1, f"the source has 1 row, and the replica has {count}"
-
-
 @expected_to_fail("a-resync-drops-some-indexes-of-users", fails_with="the index is gone")
 @case()
 def resync_drops_an_index_with_a_users_function(rig):
@@ -85,3 +59,14 @@ def resync_drops_an_index_with_a_users_function(rig):
         time.sleep(0.1)
     rig.same("TABLE reports", 120)
     assert rig.replica.sql("SELECT 1 FROM pg_indexes WHERE (schemaname, indexname) = ('tidemark_data', 'mine')"), "the index is gone"
+
+
+@expected_to_fail("update-from-the-widest-table-fails-on-a-head", fails_with="the update gives 42703")
+@case(shards=2)
+def update_from_the_widest_table_fails(rig):
+    """A reader changes its own table by a split one of 1,594 columns."""
+    rig.follow(f"CREATE TABLE wide (id int PRIMARY KEY, {', '.join(f'c{n} bool' for n in range(1593))}); INSERT INTO wide VALUES (1)")
+    rig.replica.sql("CREATE TABLE mine AS SELECT 1 AS id")
+    assert attempt(rig.replica, "WITH w AS MATERIALIZED (SELECT id FROM wide) UPDATE mine SET id = 1 FROM w RETURNING 1") == [(1,)]
+    answer = attempt(rig.replica, "UPDATE mine SET id = 1 FROM wide WHERE wide.id = mine.id RETURNING 1")
+    assert answer == [(1,)], f"the update gives {answer}"

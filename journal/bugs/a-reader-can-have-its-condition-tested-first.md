@@ -12,6 +12,7 @@ halves the cost of an operator under `ANY`.
 safe: with `cpu_operator_cost = 1e308` a subquery's cost is NaN, which sorts before any number, and its function saw the hidden row. Only a security
 level orders conditions whatever they cost. Row security gives one, but then no operator that is not leakproof can use an index: a look-up by a `numeric`
 key scanned all 200,000 rows, in 21 ms instead of 0.05 ms. `security_barrier` made a join 200 times slower.
+The cheap comparison stays, also in its slow form without a superuser: it does stop a reader's plain function, of any cost.
 
 **How to avoid it.** Revoke `TEMP` on the replica's database from `PUBLIC`, and give readers `CREATE` on no schema. A reader can then still learn of a hidden
 row by an error, such as that of a cast.

@@ -7,7 +7,8 @@ if the table was in quarantine, or is renamed in the same change.
 
 **Cause.** The index is made again from its text, and another role could have taken a name in that text.
 
-**What was tried.** [Making such indexes again](resync-drops-a-users-index.md), which covers all others.
+**What was tried.** [Making such indexes again](resync-drops-a-users-index.md), which covers all others. These would need the checks that
+the source's indexes get (`TrustedNames`), which the statement that makes the storage cannot call. A mistake there would run another role's code with Tidemark's rights.
 
 **How to avoid it.** Create the index on the source, or again after the resync.
 

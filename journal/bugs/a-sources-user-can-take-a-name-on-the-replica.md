@@ -4,7 +4,7 @@ Open. Security.
 
 **How it showed.** The replica's administrator has a table `admins`, which a function reads by name. An ordinary role creates `admins` on the source. The
 administrator's table is renamed, and the function returns that role's rows. A role with `CREATE` on the source's database can do this for any schema that
-the source lacks, also to an extension's table.
+the source lacks, also to an extension's table, and to a type or an index.
 
 **Cause.** [The source's table gets its name](users-object-answers-for-a-new-table.md), whoever owns either. The renamed table keeps its rows, and the replica's
 server logs a warning.

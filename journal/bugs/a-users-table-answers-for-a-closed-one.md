@@ -1,16 +1,16 @@
-# A user's table answers for a closed table that has no view
+# A user's table answered for a closed table that had no view
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**How it showed.** A user's type on the replica has the name of a new table, which is therefore closed, and has no view. The user replaces the type by a
-table. Readers get its rows until Tidemark next makes the view.
+**How it showed.** A user's type on the replica had the name of a new table, which was therefore closed, and had no view. The user replaced the type by a
+table, and readers got its rows. So they did if the user had a table of that name, and the source's failed before its view was made.
 
-**Cause.** Tidemark [renames a relation](users-object-answers-for-a-new-table.md) only when it makes a view.
+**Cause.** Tidemark published a commit without holding the name, and [renamed a user's relation](users-object-answers-for-a-new-table.md) only when it made a view.
 
-**Why no fix is possible** after the fact: a query of the user's table runs nothing of Tidemark's, which may not even be running. Renaming types and indexes
-too would leave the name to a view from the start. That is not built, and would hold up more sites whose role is no superuser.
-A head on which the user's table is locked [no longer publishes past the change](head-that-passed-a-reader-denied-tables.md).
+**Fix.** A type or an index gives way as a table does, unless the type is one of the source's. And a table that cannot be created
+[has a placeholder](table-whose-rename-fails-is-denied.md), which takes the name in the same way.
 
-**How to avoid it.** Give no role `CREATE` in a replicated schema of the replica.
+**Cost.** A user's type or index can change its name, [at the word of a user of the source](a-sources-user-can-take-a-name-on-the-replica.md). If Tidemark's role may not rename it,
+[the site waits](a-users-table-holds-up-a-plain-roles-site.md). The layout changed.
 
-**Test.** `users_table_answers_for_a_closed_one` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `UsersObjectsTest.soDoATypeAndAnIndex` and `aTableThatTheServerCannotHoldInAnyFormKeepsItsName`

@@ -3,7 +3,8 @@
 Open. Stop.
 
 **How it showed.** A role with `CREATE` in a replicated schema has a table there, and the source creates one of that name. The replica stays before that
-commit, for all tables, until the name is free. The status says so.
+commit, for all tables, until the name is free. The status says so. The same goes for a type or an index, and for a schema in which
+Tidemark's role may not create.
 
 **Cause.** Only a relation's owner may rename it, and [it would answer for the table](users-object-answers-for-a-new-table.md) if it stayed.
 

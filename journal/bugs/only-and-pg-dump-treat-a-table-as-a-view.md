@@ -1,20 +1,16 @@
-# `ONLY` in a function behind a view shows the children's rows, and `pg_dump` of a table has no rows
+# Without a superuser `pg_dump` of a table has no rows, and `ONLY` behind an operator can show the children's rows
 
 Open. Wrong answer.
 
-**How it showed.** `FROM ONLY parent` in the body of a `LANGUAGE sql` function that a view on the replica calls has the children's rows. `pg_dump -t` and `-n` of the
-replica exit with 0 and dump no rows.
+**How it showed.** Where Tidemark's role on the replica is no superuser, `pg_dump -t` and `-n` exit with 0 and dump no rows. So they do in a database that was restored from a dump, until
+Tidemark next makes a view there. And `FROM ONLY parent` has the children's rows in a `LANGUAGE sql` function that is not on the reader's search path, and is called through an operator, a cast or an aggregate.
 
 **Cause.** Each table is a view. PostgreSQL ignores `ONLY` on a view, and dumps only a view's definition.
 
-**What was tried.** [A check of the statement's text](only-showed-the-childrens-rows.md) refuses `ONLY` elsewhere. It was run on such a function too,
-and does not see it: the planner inlines the body, and the statement does not name it. Nor does it see a view of a user's that a change of columns has
-left on a former view.
+**What was tried.** [An output function](dump-of-a-table-had-no-rows.md) makes such a dump fail. It is the only code of ours that `pg_dump` runs for a view, and only a superuser can give
+a type one. [A check of the text](only-behind-a-view-showed-the-childrens-rows.md) refuses `ONLY` elsewhere. Of a running function it learns only the name, without the schema. If it read every function of that
+name, any role could have other roles' queries refused.
 
-**Why no fix is possible** for `pg_dump`. It dumps rows only of ordinary tables, and reads those with `COPY`, which runs no query of ours. An ordinary
-table cannot show the consistent LSN while channels commit apart, since its replaced rows must be kept elsewhere and its two bounds would show in
-`SELECT *`. Of a view `pg_dump` runs nothing that could raise an error.
+**How to avoid it.** Export with `COPY (TABLE t) TO`. Write such a function in PL/pgSQL, or leave the children out by a condition.
 
-**How to avoid it.** Write such a function in PL/pgSQL, or leave the children out by a condition. Export with `COPY (TABLE t) TO`.
-
-**Test.** `only_behind_a_view_shows_the_children`, `dump_of_the_replica_has_no_rows` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `only_behind_an_operator_shows_the_children`, `dump_of_a_plain_roles_replica_has_no_rows` in [it/known-issues](../../it/known-issues), expected to fail.

@@ -11,6 +11,7 @@ read.
 For a superuser it is PostgreSQL's own comparison under another name. This does not stop [a reader who sets out to get round it](a-reader-can-have-its-condition-tested-first.md).
 
 **Cost.** Where Tidemark's role is no superuser, the function is in PL/pgSQL, and a scan of a single server is slower: with such conditions, counting
-a million rows took 0.87 s instead of 0.14 s (two runs, on a busy machine).
+a million rows took 0.87 s instead of 0.14 s (two runs, on a busy machine). It is worth that: with the built-in comparison, a function of
+`COST 0.001` in a plain `WHERE` was called for the hidden row, and with the one in PL/pgSQL it was not (PostgreSQL 15).
 
 **Test.** `HiddenRowsTest`

@@ -6,6 +6,7 @@ Open. Wrong answer.
 - on a head or single server with an empty or old disk, or a head that is cut off or full, until Tidemark has reached it;
 - for the tables of one change beyond those for which the lock table has room (426 by default), in the moment before their drop is published;
 - while a shard's copy is rebuilt, for a reader who has set `postgres_fdw.application_name`, whose idle session there is not ended (read, not run);
+- for a closed table whose [placeholder](table-whose-rename-fails-is-denied.md) the server rejects too, as an event trigger can;
 - for a column, in the moment before its drop or rename is published;
 - in a snapshot that is older than a published drop or rename, and for the old name of a table that a new type has taken.
 

@@ -1,15 +1,18 @@
-# A table whose rename fails on the replica is said not to exist
+# A table whose rename failed on the replica was said not to exist
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**How it showed.** A user of the replica had a table `_tm_moving_OID`, the name that a view passes through when it is renamed. The source renamed the table
-with that OID. The replica closed it and published the commit, and readers got 42P01 under both names, and not 40001 under the new one.
-That ended when the resync began: within a second, or not while the source was down.
+**How it showed.** A user of the replica had a table `_tm_moving_OID`, the name that a view passed through when it was renamed. The source renamed the table
+with that OID. The replica closed it and published the commit, and readers got 42P01 under both names until the resync began.
 
-**Cause.** The name in between can be foreseen. And a table that is closed at a rename which has failed gets no placeholder under its new name until its resync.
+**Cause.** The name in between could be foreseen. And a relation that a server could not create in any form, for whatever reason, had no name there.
 
-**What was tried.** Nothing was built. The name could get [a random part](a-second-name-held-up-the-site.md), and the closure could make the placeholder.
+**Fix.** Such a relation gets a placeholder in the transaction that closes it: on a single server, on a head, and in a sync. It follows the relation's name
+and columns, and goes when a drop is published. If Tidemark's role may not create in the schema, the server stays before that commit. The names that a view and
+its columns pass through in a rename are random, and so is that of a view which a head hides.
 
-**How to avoid it.** Give no role `CREATE` in replicated schemas on the replica. `tidemark status` lists the closed tables.
+**Cost.** Where Tidemark's role is no superuser, a schema of another role's [holds up the site](a-users-table-holds-up-a-plain-roles-site.md), where it used to close its
+tables. A server that refuses even the placeholder [still denies the name](server-denies-a-name-that-exists.md). The layout changed.
 
-**Test.** `table_whose_rename_fails_is_denied` in `it/known-issues/placeholders.py`.
+**Test.** `UsersObjectsTest.aTableThatTheServerCannotHoldInAnyFormKeepsItsName`, `soDoesOneThatItCannotHoldAtTheInitialSync`,
+`aSchemaThatTidemarkMayNotUseHoldsTheReplicaBeforeItsFirstTable` and `noOneCanTakeANameThatARenamePassesThrough`

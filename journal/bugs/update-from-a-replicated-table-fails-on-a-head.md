@@ -10,6 +10,6 @@ Fixed. Status.
 **Fix.** The column is now a plain value, and its cast to an integer raises. Only the guard casts it, and the shard's planner still decides that. The
 view has a null `ctid`.
 
-**Cost.** The layout of shards and heads changed. A split table of the greatest width, 1594 columns, has no room for `ctid`, and still gives 42703.
+**Cost.** The layout of shards and heads changed. A split table of the greatest width, 1594 columns, has no room for `ctid`, and [still gives 42703](update-from-the-widest-table-fails-on-a-head.md).
 
 **Test.** `ShardGuardTest.aReaderChangesItsOwnTableByReplicatedOnesUnlessAShardRefuses`

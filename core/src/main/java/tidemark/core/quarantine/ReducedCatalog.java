@@ -237,6 +237,18 @@ public final class ReducedCatalog {
     return all.keySet();
   }
 
+  /** The relations of which the server holds nothing. A parent comes as a table without rows. */
+  public List<Table> absent() {
+    Map<Integer, Reduction> all = reductions();
+    Map<Integer, Table> absent = new TreeMap<>();
+    for (Table relation : all.isEmpty() ? List.<Table>of() : relationsAsTables(source)) {
+      if (formOf(relation.id(), all) == StorageForm.ABSENT) {
+        absent.put(relation.id(), relation);
+      }
+    }
+    return List.copyOf(absent.values());
+  }
+
   /** The catalog with these relations closed by a failure on the replica. */
   public static Catalog close(Catalog catalog, Set<Integer> relations) {
     ClosureReason closure = ClosureReason.of(ClosureReason.Cause.REPLICA_FAILED, "");

@@ -13,7 +13,7 @@ public enum StorageForm {
    * in.
    */
   PLAIN,
-  /** Nothing, not even its name. */
+  /** Nothing. A placeholder keeps its name, where readers connect. */
   ABSENT;
 
   StorageForm next() {

@@ -66,6 +66,16 @@ class QuarantineTest {
       CREATE EVENT TRIGGER forbid ON ddl_command_end WHEN TAG IN ('CREATE TABLE') EXECUTE FUNCTION forbid()
       """;
 
+  private static final String FORBID_VIEW =
+      """
+      CREATE FUNCTION forbid_view() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+        IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_identity = 'public.taken') THEN
+          RAISE 'no such view here';
+        END IF;
+      END $$;
+      CREATE EVENT TRIGGER forbid_view ON ddl_command_end EXECUTE FUNCTION forbid_view()
+      """;
+
   /** Each transaction keeps the sum of the ledger equal to the number of witnesses. */
   private static final String POSTING =
       "WITH posted AS (UPDATE ledger SET v = v + 1 WHERE k = %d) INSERT INTO witness DEFAULT VALUES";
@@ -268,8 +278,8 @@ class QuarantineTest {
 
     private void whatCannotBeCreated() {
       Database readerEndpoint = replication.replica();
-      // On shards the name is taken on the head, and the type's name on the copies.
-      readerEndpoint.execute("CREATE TYPE taken AS (k int)");
+      // On shards the view fails on the head, and the type's name is taken on the copies.
+      readerEndpoint.execute(FORBID_VIEW);
       onCopies(copy -> "CREATE TYPE colour AS ENUM ('red', 'blue')");
       replication
           .source()
@@ -287,9 +297,6 @@ class QuarantineTest {
       assertClosed("no generated columns here", "generated");
       assertClosed("\"colour\" already exists", "all_colours", "colours WHERE k = 1");
       awaitLogged("closed public.taken");
-      assertThat(readerEndpoint.rows("SELECT '(7)'::taken"))
-          .as("the user's own type")
-          .containsExactly("(7)");
       assertThat(readerEndpoint.rows("TABLE innocent")).hasSize(1);
 
       replication
@@ -300,7 +307,7 @@ class QuarantineTest {
           .as("no copy is made while the table cannot be created")
           .doesNotContain("resyncing table public.generated");
 
-      readerEndpoint.execute("DROP TYPE taken");
+      readerEndpoint.execute("DROP EVENT TRIGGER forbid_view");
       onCopies(copy -> "DROP EVENT TRIGGER forbid");
       onCopies(copy -> "DROP TYPE IF EXISTS colour");
       awaitViewOf("taken");

@@ -20,6 +20,16 @@ class UsersObjectsTest {
   private static final String REPORTS =
       "CREATE TABLE reports (id int PRIMARY KEY); INSERT INTO reports VALUES (1)";
 
+  private static final String FORBID_STORAGE =
+      """
+      CREATE FUNCTION forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+        IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_identity ~ 'versions_bad_') THEN
+          RAISE 'not here';
+        END IF;
+      END $$;
+      CREATE EVENT TRIGGER forbid ON ddl_command_end EXECUTE FUNCTION forbid()
+      """;
+
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "OLD_TO_NEW_SHARDS"})
@@ -38,6 +48,115 @@ class UsersObjectsTest {
 
       assertThat(replica.rows("TABLE reports UNION ALL TABLE later")).containsExactly("1", "1");
       assertThat(replica.rows("TABLE displaced_" + own + "_reports")).containsExactly("2");
+    }
+  }
+
+  /** Their owner could otherwise put a table there, which would answer for the closed one. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "OLD_TO_NEW_SHARDS"})
+  void soDoATypeAndAnIndex(Pairing pairing) {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute("CREATE TABLE earlier (id int PRIMARY KEY); INSERT INTO earlier VALUES (1)");
+    try (Pairing.Running running = pairing.start(source)) {
+      Replication replication = running.replication();
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute(
+          "CREATE TYPE reports AS (id int); CREATE TYPE later AS ENUM ('a')",
+          "CREATE TABLE mine AS SELECT '(7)'::reports; CREATE INDEX later ON mine (reports)");
+
+      source.execute(REPORTS, "ALTER TABLE earlier RENAME TO later");
+      replication.catchUp();
+
+      assertThat(replica.rows("TABLE reports UNION ALL TABLE later")).containsExactly("1", "1");
+      assertThat(replica.rows("TABLE mine")).containsExactly("(7)");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "OLD_TO_NEW_SHARDS"})
+  void aTableThatTheServerCannotHoldInAnyFormKeepsItsName(Pairing pairing) {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(REPORTS);
+    try (Pairing.Running running = pairing.start(source)) {
+      Replication replication = running.replication();
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute(FORBID_STORAGE, "CREATE TABLE bad_new AS SELECT 2 AS id");
+
+      source.execute("ALTER TABLE reports RENAME TO bad_reports; CREATE TABLE bad_new (id int)");
+      replication.catchUp();
+      assertThat(refusal(replica, "TABLE bad_reports")).isEqualTo("40001");
+      assertThat(refusal(replica, "TABLE bad_new")).isEqualTo("40001");
+
+      source.execute("ALTER TABLE bad_reports ADD v int", "DROP TABLE bad_new");
+      replication.catchUp();
+      assertThat(refusal(replica, "SELECT v FROM bad_reports")).isEqualTo("40001");
+      eventually(() -> assertThat(refusal(replica, "TABLE bad_new")).isEqualTo("42P01"));
+
+      replica.execute("DROP EVENT TRIGGER forbid");
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void soDoesOneThatItCannotHoldAtTheInitialSync() {
+    Database source = Servers.newDatabase();
+    source.execute("CREATE TABLE bad_reports (id int PRIMARY KEY)");
+    Database replica = Servers.newDatabase();
+    replica.execute(FORBID_STORAGE);
+    try (Replication replication = Replication.between(source, replica)) {
+      replication.catchUp();
+      assertThat(refusal(replica, "TABLE bad_reports")).isEqualTo("40001");
+
+      replica.execute("DROP EVENT TRIGGER forbid");
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSchemaThatTidemarkMayNotUseHoldsTheReplicaBeforeItsFirstTable() {
+    try (Replication replication = Replication.withoutSuperuser("CREATE TABLE witness (id int)")) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute("CREATE SCHEMA risk");
+
+      replication
+          .source()
+          .execute(
+              "CREATE SCHEMA risk; CREATE TABLE risk.t (id int); INSERT INTO witness VALUES (1)");
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().toString())
+                  .contains("may not create risk.t on the replica"));
+      assertThat(replica.rows("TABLE witness")).isEmpty();
+
+      replica.execute("GRANT ALL ON SCHEMA risk TO PUBLIC");
+      replication
+          .awaitOpen(); // The grant may come too late for the table, and in time for its name.
+      replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void noOneCanTakeANameThatARenamePassesThrough() {
+    try (Replication replication = Replication.of(REPORTS)) {
+      replication.catchUp();
+      String oid = replication.source().value("SELECT 'reports'::regclass::oid");
+      replication.replica().execute("CREATE TABLE _tm_moving_" + oid + " ()");
+
+      replication.source().execute("ALTER TABLE reports RENAME TO later");
+      replication.catchUp();
+
+      assertThat(replication.run().log()).doesNotContain("closed public.later");
+      assertThat(replication.replica().rows("SELECT id FROM later")).containsExactly("1");
     }
   }
 

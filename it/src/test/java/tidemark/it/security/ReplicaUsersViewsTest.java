@@ -119,7 +119,7 @@ class ReplicaUsersViewsTest {
       replication.catchUp();
 
       assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT note FROM b.t"))
-          .isIn("42501", "42P01");
+          .isIn("42501", "40001");
       assertThat(replication.run().log()).contains("had the name a on the replica");
     }
   }

@@ -18,10 +18,12 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.FormerState;
+import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
 
@@ -75,6 +77,12 @@ final class StorageBuilder {
     }
     if (behindHead) {
       loader.execute(ShardView.createStandIns(ReducedCatalog.of(Catalog.EMPTY), catalog));
+    } else if (!catalog.absent().isEmpty()) {
+      loader.fenced(
+          session -> {
+            new FreedNames(session).holdAbsent(catalog, since, LockBudget.placeholders(session));
+            return catalog;
+          });
     }
     loader.fenced(
         session -> {

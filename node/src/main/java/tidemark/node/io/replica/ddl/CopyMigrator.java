@@ -24,6 +24,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.quarantine.ContainedChange;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
 
@@ -243,6 +244,9 @@ public final class CopyMigrator {
     Set<Integer> failedAgain = made.reductions().keySet();
     quarantine.end(released.stream().filter(id -> !failedAgain.contains(id)).toList(), commit);
     quarantine.addReductions(made, commit);
+    if (!behindHead && !(present.absent().isEmpty() && made.absent().isEmpty())) {
+      new FreedNames(session).holdAbsent(made, commit, LockBudget.placeholders(session));
+    }
     discardDeferredChanges(outcome);
     new MissedChanges(session).begin(before.source(), outcome.catalog(), commit);
   }

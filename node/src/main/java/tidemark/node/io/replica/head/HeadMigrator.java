@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import tidemark.core.ProblemException;
 import tidemark.core.ddl.CatalogSteps;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ParentTable;
@@ -138,6 +139,18 @@ final class HeadMigrator {
       createPlaceholders(
           placeholders.missing(catalogNumber.source(), mismatchedWith(catalogNumber)::contains));
     }
+    keepNamesOfAbsent();
+  }
+
+  private void keepNamesOfAbsent() throws SQLException {
+    List<QuarantinedRelation> quarantined = quarantine.inForce();
+    if (!quarantined.isEmpty()) {
+      Stored stored = storedUpTo(Lsn.MAX).orElseThrow();
+      new PlaceholderViews(session)
+          .createOnHeadForAbsent(
+              ReducedCatalog.of(stored.source(), stored.held(), quarantined),
+              LockBudget.tablesOnHead(session, layout.site().shards()));
+    }
   }
 
   /**
@@ -168,6 +181,7 @@ final class HeadMigrator {
         "SELECT tidemark_data.hide_views(?)",
         (Object) closed.stream().map(Sql::name).distinct().toArray(String[]::new));
     placeholders.createOnHead(placeholders.missing(catalog, differing::contains));
+    keepNamesOfAbsent();
     session.call("SELECT tidemark_data.forbid_grants_on_placeholders()");
     return Optional.of(differing);
   }

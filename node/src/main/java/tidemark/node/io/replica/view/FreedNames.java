@@ -1,9 +1,13 @@
 package tidemark.node.io.replica.view;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
 import tidemark.node.base.postgres.Session;
@@ -30,12 +34,49 @@ public record FreedNames(Session session) {
     PlaceholderViews placeholders = new PlaceholderViews(session);
     List<Table> lost = placeholders.missing(diff.before(), diff.views()::contains);
     for (Table table : lost.subList(0, Math.min(most, lost.size()))) {
-      placeholders.createForAll(
-          table,
-          (" AND (SELECT tidemark_data.exists_until(%1$s, %2$d));"
-                  + " COMMENT ON VIEW %3$s IS 'The table lost this name at %2$d'")
-              .formatted(Sql.literal(table.qualifiedName()), since.bits(), Sql.name(table)));
+      placeholders.createForAll(table, until(table, since));
     }
+  }
+
+  /**
+   * Keeps the names of up to {@code most} more of the relations that the server could not create in
+   * any form, for as long as those have them. A name that such a relation has lost goes at {@code
+   * since}.
+   */
+  public void holdAbsent(ReducedCatalog catalog, Lsn since, int most) throws SQLException {
+    Map<String, List<String>> held = new HashMap<>();
+    session
+        .list(
+            "SELECT nspname, relname, ARRAY(SELECT attname::text FROM pg_attribute"
+                + " WHERE attrelid = view AND attnum > 0 ORDER BY attnum)"
+                + " FROM tidemark_data.freed_names WHERE since = ?",
+            row ->
+                Map.entry(
+                    Sql.name(row.getString(1)) + "." + Sql.name(row.getString(2)),
+                    List.of((String[]) row.getArray(3).getArray())),
+            Lsn.MAX.bits())
+        .forEach(each -> held.put(each.getKey(), each.getValue()));
+    List<String> unfit = new ArrayList<>();
+    for (Table table : catalog.absent()) {
+      List<String> columns = table.allColumns().stream().map(Table.Column::name).toList();
+      if (!columns.equals(held.remove(Sql.name(table)))) {
+        unfit.add(Sql.name(table));
+      }
+    }
+    for (String lost : held.keySet()) {
+      session.execute(due(lost, since));
+    }
+    release(unfit.stream().limit(most));
+    new PlaceholderViews(session).createForAbsent(catalog, most, table -> until(table, Lsn.MAX));
+  }
+
+  private static String until(Table table, Lsn lsn) {
+    return " AND (SELECT tidemark_data.exists_until(%s, %d)); %s"
+        .formatted(Sql.literal(table.qualifiedName()), lsn.bits(), due(Sql.name(table), lsn));
+  }
+
+  private static String due(String view, Lsn lsn) {
+    return "COMMENT ON VIEW %s IS 'The table lost this name at %d'".formatted(view, lsn.bits());
   }
 
   /** Gives up the names that the change's new types need. */

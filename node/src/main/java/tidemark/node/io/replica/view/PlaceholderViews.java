@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -12,6 +13,7 @@ import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 
@@ -63,11 +65,59 @@ public record PlaceholderViews(Session session) {
     }
   }
 
+  /** The same for the relations that the head could not create in any form. */
+  public void createOnHeadForAbsent(ReducedCatalog catalog, int most) throws SQLException {
+    createForAbsent(catalog, most, table -> "");
+  }
+
+  /** Passes over those whose names a view of Tidemark's has. */
+  void createForAbsent(ReducedCatalog catalog, int most, Function<Table, String> condition)
+      throws SQLException {
+    Map<String, Table> absent = new HashMap<>();
+    catalog.absent().forEach(table -> absent.put(Sql.name(table), table));
+    NameClaims claims = new NameClaims(catalog.held());
+    for (String name :
+        session.texts(
+            Sql.load(PlaceholderViews.class, "without-view.sql"),
+            absent.keySet().toArray(String[]::new),
+            most)) {
+      Table table = absent.get(name);
+      session.execute(claims.displace(name) + "; SAVEPOINT placeholder");
+      try {
+        session.execute(definitionForAll(table, condition.apply(table)));
+      } catch (SQLException e) {
+        if (!Database.isRejection(e)) {
+          throw e;
+        }
+        session.execute("ROLLBACK TO placeholder");
+        requireRightToCreate(table, e);
+      }
+      session.execute("RELEASE placeholder");
+    }
+  }
+
+  /**
+   * Whoever owns the schema could put a table there that answers for the source's. So the server
+   * stays below the change, as it does for a name that is taken.
+   */
+  private void requireRightToCreate(Table table, SQLException failure) throws SQLException {
+    if ("42501".equals(failure.getSQLState())
+        && !session.queryBoolean("SELECT current_setting('is_superuser')::bool")) {
+      throw new SQLException(
+          "Tidemark's role may not create %s on the replica; grant it USAGE and CREATE on the schema (%s)"
+              .formatted(table.qualifiedName(), Database.firstLine(failure)),
+          "57000",
+          failure);
+    }
+  }
+
   /** {@code condition} is added to the view's {@code WHERE}. */
   void createForAll(Table table, String condition) throws SQLException {
-    session.execute(
-        ifPossible(
-            definition(table, condition) + "GRANT SELECT ON " + Sql.name(table) + " TO PUBLIC"));
+    session.execute(ifPossible(definitionForAll(table, condition)));
+  }
+
+  private static String definitionForAll(Table table, String condition) {
+    return definition(table, condition) + "GRANT SELECT ON " + Sql.name(table) + " TO PUBLIC";
   }
 
   public void removeFromHead() throws SQLException {

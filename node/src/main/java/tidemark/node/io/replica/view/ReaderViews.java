@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -84,6 +85,7 @@ public final class ReaderViews {
 
   private final CatalogDiff diff;
   private final NestedTypes nestedTypes;
+  private final NameClaims claims;
   private final Set<Integer> changed;
   private final Map<Integer, View> before;
   private final Map<Integer, View> after;
@@ -95,6 +97,7 @@ public final class ReaderViews {
   public ReaderViews(CatalogDiff diff) {
     this.diff = diff;
     nestedTypes = new NestedTypes(diff.after().types());
+    claims = new NameClaims(diff.after());
     changed = diff.views();
     before = viewsOf(diff.before(), changed);
     after = viewsOf(diff.after(), changed);
@@ -217,7 +220,7 @@ public final class ReaderViews {
                     IN_PLACE_OR_ANEW.formatted(
                         Sql.literal(create), Sql.literal(String.join(";\n", anew))));
       } else {
-        create = claimName(view) + ";\n" + create;
+        create = claims.claim(view.qualified()) + ";\n" + create;
       }
       Schemas schemas = Schemas.of(Stream.of(view));
       scripts.put(each.getKey(), String.join(";\n", schemas.hold(), create, schemas.requireSame()));
@@ -284,7 +287,7 @@ public final class ReaderViews {
       View old = each.getValue();
       Optional<View> next = Optional.ofNullable(after.get(each.getKey()));
       if (next.isPresent() && isExtendedBy(old, next.get(), broken)) {
-        rename(each.getKey(), old, next.get(), aside, inPlace);
+        rename(old, next.get(), aside, inPlace);
         continue;
       }
       if (next.isPresent()) {
@@ -296,19 +299,14 @@ public final class ReaderViews {
     after.forEach(
         (id, view) -> {
           if (!before.containsKey(id) || !before.get(id).qualified().equals(view.qualified())) {
-            claimingNames.add(claimName(view));
+            claimingNames.add(claims.claim(view.qualified()));
           } else {
             // The schema's owner may have put something else in the view's place.
-            aside.add(0, "SELECT tidemark_data.displace(" + Sql.literal(view.qualified()) + ")");
+            aside.add(0, claims.displace(view.qualified()));
           }
         });
     claimingNames.addAll(inPlace);
     session.execute(String.join(";\n", aside));
-  }
-
-  /** Or else a user's own view of that name would be replaced, and keep its grants. */
-  private static String claimName(View view) {
-    return "SELECT tidemark_data.claim_name(" + Sql.literal(view.qualified()) + ")";
   }
 
   /** Those that the new views are in, or come from. */
@@ -363,7 +361,8 @@ public final class ReaderViews {
     String name = Sql.literal(view.qualified());
     String create =
         view.create().apply(readable(id, since, shardGuard), forShards)
-            + "SELECT tidemark_data.require_own_view(%s)".formatted(name);
+            + "SELECT tidemark_data.require_own_view(%s);".formatted(name)
+            + " SELECT tidemark_data.refuse_partial_dumps(%s)".formatted(name);
     // A head sends row locks on to its shards, which refuse them.
     return shardGuard.isEmpty()
         ? create + "; SELECT tidemark_data.forbid_row_locks(" + name + ")"
@@ -434,10 +433,12 @@ public final class ReaderViews {
                         && !brokenTypes.contains(old.columns().get(i).typeOid()));
   }
 
-  /** In two steps, since a head may skip schema changes, and so see two names swapped. */
-  private static void rename(
-      int id, View old, View next, List<String> aside, List<String> inPlace) {
-    String moving = "_tm_moving_" + Integer.toUnsignedString(id);
+  /**
+   * In two steps, since a head may skip schema changes, and so see two names swapped. No one can
+   * foresee the name in between, and take it first.
+   */
+  private static void rename(View old, View next, List<String> aside, List<String> inPlace) {
+    String moving = "_tm_moving_" + UUID.randomUUID().toString().replace("-", "");
     if (!old.qualified().equals(next.qualified())) {
       aside.add("ALTER VIEW %s RENAME TO %s".formatted(old.qualified(), moving));
       inPlace.add(
@@ -451,8 +452,8 @@ public final class ReaderViews {
       String from = Sql.name(old.columns().get(i).name());
       String to = Sql.name(next.columns().get(i).name());
       if (!from.equals(to)) {
-        inPlace.add(rename + from + " TO _tm_moving_" + i);
-        second.add(rename + "_tm_moving_" + i + " TO " + to);
+        inPlace.add(rename + from + " TO " + moving + i);
+        second.add(rename + moving + i + " TO " + to);
       }
     }
     inPlace.addAll(second);

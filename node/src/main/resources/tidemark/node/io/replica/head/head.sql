@@ -185,12 +185,14 @@ BEGIN
   DROP EVENT TRIGGER IF EXISTS tidemark_placeholders;
   PERFORM tidemark_data.displace(name) FROM unnest(names) name;
   FOR hidden IN
-    SELECT c.oid, relname, reltype, name FROM unnest(names) name JOIN pg_class c ON c.oid = to_regclass(name)
+    -- No one can foresee the new name, and take it first.
+    SELECT c.oid, relname, reltype, name, '_tm_hidden_' || replace(gen_random_uuid()::text, '-', '') AS aside
+    FROM unnest(names) name JOIN pg_class c ON c.oid = to_regclass(name)
     WHERE tidemark.is_replicated_view(c.oid)
   LOOP
     INSERT INTO tidemark_data.hidden_view VALUES (hidden.oid, hidden.relname, hidden.name);
-    UPDATE pg_class SET relname = '_tm_hidden_' || oid WHERE oid = hidden.oid;
-    UPDATE pg_type SET typname = '_tm_hidden_' || typrelid WHERE oid = hidden.reltype;
+    UPDATE pg_class SET relname = hidden.aside WHERE oid = hidden.oid;
+    UPDATE pg_type SET typname = hidden.aside WHERE oid = hidden.reltype;
   END LOOP;
   UPDATE tidemark_data.head SET lags = true WHERE NOT lags;
 END $$;

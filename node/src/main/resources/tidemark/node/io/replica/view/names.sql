@@ -2,37 +2,48 @@
 
 -- A user's relation of that name would answer for the table, so it is renamed. If our role may not do that, the error
 -- is not one that closes the table: the server stays below this change until the name is free.
-CREATE FUNCTION tidemark_data.displace(name text) RETURNS void LANGUAGE plpgsql AS $$
+-- The same goes for an index or a type, which would keep our view out until its owner put a table there. "types" is
+-- false if the type may be one of the source's. An array type gives way by itself.
+CREATE FUNCTION tidemark_data.displace(name text, types bool DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   parts name[] := parse_ident(name); -- to_regclass() would fail in a schema that our role may not use.
   holder record;
   aside name;
 BEGIN
-  SELECT c.oid, relname, relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AS answers,
-    c.oid < 16384 OR nspname ~ '^tidemark(_data|_portions|_retired_.*)?$' AS is_needed INTO holder
-  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = parts[1] AND relname = parts[2];
-  IF NOT FOUND OR NOT holder.answers OR holder.is_needed OR tidemark.is_replicated_view(holder.oid) THEN
+  SELECT own.* INTO holder
+  FROM pg_namespace n,
+    LATERAL (
+      SELECT oid, 'TABLE' AS kind FROM pg_class
+      WHERE relnamespace = n.oid AND relname = parts[2] AND relkind <> 'c' AND NOT tidemark.is_replicated_view(oid)
+      UNION ALL
+      SELECT oid, 'TYPE' FROM pg_type y
+      WHERE types AND typnamespace = n.oid AND typname = parts[2]
+        AND NOT EXISTS (SELECT FROM pg_class WHERE oid = y.typrelid AND relkind <> 'c')
+        AND NOT EXISTS (SELECT FROM pg_type WHERE oid = y.typelem AND typarray = y.oid)) own
+  WHERE nspname = parts[1] AND own.oid >= 16384 AND nspname !~ '^tidemark(_data|_portions|_retired_.*)?$';
+  IF NOT FOUND THEN
     RETURN;
   END IF;
-  aside := format('displaced_%s_%s', holder.oid, holder.relname);
+  aside := format('displaced_%s_%s', holder.oid, parts[2]);
   BEGIN
     BEGIN
-      EXECUTE format('ALTER TABLE %s RENAME TO %I', name, aside);
+      EXECUTE format('ALTER %s %s RENAME TO %I', holder.kind, name, aside);
     EXCEPTION WHEN duplicate_table OR duplicate_object OR unique_violation THEN
       -- Its owner can foresee that name, and take it too.
-      aside := format('displaced_%s_%s_%s', holder.oid, left(gen_random_uuid()::text, 8), holder.relname);
-      EXECUTE format('ALTER TABLE %s RENAME TO %I', name, aside);
+      aside := format('displaced_%s_%s_%s', holder.oid, left(gen_random_uuid()::text, 8), parts[2]);
+      EXECUTE format('ALTER %s %s RENAME TO %I', holder.kind, name, aside);
     END;
   EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
     RAISE 'the name % is taken on the replica; rename or drop what has it', name
       USING ERRCODE = '57000', DETAIL = SQLERRM;
   END;
   RAISE WARNING 'Tidemark is renaming % to %, since a table of the source has that name', name, aside;
+  PERFORM tidemark_data.displace(name, types); -- A type can share its name with an index or a sequence.
 END $$;
 
-CREATE FUNCTION tidemark_data.claim_name(name text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.claim_name(name text, types bool) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM tidemark_data.displace(name);
+  PERFORM tidemark_data.displace(name, types);
   IF to_regclass(name) IS NOT NULL THEN
     RAISE 'the name % is taken on the replica; rename or drop what has it', name USING ERRCODE = '42P07';
   END IF;

@@ -1,0 +1,57 @@
+package tidemark.it.reading;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.reading.Sharded.ITEMS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.it.fixture.Tools;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
+import tidemark.lab.rig.Site;
+
+/** A dump of a table without its storage would have no rows. Any pg_dump can read release 15. */
+class PartialDumpTest {
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void itFailsAndOtherDumpsWork(int heads) {
+    Database source = Servers.newDatabase();
+    source.execute(ITEMS);
+    try (Scratch scratch = Scratch.create("dump");
+        Site site =
+            Site.start(
+                new Site.Layout(1, 1, heads, false), () -> Servers.small(Postgres.Version.V15));
+        Replication replication = Replication.between(source, site, cluster -> cluster)) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute("CREATE TABLE mine AS SELECT 4711");
+
+      for (String choice : List.of("-t items", "-a -t items", "-n public")) {
+        assertThat(finish(dump(scratch, replica, choice), 1)).contains("would have no rows");
+      }
+      for (String choice : List.of("-t mine", "-n public -T items", "-a")) {
+        assertThat(finish(dump(scratch, replica, choice), 0)).contains("4711");
+      }
+      assertThat(
+              replica.value(
+                  "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = 'items'::regclass"))
+          .contains("'guard'");
+    }
+  }
+
+  private static ChildProcess dump(Scratch scratch, Database database, String choice) {
+    List<String> command = new ArrayList<>(List.of(Tools.require("pg_dump").toString()));
+    command.addAll(List.of(choice.split(" ", -1)));
+    command.add(database.uri());
+    return ChildProcess.start(scratch, "pg_dump" + choice.replace(" ", ""), command);
+  }
+}

@@ -1,0 +1,39 @@
+-- pg_dump writes no rows of a view, so a dump of a table without Tidemark's storage would be empty, and say nothing.
+-- The only code that it runs for a view is the output function of a constant in one of its definitions. So each view has
+-- a trigger that never fires, with a constant of this type, whose output function refuses such a dump.
+CREATE TYPE tidemark_data.dump_guard AS ENUM ('guard');
+
+-- PL/pgSQL cannot return cstring. A name is one too: a string that ends with a zero.
+CREATE FUNCTION tidemark_data.dump_guard_out(tidemark_data.dump_guard) RETURNS name LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+  IF current_setting('application_name') <> 'pg_dump'
+      AND (current_setting('row_security')::bool OR current_setting('synchronize_seqscans')::bool)
+    OR current_setting('tidemark.dumps_storage', true) = 'on' OR to_regclass('tidemark.promotion') IS NOT NULL THEN
+    RETURN 'guard';
+  END IF;
+  -- By now pg_dump has locked all the tables that it will dump.
+  IF NOT EXISTS (
+      SELECT FROM pg_locks JOIN pg_class c ON c.oid = relation
+      WHERE pid = pg_backend_pid() AND relnamespace = to_regnamespace('tidemark_data')) THEN
+    RAISE 'a dump of a replicated table would have no rows' USING ERRCODE = '0A000',
+      DETAIL = 'Each replicated table is a view here, of which pg_dump writes only the definition.',
+      HINT = 'Export with COPY (TABLE name) TO, or dump the whole database. To dump your own tables, name them with -t.';
+  END IF;
+  PERFORM set_config('tidemark.dumps_storage', 'on', true);
+  RETURN 'guard';
+END $$;
+
+-- No command gives an enum another output function, so that takes a superuser. A restored dump has the usual one again.
+CREATE FUNCTION tidemark_data.refuse_partial_dumps(view regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT current_setting('is_superuser')::bool THEN
+    RETURN;
+  END IF;
+  UPDATE pg_type SET typoutput = 'tidemark_data.dump_guard_out'::regproc
+  WHERE oid = 'tidemark_data.dump_guard'::regtype AND typoutput = 'enum_out'::regproc;
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = view AND tgname = '_tm_dump') THEN
+    EXECUTE format(
+      'CREATE TRIGGER _tm_dump AFTER DELETE ON %s WHEN (''guard''::tidemark_data.dump_guard IS NULL) '
+      'EXECUTE FUNCTION suppress_redundant_updates_trigger()', view);
+  END IF;
+END $$;
