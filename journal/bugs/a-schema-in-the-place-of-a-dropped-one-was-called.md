@@ -7,7 +7,7 @@ It had as long as the node ran.
 
 **Cause.** Reading the WAL stopped, but the comparison of the catalogs and the resyncs were tried again for ever, and called the functions by name.
 
-**Fix.** Before each such statement, they check that an event trigger calls a function of that schema, which no ordinary role can arrange. [A race is left](a-stranger-can-take-an-installations-name.md).
+**Fix.** Before each such statement, they check that an event trigger calls a function of that schema, which no ordinary role can arrange. [A race was left](a-stranger-can-replace-a-schema-that-is-dropped-by-hand.md).
 
 **Cost.** Five more small queries a second on the source.
 

@@ -1,14 +1,15 @@
-# A stranger's function can be called if Tidemark's schema is dropped by hand
+# A stranger's function could be called if Tidemark's schema was dropped by hand
 
-Open. Security.
+Fixed. Security.
 
-**How it showed.** A superuser drops Tidemark's schema while it runs. A role with `CREATE` on the database commits a schema and a function of the same names between
-[the check](a-schema-in-the-place-of-a-dropped-one-was-called.md) and the next statement, and that function runs with Tidemark's rights.
+**How it showed.** A superuser dropped Tidemark's schema while it ran. A role with `CREATE` on the database committed a schema and a function of the same names between
+[the check](a-schema-in-the-place-of-a-dropped-one-was-called.md) and the next statement, and that function ran with Tidemark's rights.
 
-**Cause.** A function can only be called by name, and the check is a transaction of its own.
+**Cause.** A function can only be called by name, and the check was a transaction of its own. The reading of the secret and the initial sync had no check at all.
 
-**What was tried.** Nothing was built. The plan: any role can lock a schema until its transaction ends, with `pg_get_object_address`. Each check and call would have to be one transaction that does so.
+**Fix.** Each such statement is sent behind two others, in one transaction: the first locks an object in the schema, and the second fails unless the schema is the installation's (`SourceObjects.guarded`).
+The schema itself is not locked, since any role could then queue for that lock and hold capture up.
 
-**How to avoid it.** Stop Tidemark before you drop its schema, or use `destroy`.
+**Cost.** Two small queries for each such statement, in the same round trip. An uncommitted `DROP SCHEMA` makes them wait, and so can a role that may use the schema, such as `pg_read_all_data`.
 
-**Test.** `stranger_replaces_the_schema_after_the_check` in `it/known-issues`.
+**Test.** `SourceEscalationTest.norIsOneThatIsCommittedAfterTheCheck`

@@ -7,7 +7,7 @@ Fixed. Security.
 **Cause.** The names are predictable.
 
 **Fix.** The installation renames such a schema or publication to `not_tidemark_...` in its own transaction (`free-names.sql`). Nothing is dropped.
-[A race after Tidemark's schema is dropped by hand](a-stranger-can-replace-a-schema-that-is-dropped-by-hand.md) is still open.
+[A race after Tidemark's schema is dropped by hand](a-stranger-can-replace-a-schema-that-is-dropped-by-hand.md) was fixed later.
 
 **Cost.** An installer that is no superuser can rename only the objects of roles that it is a member of. For others it fails as before, with the object's name.
 

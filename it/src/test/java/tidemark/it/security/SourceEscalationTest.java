@@ -6,12 +6,14 @@ import static tidemark.it.fixture.Replication.eventually;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tidemark.core.ddl.SourceMessage;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.WatchedSource;
 import tidemark.lab.rig.Postgres;
@@ -165,6 +167,43 @@ class SourceEscalationTest {
         Throwable refusal = catchThrowable(call);
         assertStillOrdinary();
         assertThat(refusal).hasMessageContaining("is gone from the source");
+      }
+    }
+  }
+
+  /** A lock on a catalog holds the statement between the check and the lookup of its function. */
+  @Test
+  void norIsOneThatIsCommittedAfterTheCheck() throws SQLException {
+    try (WatchedSource source =
+            WatchedSource.on(server, TRAP, "CREATE TABLE t (id int PRIMARY KEY)");
+        Scope scope = new Scope()) {
+      TableResyncSource resyncs =
+          source.asSource().tableResyncSource(scope, source.slot()).orElseThrow();
+      assertThat(resyncs.tablesUnder("t")).hasSize(1);
+      try (OpenTransaction administrator =
+          OpenTransaction.on(
+              source.database(),
+              """
+              BEGIN; DROP SCHEMA @ CASCADE; CREATE SCHEMA @ AUTHORIZATION mallory; SET ROLE mallory;
+              CREATE FUNCTION @.is_selected(oid) RETURNS bool RETURN app.grab(); RESET ROLE; LOCK pg_inherits"""
+                  .replace("@", source.slot().name()))) {
+        CompletableFuture<Throwable> refusal =
+            CompletableFuture.supplyAsync(
+                () -> catchThrowable(() -> resyncs.tablesUnder("t")),
+                task -> new Thread(task).start());
+        administrator.execute(
+            """
+            SET LOCAL statement_timeout = '3min';
+            DO $$ BEGIN
+              WHILE NOT EXISTS (
+                SELECT FROM pg_stat_get_activity(NULL)
+                WHERE application_name = 'tidemark resync' AND pg_backend_pid() = ANY (pg_blocking_pids(pid))) LOOP
+                PERFORM pg_sleep(0.01);
+              END LOOP; END $$;
+            COMMIT""");
+        Throwable thrown = refusal.join();
+        assertStillOrdinary();
+        assertThat(thrown).isInstanceOf(SQLException.class);
       }
     }
   }

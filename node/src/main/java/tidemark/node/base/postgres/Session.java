@@ -21,8 +21,17 @@ import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 
-/** A connection, with the few ways in which Tidemark uses one. */
-public record Session(Connection connection) {
+/**
+ * A connection, with the few ways in which Tidemark uses one.
+ *
+ * @param guards queries that {@link #call} and {@link #list} run first, in the same transaction and
+ *     round trip
+ */
+public record Session(Connection connection, List<String> guards) {
+  public Session(Connection connection) {
+    this(connection, List.of());
+  }
+
   /** Reads the current row of a result. */
   @FunctionalInterface
   public interface RowReader<T> {
@@ -61,7 +70,7 @@ public record Session(Connection connection) {
   public <T> List<T> list(String sql, RowReader<T> reader, Object... parameters)
       throws SQLException {
     try (PreparedStatement statement = prepare(sql, parameters);
-        ResultSet rows = statement.executeQuery()) {
+        ResultSet rows = rowsOf(statement)) {
       List<T> values = new ArrayList<>();
       while (rows.next()) {
         values.add(reader.read(rows));
@@ -148,8 +157,26 @@ public record Session(Connection connection) {
     return connection.unwrap(PGConnection.class).getBackendPID();
   }
 
+  /** The same connection, with these guards. */
+  public Session guardedBy(String... queries) {
+    return new Session(connection, List.of(queries));
+  }
+
+  private ResultSet rowsOf(PreparedStatement statement) throws SQLException {
+    if (guards.isEmpty()) {
+      return statement.executeQuery();
+    }
+    statement.execute();
+    for (int i = 0; i < guards.size(); i++) {
+      statement.getMoreResults();
+    }
+    return statement.getResultSet();
+  }
+
   private PreparedStatement prepare(String sql, Object[] parameters) throws SQLException {
-    PreparedStatement statement = connection.prepareStatement(sql);
+    PreparedStatement statement =
+        connection.prepareStatement(
+            guards.isEmpty() ? sql : String.join("; ", guards) + "; " + sql);
     for (int i = 0; i < parameters.length; i++) {
       statement.setObject(i + 1, parameters[i]);
     }

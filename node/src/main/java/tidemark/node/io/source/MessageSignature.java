@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.sql.SQLException;
+import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.WalEvent;
 import tidemark.node.base.postgres.Database;
@@ -40,9 +41,14 @@ final class MessageSignature {
   }
 
   private static String requireSecret(Session session, String objectsSchema) throws SQLException {
-    return session
-        .first("SELECT " + objectsSchema + ".secret()", row -> row.getString(1))
-        .orElseThrow(() -> SlotProblems.lost("the secret in " + objectsSchema + ".signing_secret"));
+    Session checked = SlotProblems.checkSchema(session, objectsSchema);
+    // On a replication connection, the driver sends each statement by itself.
+    session.execute("BEGIN");
+    Optional<String> secret =
+        checked.first("SELECT " + objectsSchema + ".secret()", row -> row.getString(1));
+    session.execute("COMMIT");
+    return secret.orElseThrow(
+        () -> SlotProblems.lost("the secret in " + objectsSchema + ".signing_secret"));
   }
 
   boolean isOn(WalEvent.LogicalMessage logicalMessage) throws SQLException {

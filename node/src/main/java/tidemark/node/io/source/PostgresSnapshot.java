@@ -27,6 +27,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.source.objects.SourceCatalog;
+import tidemark.node.io.source.objects.SourceObjects;
 
 /** The tables as an {@link ExportedSnapshot} shows them. */
 final class PostgresSnapshot implements Source.Snapshot {
@@ -69,7 +70,8 @@ final class PostgresSnapshot implements Source.Snapshot {
     session.execute(export.begin());
     horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
     nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
-    Catalog described = new SourceCatalog(slot.name()).read(session);
+    Catalog described =
+        new SourceCatalog(slot.name()).read(SourceObjects.guarded(session, slot.name()));
     catalog =
         ObjectNames.compare(session, described)
             .applyTo(described)
@@ -95,7 +97,8 @@ final class PostgresSnapshot implements Source.Snapshot {
     int[] tables = catalog.tables().stream().mapToInt(Table::id).toArray();
     for (String table : present.texts(UNREADABLE, (Object) tables)) {
       try {
-        present.call("SELECT " + slot.name() + ".grant_reading(?::oid)", table);
+        SourceObjects.guarded(present, slot.name())
+            .call("SELECT " + slot.name() + ".grant_reading(?::oid)", table);
       } catch (SQLException e) {
         if (Database.isUnavailable(e) && !Database.isLockWait(e)) {
           throw e;

@@ -37,7 +37,6 @@ final class ReportScan {
     try (Scope scope = new Scope()) {
       Session session =
           database.open(scope, "reports").withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT);
-      SlotProblems.checkSchema(session, slot);
       MessageSignature signature = MessageSignature.read(database, session, slot);
       String publication =
           session

@@ -8,6 +8,7 @@ import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.source.objects.SourceObjects;
 
 /** The ways in which a source can stop being the one that we were reading. */
 public final class SlotProblems {
@@ -116,21 +117,12 @@ public final class SlotProblems {
         RESYNC);
   }
 
-  /**
-   * Comes before each use of the installation's functions. Once its schema has been dropped, others
-   * can make one of that name, but they cannot make event triggers.
-   */
-  static void checkSchema(Session session, String objectsSchema) throws SQLException {
-    if (!hasSchema(session, objectsSchema)) {
+  /** Comes before each use of the installation's functions, and returns the session for it. */
+  static Session checkSchema(Session session, String objectsSchema) throws SQLException {
+    if (!SourceObjects.hasSchema(session, objectsSchema)) {
       throw lost("an event trigger or a publication of " + objectsSchema);
     }
-  }
-
-  static boolean hasSchema(Session session, String objectsSchema) throws SQLException {
-    return session.queryBoolean(
-        "SELECT EXISTS (SELECT FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid"
-            + " WHERE pronamespace = to_regnamespace(?))",
-        objectsSchema);
+    return SourceObjects.guarded(session, objectsSchema);
   }
 
   static void checkNoted(Lsn readLimit, Lsn read) {

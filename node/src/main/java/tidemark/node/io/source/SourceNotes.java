@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.source.objects.SourceObjects;
 
 /**
  * LSNs that Tidemark keeps on the source. Each is raised before what it announces is done, and
@@ -35,7 +36,7 @@ public final class SourceNotes {
 
   /** Once their schema has been dropped, others can make one of that name. */
   static boolean exist(Session session, String objectsSchema) throws SQLException {
-    return SlotProblems.hasSchema(session, objectsSchema)
+    return SourceObjects.hasSchema(session, objectsSchema)
         && session.number(
                 "SELECT count(*) FROM pg_class JOIN pg_namespace ON nspowner = relowner"
                     + " WHERE relnamespace = to_regnamespace(nspname || '_notes') AND nspname = ?",
@@ -59,11 +60,12 @@ public final class SourceNotes {
       throw SlotProblems.lost("a sequence of " + objectsSchema + "_notes");
     }
     return new Lsn(
-        session.number(
-            "SELECT " + objectsSchema + ".raise_note(?, ?, ?)",
-            note.name().toLowerCase(Locale.ROOT),
-            lsn.bits(),
-            expected.bits()));
+        SourceObjects.guarded(session, objectsSchema)
+            .number(
+                "SELECT " + objectsSchema + ".raise_note(?, ?, ?)",
+                note.name().toLowerCase(Locale.ROOT),
+                lsn.bits(),
+                expected.bits()));
   }
 
   /** Returns that LSN. It is higher each time, since raising a note writes WAL. */

@@ -141,7 +141,6 @@ public final class TableResyncSource {
 
   /** The session, for a statement that calls the installation's functions. */
   private Session checked() throws SQLException {
-    SlotProblems.checkSchema(session, objectsSchema);
-    return session;
+    return SlotProblems.checkSchema(session, objectsSchema);
   }
 }

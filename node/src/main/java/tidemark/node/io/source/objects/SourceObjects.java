@@ -1,9 +1,7 @@
 package tidemark.node.io.source.objects;
 
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +35,13 @@ public final class SourceObjects {
 
   private static final Logger LOG = LoggerFactory.getLogger(SourceObjects.class);
   private static final RateLimitedLog BUSY = new RateLimitedLog(LOG);
+
+  private static final String TRIGGERS_OF =
+      "FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid WHERE pronamespace = to_regnamespace('%s')";
+
+  /** Locks the schema's first object. Any role could hold us up by a lock on the schema itself. */
+  private static final String LOCK =
+      "SELECT pg_get_object_address('type', '{%s.secret_digit}', '{}')";
 
   /** The SQLSTATE of the warning in {@code restore-identity.sql}. */
   private static final String IDENTITY_LEFT = "TM005";
@@ -110,8 +115,8 @@ public final class SourceObjects {
     } else {
       session.execute("BEGIN;\n" + script(name, purpose(replica)) + "\nCOMMIT");
     }
-    select(session, name, selection);
-    publishAll(session, name);
+    select(guarded(session, name), name, selection);
+    publishAll(guarded(session, name), name);
   }
 
   /** Each table has a transaction of its own, so that none can deadlock with the application's. */
@@ -137,6 +142,23 @@ public final class SourceObjects {
       session.call("SELECT pg_sleep(?)", tables.isEmpty() ? 0 : 1);
     }
     session.execute("SET synchronous_commit = on");
+  }
+
+  /**
+   * Whether the schema of this name is the installation's. Once that has been dropped, others can
+   * make one of its name, but they cannot make event triggers.
+   */
+  public static boolean hasSchema(Session session, String name) throws SQLException {
+    return session.queryBoolean("SELECT count(*) > 0 " + TRIGGERS_OF.formatted(name));
+  }
+
+  /**
+   * The session, for statements that call the installation's functions. Each fails unless {@link
+   * #hasSchema}, and keeps the schema from being dropped until its transaction ends.
+   */
+  public static Session guarded(Session session, String name) {
+    return session.guardedBy(
+        LOCK.formatted(name), "SELECT 1 / count(*) " + TRIGGERS_OF.formatted(name));
   }
 
   /** Calls {@code prepare.sql} for a table. */
@@ -192,16 +214,21 @@ public final class SourceObjects {
   private static boolean retryUntilLocked(Session session, String query) throws SQLException {
     session.execute("SET client_min_messages = warning");
     while (true) {
-      try (Statement statement = session.connection().createStatement();
-          ResultSet result = statement.executeQuery(query)) {
-        for (SQLWarning each = statement.getWarnings();
-            each != null;
-            each = each.getNextWarning()) {
-          if (IDENTITY_LEFT.equals(each.getSQLState())) {
-            LOG.warn(each.getMessage());
-          }
-        }
-        return result.next() && result.getBoolean(1);
+      try {
+        return session
+            .first(
+                query,
+                row -> {
+                  for (SQLWarning each = row.getStatement().getWarnings();
+                      each != null;
+                      each = each.getNextWarning()) {
+                    if (IDENTITY_LEFT.equals(each.getSQLState())) {
+                      LOG.warn(each.getMessage());
+                    }
+                  }
+                  return row.getBoolean(1);
+                })
+            .orElse(false);
       } catch (SQLException e) {
         if (!Database.isLockWait(e)) {
           throw e;
@@ -334,14 +361,19 @@ public final class SourceObjects {
         name);
     // Anyone could make a schema of this name, so we call it only if the owner is a member of our
     // role.
-    boolean more =
-        session.queryBoolean(
-            "SELECT pg_has_role(proowner, current_user, 'MEMBER') FROM pg_proc f"
-                + " JOIN pg_namespace n ON n.oid = pronamespace AND nspowner = proowner"
-                + " WHERE nspname = ? AND proname = 'withdraw' AND has_function_privilege(f.oid, 'EXECUTE')",
-            name);
+    String ours =
+        "FROM pg_proc f JOIN pg_namespace n ON n.oid = pronamespace AND nspowner = proowner"
+            + " WHERE nspname = '%s' AND proname = 'withdraw' AND has_function_privilege(f.oid, 'EXECUTE')"
+                .formatted(name)
+            + " AND pg_has_role(proowner, current_user, 'MEMBER')";
+    boolean more = session.queryBoolean("SELECT count(*) > 0 " + ours);
     while (more) {
-      more = retryUntilLocked(session, "SELECT " + name + ".withdraw()");
+      more =
+          retryUntilLocked(
+              session.guardedBy(
+                  "SELECT pg_get_object_address('function', '{%s,withdraw}', '{}')".formatted(name),
+                  "SELECT 1 / count(*) " + ours),
+              "SELECT " + name + ".withdraw()");
       if (!more) {
         awaitRunningDdl(session);
       }
