@@ -131,15 +131,3 @@ def apply_session_grows_with_every_schema_change(rig):
     rig.follow("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (0, 0)")
     before, after = megabytes_after(10), megabytes_after(60)
     assert after - before < 4, f"the apply session has grown by {after - before} MB"
-
-
-@expected_to_fail("plain-role-is-refused-a-schema-with-its-first-table", fails_with="permission denied for schema late")
-@case()
-def plain_role_is_refused_a_schema_with_its_first_table(rig):
-    """The schema had no table when `tidemark grants` ran."""
-    rig.source.sql("CREATE ROLE tidemark_source LOGIN; CREATE TABLE bystander (id serial PRIMARY KEY); CREATE SCHEMA late")
-    rig.config.write_text(rig.config.read_text().replace(rig.source.uri, rig.source.uri.replace("postgres@", "tidemark_source@")))
-    rig.source.sql(sh(Path("tidemark").resolve(), "grants", "--config", rig.config))
-    rig.source.sql("CREATE TABLE late.t (id int PRIMARY KEY)")
-    code, said = rig.command("check")
-    assert code == 0, said

@@ -76,6 +76,8 @@ class HostedSourceTest {
       String grants = DelegatedInstall.script("plain", new TableSelection(List.of(), List.of()));
       service.execute("admin", grants);
       service.execute("app", "CREATE TABLE newer_than_the_grants AS SELECT 1 AS id");
+      service.execute("admin", "CREATE SCHEMA late AUTHORIZATION app");
+      service.execute("app", "CREATE TABLE late.first AS SELECT 1 AS id");
       try (Replication replication = replicate(service, "plain", Servers.newDatabase())) {
         service.execute("admin", grants); // For SELECT on the table that the migration made.
         assertVerifies(replication);

@@ -3,6 +3,7 @@ package tidemark.node.base.postgres;
 import java.sql.SQLException;
 import java.util.Optional;
 import tidemark.core.Problem;
+import tidemark.core.schema.Table;
 
 /**
  * The role as which a {@link RestrictedTableReader} can read a table. Names are quoted.
@@ -23,8 +24,16 @@ public record TableAccess(
     boolean canCreateRole) {
   private static final String QUERY = Sql.load(TableAccess.class, "table-access.sql");
 
-  /** The session must not be in an old snapshot. Empty if there is no such table. */
-  public static Optional<TableAccess> find(Session session, String table) throws SQLException {
+  /**
+   * Empty if there is no such table. Unlike a name, an OID can be looked up without rights on its
+   * schema.
+   */
+  public static Optional<TableAccess> find(Session session, Table table) throws SQLException {
+    return find(session, Sql.name(table), table.id(), null);
+  }
+
+  private static Optional<TableAccess> find(Session session, String table, Object... oidAndName)
+      throws SQLException {
     return session.first(
         QUERY,
         row ->
@@ -35,11 +44,12 @@ public record TableAccess(
                 Optional.ofNullable(row.getString(3)),
                 row.getBoolean(4),
                 row.getBoolean(5)),
-        table);
+        oidAndName);
   }
 
+  /** The session must not be in an old snapshot. */
   public static TableAccess of(Session session, String table) throws SQLException {
-    return find(session, table)
+    return find(session, table, null, table)
         .orElseThrow(() -> new SQLException("table " + table + " is gone", "42P01"));
   }
 

@@ -63,9 +63,7 @@ final class PostgresSource implements Source {
     SchemaChange.Ddl described = catalog.describeAllSteadily(session);
     Catalog found = described.applyTo(Catalog.EMPTY).catalog();
     for (Table table : problems.isEmpty() ? found.tables() : List.<Table>of()) {
-      TableAccess.find(session, Sql.name(table))
-          .flatMap(TableAccess::refusal)
-          .ifPresent(problems::add);
+      TableAccess.find(session, table).flatMap(TableAccess::refusal).ifPresent(problems::add);
     }
     return new Inspection(
         found,
