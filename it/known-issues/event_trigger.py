@@ -31,46 +31,41 @@ def ddl_waits_for_a_refresh_of_the_secret(rig):
     job.close()
 
 
-@expected_to_fail("a-stranger-can-replace-a-schema-that-is-dropped-by-hand", fails_with=r"was called", race=True)
-@case()
-def stranger_replaces_the_schema_after_the_check(rig):
-    """A lock on a catalog holds the comparison between its check and its statement."""
-    rig.follow("CREATE ROLE mallory; GRANT CREATE ON DATABASE postgres TO mallory; CREATE SEQUENCE calls")
-    (slot,), = rig.source.sql("SELECT slot_name FROM pg_replication_slots WHERE NOT temporary")
-    with contextlib.closing(session(rig.source)) as admin:
-        ask(admin, f"""CREATE PROCEDURE replace_it() LANGUAGE plpgsql AS $$ BEGIN
-            DROP SCHEMA {slot} CASCADE;
-            SET LOCAL ROLE mallory;
-            CREATE SCHEMA {slot};
-            CREATE FUNCTION {slot}.is_selected(oid) RETURNS boolean LANGUAGE sql AS 'SELECT nextval(''public.calls'') > 0';
-            RESET ROLE;
-            LOCK pg_inherits;
-            FOR i IN 1..3000 LOOP
-              PERFORM pg_sleep(0.005), pg_stat_clear_snapshot();
-              EXIT WHEN EXISTS (SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '-- The version of each%');
-            END LOOP;
-          END $$""")
-        rig.goes_on()
-        ask(admin, "CALL replace_it()")
-    time.sleep(3)
-    assert not rig.source.sql("SELECT is_called FROM calls")[0][0], "the stranger's function was called"
-
-
-@expected_to_fail("ddl-that-the-look-at-the-catalogs-misses", fails_with=r"the parent has", race=True)
-@case(rig=lambda: Rig(source={"binaries": release("18")}))
-def partition_is_detached_and_attached_unreported(rig):
-    """Both happen while Tidemark is stopped. A reader in the way of a schema change holds the replica at an LSN in between."""
-    rig.follow("""CREATE TABLE postings (id int PRIMARY KEY) PARTITION BY LIST (id);
-                  CREATE TABLE one PARTITION OF postings FOR VALUES IN (1); INSERT INTO postings VALUES (1)""")
+def ask_between(rig, first, query, later):
+    """Both commands run while Tidemark is stopped. A trigger on the channels' positions holds the replica at an LSN in between."""
     rig.kill()
-    rig.source.sql("SET event_triggers = off; ALTER TABLE postings DETACH PARTITION one")
-    (detached,), = rig.source.sql("SELECT pg_current_wal_insert_lsn()")
-    rig.source.sql("ALTER TABLE bystander ADD note text")
-    (altered,), = rig.source.sql("SELECT pg_current_wal_insert_lsn()")
-    rig.source.sql("SET event_triggers = off; ALTER TABLE postings ATTACH PARTITION one FOR VALUES IN (1)")
+    rig.source.sql(first)
+    wanted = rig.source.sql(query)
+    (between,), = rig.source.sql("SELECT pg_logical_emit_message(true, '', '')")
+    rig.source.sql("ALTER TABLE bystander ADD first int")
+    rig.source.sql("ALTER TABLE bystander ADD second int")
+    (end,), = rig.source.sql("SELECT pg_current_wal_insert_lsn() - '0/0'")
+    rig.source.sql(later)
+    rig.replica.sql(f"""CREATE FUNCTION public.brake() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_advisory_xact_lock_shared(1) WHERE NEW.applied_lsn > {end}; RETURN NEW; END $$;
+        CREATE TRIGGER brake BEFORE INSERT OR UPDATE ON tidemark_data.channel FOR EACH ROW EXECUTE FUNCTION public.brake();
+        ALTER TABLE tidemark_data.channel ENABLE ALWAYS TRIGGER brake""")
     with contextlib.closing(session(rig.replica)) as brake, contextlib.closing(session(rig.replica)) as reader:
-        ask(brake, "BEGIN; TABLE public.bystander")
+        ask(brake, "SELECT pg_advisory_lock(1)")
         rig.start()
-        ask(reader, f"CALL tidemark.wait_for_lsn('{detached}', '120 s')")
-        answer = attempt(reader, f"SELECT id FROM public.postings WHERE tidemark.consistent_lsn() <= '{altered}'")
-    assert answer == [] or refused(answer), f"the parent has {answer}"
+        ask(reader, f"CALL tidemark.wait_for_lsn('{between}', '120 s')")
+        got = attempt(reader, query)
+    assert got == wanted or refused(got), f"the source had {wanted}, and the replica {got}"
+
+
+@expected_to_fail("ddl-that-the-look-at-the-catalogs-misses", fails_with=r"and the replica \[\]")
+@case(rig=lambda: Rig(source={"binaries": release("18")}))
+def partition_comes_and_goes_unreported(rig):
+    """Nothing is left of it in the catalogs when capture looks."""
+    rig.follow("""CREATE TABLE postings (id int PRIMARY KEY) PARTITION BY LIST (id);
+                  CREATE TABLE one PARTITION OF postings FOR VALUES IN (1)""")
+    ask_between(rig, "SET event_triggers = off; CREATE TABLE two PARTITION OF postings FOR VALUES IN (2); INSERT INTO two VALUES (2)",
+                "TABLE public.postings", "SET event_triggers = off; DROP TABLE two")
+
+
+@expected_to_fail("ddl-that-the-look-at-the-catalogs-misses", fails_with=r"and the replica 42P01")
+@case()
+def table_made_under_explain_is_dropped(rig):
+    """All triggers are on."""
+    rig.follow()
+    ask_between(rig, "EXPLAIN ANALYZE CREATE TABLE made AS SELECT 1 AS id", "TABLE public.made", "DROP TABLE made")

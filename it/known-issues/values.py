@@ -1,6 +1,13 @@
 from runner import *
 
 
+def copy_of_release(version):
+    """As release(), for a case that changes its files."""
+    folder = tempfile.mkdtemp()
+    shutil.copytree(Path(release(version)).parent, folder, symlinks=True, dirs_exist_ok=True)
+    return f"{folder}/bin"
+
+
 @expected_to_fail("types-kept-as-text-compare-as-text", fails_with=r"the source sorts")
 @case()
 def kept_as_text_sorts_as_text(rig):
@@ -12,18 +19,20 @@ def kept_as_text_sorts_as_text(rig):
     assert got == wanted, f"the source sorts {wanted}, and the replica {got}"
 
 
-@expected_to_fail("a-generated-column-outlives-what-proved-it", fails_with=r"the source has", race=True)
-@case()
-def text_search_changes_on_the_source_without_ddl(rig):
-    """The update stands for an upgrade of a library. A periodic comparison of the schemas may come first, and close the table."""
+@expected_to_fail("a-generated-column-outlives-what-proved-it", fails_with=r"the source has")
+@case(rig=lambda: Rig(source={"binaries": copy_of_release("17")}, replica={"binaries": release("17")}))
+def stop_words_change_on_the_source(rig):
+    """The file changes, and no catalog row or version with it."""
     rig.follow("""CREATE TABLE docs (id int PRIMARY KEY, body text,
                     words tsvector GENERATED ALWAYS AS (to_tsvector('english', body)) STORED)""")
-    rig.source.sql("UPDATE pg_ts_dict SET dictinitoption = $$language = 'turkish'$$ WHERE dictname = 'english_stem'")
+    (shared,), = rig.source.sql("SELECT setting FROM pg_config WHERE name = 'SHAREDIR'")
+    with open(f"{shared}/tsearch_data/english.stop", "a") as words:
+        words.write("rivers\n")
     rig.source.sql("INSERT INTO docs VALUES (1, 'rivers')")
     assert rig.caught_up(60), rig.log()
     query = "SELECT words::text FROM public.docs"
     wanted, got = rig.source.sql(query), attempt(rig.replica, query)
-    assert got == wanted or str(got).startswith("40001"), f"the source has {wanted}, and the replica {got}"
+    assert got == wanted or refused(got), f"the source has {wanted}, and the replica {got}"
 
 
 @expected_to_fail("key-with-its-own-equality-beside-a-virtual-column", fails_with="closed again by its resync")

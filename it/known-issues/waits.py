@@ -22,12 +22,12 @@ def ordinary_role_queues_a_lock_on_a_note(rig):
         assert rig.caught_up(10), "the replica stands still behind a lock"
 
 
-@expected_to_fail("any-role-on-the-source-can-hold-up-capture", fails_with="stands still behind a commit")
+@expected_to_fail("ddl-that-waits-for-a-standby-holds-up-capture", fails_with="stands still behind a commit")
 @case(source={"extra": "synchronous_commit = local"})
-def ordinary_role_waits_for_a_standby_that_is_down(rig):
+def ddl_waits_for_a_standby_that_is_down(rig):
     """The standby is down, and nobody else waits for it."""
     def keep_committing():  # The checkpointer has to learn of the standby first.
-        while not attempt(rig.source, "SET ROLE mallory; SET synchronous_commit = on; INSERT INTO scratch DEFAULT VALUES"):
+        while not attempt(rig.source, "SET ROLE mallory; SET synchronous_commit = on; ALTER TABLE scratch ALTER id SET NOT NULL; INSERT INTO scratch DEFAULT VALUES"):
             time.sleep(0.1)
 
     rig.follow("CREATE ROLE mallory; CREATE TABLE scratch (id serial PRIMARY KEY); ALTER TABLE scratch OWNER TO mallory")

@@ -2,21 +2,21 @@
 
 Open. Wrong answer.
 
-**How it showed.** While Tidemark is stopped, a superuser turns the triggers off, detaches a partition, and attaches it again. At the LSNs in between, the parent has that partition's rows.
-From reading, the same holds until the next comparison:
-- if a trigger reports another change to the same table, or for a type to any type, before capture has looked. For a table
-  made by `EXPLAIN ANALYZE CREATE TABLE AS` that needs no trigger to be off: it gives 42P01 up to the reported change;
-- before the queues were made anew, if a channel was in the middle of a large commit when they were lost;
-- for a change to a key or a generated column alone, and for a type that another transaction has locked;
-- in a backlog of over 16 MB if the source has no slot free, except for a new partition;
-- at the LSNs that are vouched for while a transaction with only such DDL is in the WAL, but not yet visible on the source:
-  a later commit's, or any after 250 ms.
+**How it showed.** While Tidemark is stopped, a superuser sets `event_triggers = off` (PostgreSQL 17 and later), makes a partition with rows, and drops it. At the LSNs in between, the parent lacks those rows.
+A table that is made by `EXPLAIN ANALYZE CREATE TABLE AS`, and dropped or renamed before capture has looked, gives 42P01 in between; that needs no trigger to be off.
+From reading, unreported DDL is also closed late, or not at all:
+- if its trace is gone by the look, as above, or a later report of the same table or of any type covers it, or its type is locked. That needs `event_triggers = off`, single-user mode, a trigger that is
+  no longer enabled `ALWAYS`, or a transaction that stays open until the triggers are enabled again. So does a change to a known table in a backlog of over 16 MB, if the source has no slot free;
+- before the queues were made anew, if a channel was in the middle of a large commit when they were lost, or if capture died between recording a closure and queueing it;
+- at the LSNs that are vouched for while a transaction with only such DDL is in the WAL, but not yet visible on the source.
 
-**Cause.** A look shows the catalogs' present state, and not how they came to it.
+**Cause.** A look shows the catalogs' present rows, and a row that was deleted or overwritten leaves nothing to see.
 
-**What was tried.** Capture [holds every commit until it has looked](ddl-without-a-trigger-shows-half-a-transaction.md), which leaves only these. `pgoutput` sends nothing for such a
+**What was tried.** Capture [holds every commit until it has looked](ddl-without-a-trigger-shows-half-a-transaction.md), and [uses the traces that are left](unreported-ddl-was-hidden-by-what-followed.md),
+down to the `xmin` of the triggers' own rows. The two cases above leave none that names the table: `pgoutput` sends nothing for such a
 transaction, and no snapshot of that time is left. Only the physical WAL has it, which many sources do not give out, and whose decoder knows that a catalog changed, but not to what.
+Counting any catalog row from an unreported transaction was not built: `VACUUM FULL`, `REINDEX` and `REASSIGN OWNED` write such rows, and each would cost a resync.
 
-**How to avoid it.** Do not turn event triggers off on the source, and make no table under `EXPLAIN ANALYZE`.
+**How to avoid it.** Do not set `event_triggers = off` on the source, and make no table under `EXPLAIN ANALYZE`.
 
-**Test.** `partition_is_detached_and_attached_unreported` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `partition_comes_and_goes_unreported` and `table_made_under_explain_is_dropped` in [it/known-issues](../../it/known-issues), expected to fail.

@@ -40,6 +40,7 @@ public final class HeldEvents {
   private Lsn vouched = Lsn.ZERO;
   private Lsn settled = Lsn.ZERO;
   private IntPredicate isVisible = xid -> false;
+  private Set<Integer> withoutDdlLocks = Set.of();
 
   /** Earlier attempts have passed on the WAL up to {@code vouchedEarlier}. */
   public HeldEvents(SourceMessage.Codec codec, long capacityBytes, Lsn vouchedEarlier) {
@@ -98,9 +99,14 @@ public final class HeldEvents {
     WalEvent next = events.peek();
     if (next instanceof WalEvent.Commit commit) {
       Lsn lsn = commit.commit().lsn();
-      return !vouchedEarlier.covers(lsn) && !(vouched.covers(lsn) && isVisible.test(commit.xid()));
+      return !vouchedEarlier.covers(lsn) && !(vouched.covers(lsn) && isJudged(commit.xid()));
     }
     return awaitsSettling(next) && commits == 0;
+  }
+
+  private boolean isJudged(int xid) {
+    return isVisible.test(xid)
+        || (withoutDdlLocks.contains(xid) && !reportedByHeld.containsKey(xid));
   }
 
   /** The commit that holds up all the rest until {@link #vouch} is called. */
@@ -121,8 +127,12 @@ public final class HeldEvents {
    *
    * @param settled the look has also seen the commits up to here that were never sent. Only they
    *     can lie between the last commit and a keepalive.
+   * @param withoutDdlLocks transactions that held no lock of DDL after the WAL had reached {@code
+   *     lsn}, and before the look. One that the look did not see still had all its locks then, so
+   *     the catalogs have nothing to show of it.
    */
-  public void vouch(Lsn lsn, IntPredicate isVisible, Lsn settled) {
+  public void vouch(Lsn lsn, IntPredicate isVisible, Lsn settled, Set<Integer> withoutDdlLocks) {
+    this.withoutDdlLocks = withoutDdlLocks;
     vouched = lsn;
     this.settled = settled.min(lsn);
     this.isVisible = isVisible;

@@ -141,7 +141,10 @@ final class CatalogUpdater {
       draft.tracked.put(
           state.id(),
           new TrackedRelation(
-              state.schemaId(), state.parents(), known.storage(), known.changedBy()));
+              state.schemaId(),
+              state.parents(),
+              known.storage().withParentsVersion(state.storage().parentsVersion()),
+              known.changedBy()));
     }
   }
 

@@ -38,7 +38,7 @@ public record RelationState(
 
   public RelationState {
     name = requireNonNullElse(name, "");
-    storage = requireNonNullElse(storage, new Storage(0, 0, 0));
+    storage = requireNonNullElse(storage, new Storage(0, 0, 0, 0, 0));
     flags = requireNonNullElse(flags, List.of());
     columns = withDistinctNames(requireNonNullElse(columns, List.of()));
     key = requireNonNullElse(key, List.of());

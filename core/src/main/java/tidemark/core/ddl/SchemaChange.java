@@ -225,8 +225,7 @@ public sealed interface SchemaChange extends SourceMessage {
       CatalogDraft draft = new CatalogDraft(catalog);
       TrackedRelation known = draft.tracked.get(table);
       if (known != null && known.storage().publishedAs() == from) {
-        Storage storage =
-            new Storage(known.storage().filenode(), known.storage().columnsVersion(), to);
+        Storage storage = known.storage().withPublishedAs(to);
         List<Long> changedBy =
             Stream.concat(known.changedBy().stream(), Stream.of(transaction)).distinct().toList();
         draft.tracked.put(

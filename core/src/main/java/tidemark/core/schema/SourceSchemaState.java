@@ -51,6 +51,17 @@ public record SourceSchemaState(
    * @param filenode {@code pg_class.relfilenode}, which changes whenever the rows are rewritten
    * @param columnsVersion changes whenever a column is added or altered, even to the same type
    * @param publishedAs the OID of its row in {@code pg_publication_rel}; 0 if it is not published
+   * @param keyVersion changes with the key's columns
+   * @param parentsVersion changes whenever it is attached to a parent, even to the same one again
    */
-  public record Storage(long filenode, long columnsVersion, long publishedAs) {}
+  public record Storage(
+      long filenode, long columnsVersion, long publishedAs, long keyVersion, long parentsVersion) {
+    public Storage withPublishedAs(long entry) {
+      return new Storage(filenode, columnsVersion, entry, keyVersion, parentsVersion);
+    }
+
+    public Storage withParentsVersion(long version) {
+      return new Storage(filenode, columnsVersion, publishedAs, keyVersion, version);
+    }
+  }
 }

@@ -2,6 +2,7 @@ package tidemark.core.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
 import tidemark.core.log.Lsn;
@@ -18,11 +19,20 @@ class HeldEventsTest {
     assertThat(held.take()).contains(commit(1, 100));
     assertThat(held.take()).isEmpty();
 
-    held.vouch(new Lsn(199), xid -> true, Lsn.ZERO);
+    held.vouch(new Lsn(199), xid -> true, Lsn.ZERO, Set.of());
     assertThat(held.take()).isEmpty();
-    held.vouch(new Lsn(200), xid -> xid != 2, Lsn.ZERO);
+    held.vouch(new Lsn(200), xid -> xid != 2, Lsn.ZERO, Set.of());
     assertThat(held.take()).isEmpty();
-    held.vouch(new Lsn(200), xid -> true, Lsn.ZERO);
+    held.vouch(new Lsn(200), xid -> true, Lsn.ZERO, Set.of());
+    assertThat(held.take()).contains(commit(2, 200));
+  }
+
+  @Test
+  void aCommitThatHeldNoLockOfDdlNeedNotBeSeen() {
+    held.add(commit(2, 200));
+    held.vouch(new Lsn(199), xid -> false, Lsn.ZERO, Set.of(2));
+    assertThat(held.take()).as("it may have taken one since").isEmpty();
+    held.vouch(new Lsn(200), xid -> false, Lsn.ZERO, Set.of(2));
     assertThat(held.take()).contains(commit(2, 200));
   }
 
@@ -33,9 +43,9 @@ class HeldEventsTest {
     }
     assertThat(held.take()).isEmpty();
 
-    held.vouch(new Lsn(300), xid -> true, new Lsn(299));
+    held.vouch(new Lsn(300), xid -> true, new Lsn(299), Set.of());
     assertThat(held.take()).isEmpty();
-    held.vouch(new Lsn(300), xid -> false, new Lsn(300));
+    held.vouch(new Lsn(300), xid -> false, new Lsn(300), Set.of());
     assertThat(held.take()).isPresent();
     assertThat(held.isFull()).isFalse();
   }
@@ -44,7 +54,7 @@ class HeldEventsTest {
   void aKeepaliveHoldsUpNoCommit() {
     held.add(new WalEvent.Keepalive(new Lsn(150)));
     held.add(commit(2, 200));
-    held.vouch(new Lsn(200), xid -> true, Lsn.ZERO);
+    held.vouch(new Lsn(200), xid -> true, Lsn.ZERO, Set.of());
     assertThat(held.take()).contains(commit(2, 200));
   }
 

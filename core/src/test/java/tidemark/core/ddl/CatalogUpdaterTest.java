@@ -125,12 +125,13 @@ class CatalogUpdaterTest {
         List.of(new Relation(LEAF).storage(2, 2), new Relation(LEAF).publishedAs(0))) {
       SchemaChange.Ddl outline = ddl(Origin.COMPARISON, now(), altered);
       List<SchemaChange> closing =
-          new UnreportedDdl(requested, List.of(LEAF), outline).closing(Set.of());
+          new UnreportedDdl(requested, List.of(LEAF), outline, Set.of()).closing(Set.of());
 
       assertThat(closing).hasSize(1);
       Catalog after = closing.get(0).applyTo(requested).catalog();
       assertThat(after.isClosedIntact(LEAF)).isFalse();
-      assertThat(new UnreportedDdl(after, List.of(LEAF), outline).closing(Set.of())).isEmpty();
+      assertThat(new UnreportedDdl(after, List.of(LEAF), outline, Set.of()).closing(Set.of()))
+          .isEmpty();
     }
   }
 
@@ -304,7 +305,7 @@ class CatalogUpdaterTest {
     private Kind kind = Kind.TABLE;
     private String name;
     private int valueType = TypeOid.INT4;
-    private Storage storage = new Storage(1, 1, 7);
+    private Storage storage = new Storage(1, 1, 7, 0, 0);
 
     Relation(int id) {
       this.id = id;
@@ -337,12 +338,12 @@ class CatalogUpdaterTest {
     }
 
     Relation storage(long filenode, long columnsVersion) {
-      storage = new Storage(filenode, columnsVersion, storage.publishedAs());
+      storage = new Storage(filenode, columnsVersion, storage.publishedAs(), 0, 0);
       return this;
     }
 
     Relation publishedAs(long entry) {
-      storage = new Storage(storage.filenode(), storage.columnsVersion(), entry);
+      storage = storage.withPublishedAs(entry);
       return this;
     }
 

@@ -127,7 +127,7 @@ final class SourceSchema implements SourceMessage.Codec {
         PUBLIC,
         "t%d_%d".formatted(table, renames[table]),
         List.of(),
-        new SourceSchemaState.Storage(1 + rewrites[table], 1 + rewrites[table], 1),
+        new SourceSchemaState.Storage(1 + rewrites[table], 1 + rewrites[table], 1, 0, 0),
         List.of(),
         columns,
         List.of(new RelationState.KeyColumnState(1, "pg_catalog", "")),

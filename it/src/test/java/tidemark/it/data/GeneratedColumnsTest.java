@@ -195,6 +195,26 @@ class GeneratedColumnsTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void soDoesAChangeOnTheSource() {
+    try (Replication replication = between(Postgres.Version.V15, Postgres.Version.V15)) {
+      assertComputed(replication, "any", ON_ANY_RELEASE, "STORED");
+      assertComputed(replication, "same", ON_THE_SAME_RELEASE, "STORED");
+
+      replication
+          .source()
+          .execute(
+              "ALTER TEXT SEARCH CONFIGURATION english ALTER MAPPING FOR asciiword WITH simple",
+              "UPDATE same SET t = t || ' rivers'; UPDATE \"any\" SET n = 2");
+      replication.catchUp();
+
+      assertThat(refusal(replication.replica(), "TABLE same")).isEqualTo("40001");
+      assertThat(replication.run().log()).contains("changed without a report");
+      assertThat(refusal(replication.replica(), "TABLE \"any\"")).isEmpty();
+    }
+  }
+
   /** Minor releases differ in that, so the source's answer is replaced here. */
   @SideBySide
   @Test

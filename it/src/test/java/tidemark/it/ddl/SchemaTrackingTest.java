@@ -423,7 +423,10 @@ class SchemaTrackingTest {
         "ALTER TABLE packed ADD filled int DEFAULT 7",
         "VACUUM FULL packed",
         "EXPLAIN ANALYZE CREATE TABLE year_end AS SELECT 1 AS id",
-        "UPDATE year_end SET id = 2",
+        "UPDATE year_end SET id = 2");
+    // What changes between the last look and the disabling cannot be told from what follows it.
+    replication.catchUp();
+    source.execute(
         triggers.formatted("DISABLE"),
         "ALTER TABLE hidden ALTER v TYPE int USING v * 2; ALTER TYPE tone RENAME VALUE 'a' TO 'b'; DROP TABLE doomed");
     try {

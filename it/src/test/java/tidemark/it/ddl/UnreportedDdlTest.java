@@ -17,13 +17,11 @@ import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
 
 /** DDL that no trigger reports gives the source's answer or 40001, from its own LSN on. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class UnreportedDdlTest {
-  private static final String TRIGGERS =
-      "DO $$ DECLARE t name; BEGIN FOR t IN SELECT evtname FROM pg_event_trigger LOOP EXECUTE format('ALTER EVENT TRIGGER %%I %s', t); END LOOP; END $$";
-
   private static final List<String> REFUSED = List.of("40001");
 
   private Database source;
@@ -31,10 +29,12 @@ class UnreportedDdlTest {
 
   @BeforeAll
   void start() {
-    source = Servers.newDatabase();
+    source = Servers.newDatabase(Postgres.Version.V18);
     replication =
         Replication.between(
-            source, Servers.newDatabase(), it -> it.set("exclude", "[\"outside.*\"]"));
+            source,
+            Servers.newDatabase(Postgres.Version.V18),
+            it -> it.set("exclude", "[\"outside.*\"]"));
     replication.catchUp();
   }
 
@@ -98,17 +98,15 @@ class UnreportedDdlTest {
   @Test
   void aPendingDetachIsNotShownAsAttached() throws SQLException {
     createLedger("pending");
-    source.execute(TRIGGERS.formatted("DISABLE"));
     try (OpenTransaction reader = OpenTransaction.on(source, "BEGIN; TABLE pending.postings");
-        OpenTransaction owner = OpenTransaction.on(source, "SET lock_timeout = '100ms'")) {
+        OpenTransaction owner =
+            OpenTransaction.on(source, "SET event_triggers = off; SET lock_timeout = '100ms'")) {
       assertThatThrownBy(
               () ->
                   owner.execute(
                       "ALTER TABLE pending.postings DETACH PARTITION pending.day1 CONCURRENTLY"))
           .hasMessageContaining("lock timeout");
       reader.execute("COMMIT");
-    } finally {
-      source.execute(TRIGGERS.formatted("ENABLE ALWAYS"));
     }
     assertNeverWrong(both("pending"));
   }
@@ -185,10 +183,10 @@ class UnreportedDdlTest {
     assertNeverWrong(both(schema));
   }
 
+  /** This leaves no trace on the triggers, which would close all that has changed. */
   private static String unreported(String schema, String statements) {
-    return "BEGIN; SET LOCAL search_path = %s; %s; %s; %s; COMMIT"
-        .formatted(
-            schema, TRIGGERS.formatted("DISABLE"), statements, TRIGGERS.formatted("ENABLE ALWAYS"));
+    return "BEGIN; SET LOCAL search_path = %s; SET LOCAL event_triggers = off; %s; COMMIT"
+        .formatted(schema, statements);
   }
 
   private static String both(String schema) {

@@ -167,6 +167,7 @@ class UnfitSourceTest {
     }
   }
 
+  /** Only one with DDL holds up the replica. */
   @SideBySide
   @Test
   void theStatusNamesACommitThatWaitsForAStandby() {
@@ -186,13 +187,23 @@ class UnfitSourceTest {
               }
               assertThat(source.rows(WAITING_FOR_A_STANDBY)).isNotEmpty();
             });
+        source.execute("INSERT INTO counted VALUES (-1)");
+        replication.catchUp();
+        assertThat(replication.replica().rows("TABLE counted")).contains("-1");
+
+        // No trigger reports this table, and no look can see it yet.
+        commits.add(
+            commitSynchronously(
+                source,
+                "EXPLAIN ANALYZE CREATE TABLE made AS SELECT 1 AS k; INSERT INTO counted VALUES (-2)"));
         eventually(
             () ->
                 assertThat(replication.cluster().status().toString())
                     .contains("capture holds a commit back"));
-        assertThat(replication.replica().rows("TABLE counted")).hasSizeLessThan(commits.size());
+        assertThat(replication.replica().rows("TABLE counted")).doesNotContain("-2");
         setStandbys(source, "");
         commits.forEach(CompletableFuture::join);
+        replication.awaitOpen();
         replication.assertSame();
       }
     }

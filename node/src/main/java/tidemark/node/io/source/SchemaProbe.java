@@ -9,10 +9,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
+import tidemark.core.ddl.QuickVersions;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.postgres.Database;
@@ -33,10 +35,13 @@ public final class SchemaProbe {
   private static final String END_BLOCKING_DECODER =
       Sql.load(SchemaProbe.class, "end-blocking-decoder.sql");
 
+  private static final String PLAIN_WRITERS = Sql.load(SchemaProbe.class, "plain-writers.sql");
+
   private final Database database;
   private final Session session;
   private final String objectsSchema;
   private final SourceCatalog catalog;
+  private final String lookQuery;
 
   SchemaProbe(Scope scope, Database database, Source.Slot slot) throws SQLException {
     this.database = database;
@@ -47,6 +52,7 @@ public final class SchemaProbe {
         "SET lock_timeout = '50ms'; SET plan_cache_mode = force_generic_plan; SET synchronous_commit = local");
     objectsSchema = slot.name();
     catalog = new SourceCatalog(objectsSchema);
+    lookQuery = catalog.lookQuery();
   }
 
   /** Returns whether the source had another selection. */
@@ -63,14 +69,39 @@ public final class SchemaProbe {
     return session.lsn("SELECT pg_current_wal_flush_lsn()");
   }
 
+  /** It differs after each restart or failover. */
+  public String sourceStart() throws SQLException {
+    return session.text("SELECT pg_postmaster_start_time()");
+  }
+
   /** See {@link SourceCatalog#look}. */
   public SourceCatalog.Look look() throws SQLException {
-    return SourceCatalog.look(session);
+    return SourceCatalog.look(session, lookQuery);
   }
 
   /** See {@link SourceCatalog#quickVersions}. */
-  public Map<Integer, Long> quickVersions() throws SQLException {
-    return SourceCatalog.quickVersions(session);
+  public QuickVersions quickVersions() throws SQLException {
+    return catalog.quickVersions(session);
+  }
+
+  /** See {@link SourceCatalog#recentlyChanged}. */
+  public Set<Integer> recentlyChanged() throws SQLException {
+    return catalog.recentlyChanged(session);
+  }
+
+  /** See {@link SourceCatalog#withOtherBasis}. */
+  public Set<Integer> withOtherBasis(List<Table> tables) throws SQLException {
+    return catalog.withOtherBasis(session, tables);
+  }
+
+  /** See {@code plain-writers.sql}. */
+  public Set<Integer> plainWriters() throws SQLException {
+    return Set.copyOf(session.list(PLAIN_WRITERS, row -> row.getInt(1)));
+  }
+
+  /** See {@link SourceObjects#isIntact}. */
+  public boolean isIntact() throws SQLException {
+    return SourceObjects.isIntact(session, objectsSchema);
   }
 
   /** See {@link SourceCatalog#outline}. */
@@ -146,7 +177,6 @@ public final class SchemaProbe {
 
   /** The session, for a statement that calls the installation's functions. */
   private Session checked() throws SQLException {
-    SlotProblems.checkSchema(session, objectsSchema);
-    return session;
+    return SlotProblems.checkSchema(session, objectsSchema);
   }
 }

@@ -129,15 +129,17 @@ final class CaptureLoop {
     synchronized (this) {
       boolean waits = held.awaitsLook();
       if (waits) {
-        held.vouch(Lsn.ZERO, xid -> false, Lsn.ZERO); // A commit could pass a waiting keepalive.
+        // A commit could pass a waiting keepalive.
+        held.vouch(Lsn.ZERO, xid -> false, Lsn.ZERO, Set.of());
       }
       return waits;
     }
   }
 
   /** See {@link HeldEvents#vouch}. */
-  synchronized void vouch(Lsn lsn, IntPredicate isVisible, Lsn settled) {
-    held.vouch(lsn, isVisible, settled);
+  synchronized void vouch(
+      Lsn lsn, IntPredicate isVisible, Lsn settled, Set<Integer> withoutDdlLocks) {
+    held.vouch(lsn, isVisible, settled, withoutDdlLocks);
     acknowledgements.signal().raise();
   }
 

@@ -3,6 +3,7 @@ package tidemark.node.role.capture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.RowLimits;
@@ -50,6 +51,8 @@ public final class CaptureRole {
   private final LeaderElection election;
   private final FramePush framePush;
   private final ElectionId electionId;
+  private final AtomicReference<Optional<CatalogWatch.ScannedBacklog>> scannedBacklog =
+      new AtomicReference<>(Optional.empty());
 
   public CaptureRole(
       Config config,
@@ -166,7 +169,8 @@ public final class CaptureRole {
             own, setup, attempt.captureLoop(), divergenceCheck, warnings, unreadDdl, rowLimits)
         .start(
             scope,
-            new CatalogWatch(source, setup.slot(), attempt.captureLoop(), earlyClosures),
+            new CatalogWatch(
+                source, setup.slot(), attempt.captureLoop(), earlyClosures, scannedBacklog),
             config.areFramesRedundant() && config.captures() == 1);
     // A leader that was replaced during an initial sync can wake up later and still create its
     // slot.

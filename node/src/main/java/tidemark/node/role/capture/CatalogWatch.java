@@ -11,16 +11,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.capture.SettledWal;
+import tidemark.core.ddl.QuickVersions;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.ddl.UnreportedDdl;
 import tidemark.core.ddl.UnreportedDdl.Report;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.UserType;
+import tidemark.core.source.WalEvent;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
@@ -47,6 +51,26 @@ final class CatalogWatch {
 
   private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /**
+   * Reading the source's locks briefly stops all who take one, and most commits are seen sooner.
+   */
+  private static final long INVISIBLE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * The catalogs as a look found them.
+   *
+   * @param triggers the last version of the event triggers that was seen
+   * @param versions empty before this attempt's first look
+   */
+  private record Baseline(long triggers, Optional<QuickVersions> versions) {}
+
+  /**
+   * A look that took a scan. It holds for later attempts too, unless the source has restarted.
+   * Otherwise a stream that does not outlast the scan would never get through its backlog.
+   */
+  record ScannedBacklog(String slot, String sourceStart, Lsn end, XidSnapshot snapshot) {}
+
+  private final AtomicReference<Optional<ScannedBacklog>> scannedBacklog;
   private final Source source;
   private final Source.Slot slot;
   private final CaptureLoop captureLoop;
@@ -61,6 +85,19 @@ final class CatalogWatch {
 
   private Optional<Catalog> judgedCatalog = Optional.empty();
 
+  /** What a look is compared with. */
+  private Baseline baseline;
+
+  /**
+   * It becomes the baseline once capture has passed {@link #latestCommit}; until then a closure
+   * there is replaced.
+   */
+  private Baseline latest;
+
+  private Lsn latestCommit = Lsn.ZERO;
+  private Optional<WalEvent.Commit> awaited = Optional.empty();
+  private long awaitedSinceNanos;
+
   /** No scan is tried again until the WAL has been received up to here. */
   private Lsn unscannable = Lsn.ZERO;
 
@@ -70,11 +107,18 @@ final class CatalogWatch {
   private Lsn scannedUpTo = Lsn.ZERO;
 
   CatalogWatch(
-      Source source, Source.Slot slot, CaptureLoop captureLoop, EarlyClosureRecord record) {
+      Source source,
+      Source.Slot slot,
+      CaptureLoop captureLoop,
+      EarlyClosureRecord record,
+      AtomicReference<Optional<ScannedBacklog>> scannedBacklog) {
+    this.scannedBacklog = scannedBacklog;
     this.source = source;
     this.slot = slot;
     this.captureLoop = captureLoop;
     this.record = record;
+    baseline = new Baseline(record.triggers(), Optional.empty());
+    latest = baseline;
   }
 
   /**
@@ -84,9 +128,14 @@ final class CatalogWatch {
   void run(Scope attempt) throws Exception {
     Optional<SchemaProbe> probe = source.schemaProbe(attempt, slot);
     if (probe.isEmpty()) {
-      captureLoop.vouch(Lsn.MAX, xid -> true, Lsn.MAX);
+      captureLoop.vouch(Lsn.MAX, xid -> true, Lsn.MAX, Set.of());
       Thread.sleep(Long.MAX_VALUE);
     }
+    String sourceStart = probe.get().sourceStart();
+    scannedBacklog
+        .get()
+        .filter(it -> it.slot().equals(slot.name()) && it.sourceStart().equals(sourceStart))
+        .ifPresent(it -> captureLoop.vouch(it.end(), it.snapshot()::sees, it.end(), Set.of()));
     while (true) {
       if (captureLoop.awaitHeld(IDLE_NANOS)) {
         TimeUnit.NANOSECONDS.sleep(lookUnlessLocked(probe.get()));
@@ -99,11 +148,18 @@ final class CatalogWatch {
     try {
       long began = System.nanoTime();
       Lsn flushed = probe.flushed();
+      Set<Integer> plain = staysInvisible(began) ? probe.plainWriters() : Set.of();
       SourceCatalog.Look look = probe.look();
       long pause = PAUSE_FACTOR * (System.nanoTime() - began);
       Lsn settled = settledWal.observe(flushed, look.oldestRunning(), look.nextXid(), began);
-      captureLoop.vouch(
-          judge(probe, look).orElse(flushed).min(flushed), look.snapshot()::sees, settled);
+      Lsn scannedBefore = scannedUpTo;
+      Lsn vouched = judge(probe, look).orElse(flushed).min(flushed);
+      if (!scannedUpTo.equals(scannedBefore)) {
+        scannedBacklog.set(
+            Optional.of(
+                new ScannedBacklog(slot.name(), probe.sourceStart(), vouched, look.snapshot())));
+      }
+      captureLoop.vouch(vouched, look.snapshot()::sees, settled, plain);
       return Math.min(LONGEST_PAUSE_NANOS, Math.max(SHORTEST_PAUSE_NANOS, pause));
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
@@ -114,6 +170,16 @@ final class CatalogWatch {
     }
   }
 
+  /** A commit that waits for a synchronous standby does, for as long as that is down. */
+  private boolean staysInvisible(long nowNanos) {
+    Optional<WalEvent.Commit> held = captureLoop.heldCommit();
+    if (!held.equals(awaited)) {
+      awaited = held;
+      awaitedSinceNanos = nowNanos;
+    }
+    return held.isPresent() && nowNanos - awaitedSinceNanos >= INVISIBLE_NANOS;
+  }
+
   /** Closes what needs it. Returns an LSN if the look does not hold beyond that. */
   @SuppressWarnings("ReferenceEquality")
   private Optional<Lsn> judge(SchemaProbe probe, SourceCatalog.Look look) throws Exception {
@@ -122,29 +188,74 @@ final class CatalogWatch {
       return Optional.empty();
     }
     judgedCatalog = Optional.empty();
-    Map<Integer, Long> versions = probe.quickVersions();
-    agreed.entrySet().retainAll(versions.entrySet());
-    Set<Integer> examined = new TreeSet<>(versions.keySet());
-    examined.addAll(catalog.source().relations().keySet());
-    examined.removeAll(agreed.keySet());
-    if (!examined.isEmpty()) {
-      UnreportedDdl ddl = new UnreportedDdl(catalog, examined, probe.outline(examined));
-      if (examined.contains(UnreportedDdl.TYPES) && !compareTypes(probe, catalog, ddl)) {
-        examined.remove(UnreportedDdl.TYPES);
-      }
-      examined.stream()
-          .filter(id -> versions.containsKey(id) && !ddl.differing().contains(id))
-          .forEach(id -> agreed.put(id, versions.get(id)));
-      Optional<Set<Report>> reported = reportsFor(probe, ddl);
-      boolean closed =
-          close(probe, reported.map(ddl::closing).orElseGet(ddl::closingWhateverIsReported));
-      if (reported.isEmpty() || !closed) {
-        return Optional.of(captureLoop.received());
-      }
+    Lsn commit = captureLoop.earlyClosureCommit();
+    if (!commit.equals(latestCommit)) {
+      baseline = latest;
+    }
+    QuickVersions versions = probe.quickVersions();
+    UnreportedDdl ddl = compare(probe, catalog, versions);
+    Optional<Set<Report>> reported = reportsFor(probe, ddl);
+    // Without its publications, the replica is to stay as it is at the last LSN that had them.
+    List<SchemaChange> changes =
+        reported.isPresent()
+            ? ddl.closing(reported.get())
+            : ddl.closingWhateverIsReported(probe.isIntact());
+    boolean closed = close(probe, commit, changes);
+    if (closed) {
+      latest = new Baseline(versions.triggers().orElse(latest.triggers()), Optional.of(versions));
+      latestCommit = commit;
+      record.setTriggers(latest.triggers());
+    }
+    if (reported.isEmpty() || !closed) {
+      return Optional.of(captureLoop.received());
     }
     judgedDigest = look.digest();
     judgedCatalog = Optional.of(catalog);
     return Optional.empty();
+  }
+
+  /**
+   * Examines what is not known to match the catalog. That is all at an attempt's first look, as
+   * after a restart of the source.
+   */
+  private UnreportedDdl compare(SchemaProbe probe, Catalog catalog, QuickVersions versions)
+      throws SQLException {
+    if (latest.versions().filter(versions::hasTextSearchOf).isEmpty()) {
+      agreed.clear();
+    }
+    agreed.entrySet().retainAll(versions.byId().entrySet());
+    Set<Integer> examined = new TreeSet<>(versions.byId().keySet());
+    examined.addAll(catalog.source().relations().keySet());
+    examined.removeAll(agreed.keySet());
+    Set<Integer> existing = baseline.versions().map(it -> it.byId().keySet()).orElse(Set.of());
+    UnreportedDdl ddl = new UnreportedDdl(catalog, examined, probe.outline(examined), existing);
+    if (examined.contains(QuickVersions.TYPES) && !compareTypes(probe, catalog, ddl)) {
+      examined.remove(QuickVersions.TYPES);
+    }
+    ddl.doubtValuesOf(
+        probe.withOtherBasis(
+            catalog.tables().stream().filter(table -> examined.contains(table.id())).toList()));
+    if (versions.triggersLapsedSince(baseline.triggers())) {
+      Set<Integer> changed = changedSinceBaseline(probe, catalog, versions);
+      if (versions.triggersLapsedDuring(changed)) {
+        ddl.doubtAfterLapse(catalog, changed);
+      }
+    }
+    examined.stream()
+        .filter(id -> versions.byId().containsKey(id) && !ddl.differing().contains(id))
+        .forEach(id -> agreed.put(id, versions.byId().get(id)));
+    return ddl;
+  }
+
+  private Set<Integer> changedSinceBaseline(
+      SchemaProbe probe, Catalog catalog, QuickVersions versions) throws SQLException {
+    if (baseline.versions().isPresent()) {
+      return versions.changedSince(baseline.versions().get());
+    }
+    Set<Integer> changed = new TreeSet<>(catalog.source().relations().keySet());
+    changed.removeAll(versions.byId().keySet());
+    changed.addAll(probe.recentlyChanged());
+    return changed;
   }
 
   /** Returns false if a type is locked. That must not hold up all tables. */
@@ -214,11 +325,11 @@ final class CatalogWatch {
   }
 
   /** Returns false if an earlier attempt's closure has to be passed first. */
-  private boolean close(SchemaProbe probe, List<SchemaChange> changes) throws Exception {
+  private boolean close(SchemaProbe probe, Lsn commit, List<SchemaChange> changes)
+      throws Exception {
     if (changes.isEmpty()) {
       return true;
     }
-    Lsn commit = captureLoop.earlyClosureCommit();
     if (!record.add(commit, changes, captureLoop.durable().consistent())) {
       return false;
     }

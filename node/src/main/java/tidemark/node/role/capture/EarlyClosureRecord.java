@@ -18,12 +18,17 @@ final class EarlyClosureRecord {
   /** A new attempt can resume a little below what its predecessor knew to be published. */
   private static final int KEPT = 4;
 
-  record Stored(String slot, Map<Long, List<String>> byCommit) {}
+  /**
+   * The closures take care of all lapses of the event triggers up to their version {@code
+   * triggers}.
+   */
+  record Stored(String slot, Map<Long, List<String>> byCommit, long triggers) {}
 
   private final Leadership leadership;
   private final String slot;
   private final NavigableMap<Long, List<String>> byCommit = new TreeMap<>();
   private final Lsn inherited;
+  private long triggers;
 
   EarlyClosureRecord(ZooKeeperSession zooKeeper, Leadership leadership, String slot)
       throws Exception {
@@ -32,7 +37,11 @@ final class EarlyClosureRecord {
     zooKeeper
         .read(PATH, Stored.class)
         .filter(stored -> stored.slot().equals(slot))
-        .ifPresent(stored -> byCommit.putAll(stored.byCommit()));
+        .ifPresent(
+            stored -> {
+              byCommit.putAll(stored.byCommit());
+              triggers = stored.triggers();
+            });
     inherited = byCommit.isEmpty() ? Lsn.ZERO : new Lsn(byCommit.lastKey());
   }
 
@@ -63,7 +72,19 @@ final class EarlyClosureRecord {
       byCommit.pollFirstEntry();
     }
     byCommit.put(commit.bits(), changes.stream().map(SourceMessageCodec.CODEC::write).toList());
-    leadership.write(PATH, new Stored(slot, byCommit));
+    leadership.write(PATH, new Stored(slot, byCommit, triggers));
     return true;
+  }
+
+  long triggers() {
+    return triggers;
+  }
+
+  /** For when all has been closed that their lapses up to this version call for. */
+  void setTriggers(long version) throws Exception {
+    if (version != triggers) {
+      leadership.write(PATH, new Stored(slot, byCommit, version));
+      triggers = version;
+    }
   }
 }

@@ -7,15 +7,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
+import tidemark.core.ddl.QuickVersions;
 import tidemark.core.ddl.RelationState;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
 import tidemark.node.Json;
 import tidemark.node.RateLimitedLog;
@@ -42,16 +46,19 @@ public final class SourceCatalog {
   private static final RateLimitedLog BUSY =
       new RateLimitedLog(LoggerFactory.getLogger(SourceCatalog.class));
 
-  private static final String QUICK_VERSIONS = Sql.load(SourceCatalog.class, "quick-versions.sql");
   private static final String LOOK =
       """
       SELECT s::text, pg_snapshot_xmin(s)::text::int8, pg_snapshot_xmax(s)::text::int8 + age(pg_snapshot_xmax(s)::xid),
         (SELECT coalesce(bit_xor(hashint8extended(version, id)), 0) FROM (%s) versions)
-      FROM pg_current_snapshot() s"""
-          .formatted(QUICK_VERSIONS);
+      FROM pg_current_snapshot() s""";
 
   /** A digest of the {@link #quickVersions}, and the snapshot in which they were read. */
   public record Look(XidSnapshot snapshot, long oldestRunning, long nextXid, long digest) {}
+
+  /** The present basis of the generated columns at these places among those asked for. */
+  record Basis(List<Integer> places, String basis) {}
+
+  record Bases(List<Basis> all) {}
 
   private final Map<String, String> values =
       new HashMap<>(
@@ -257,16 +264,55 @@ public final class SourceCatalog {
   }
 
   /** See {@code quick-versions.sql}. */
-  public static Map<Integer, Long> quickVersions(Session session) throws SQLException {
+  public QuickVersions quickVersions(Session session) throws SQLException {
     Map<Integer, Long> versions = new HashMap<>();
-    session.list(QUICK_VERSIONS, row -> versions.put(row.getInt(1), row.getLong(2)));
-    return versions;
+    session.list(query("quick-versions.sql"), row -> versions.put(row.getInt(1), row.getLong(2)));
+    return new QuickVersions(versions);
   }
 
-  public static Look look(Session session) throws SQLException {
+  /** See {@code recently-changed.sql}. */
+  public Set<Integer> recentlyChanged(Session session) throws SQLException {
+    return new TreeSet<>(session.list(query("recently-changed.sql"), row -> row.getInt(1)));
+  }
+
+  /** Those of the tables that have a generated column whose basis has changed. It locks none. */
+  public Set<Integer> withOtherBasis(Session session, List<Table> tables) throws SQLException {
+    List<Integer> owners = new ArrayList<>();
+    List<Table.Computed> columns = new ArrayList<>();
+    for (Table table : tables) {
+      table.computed().forEach(column -> owners.add(table.id()));
+      columns.addAll(table.computed());
+    }
+    if (columns.isEmpty()) {
+      return Set.of();
+    }
+    // Only the names of built-in objects are looked for, and other text may not convert back.
+    String[] expressions =
+        columns.stream()
+            .map(it -> it.expression().replaceAll("\\P{ASCII}", "?"))
+            .toArray(String[]::new);
+    int[] numbers = columns.stream().mapToInt(Table.Computed::number).toArray();
+    String json =
+        UnconvertedText.readJson(
+            session, query("read-bases.sql"), ints(owners), numbers, expressions);
+    Set<Integer> changed = new TreeSet<>();
+    for (Basis now : Json.read(json, Bases.class).all()) {
+      now.places().stream()
+          .filter(place -> !now.basis().equals(columns.get(place).basis()))
+          .forEach(place -> changed.add(owners.get(place)));
+    }
+    return changed;
+  }
+
+  /** The query for {@link #look}, which is run too often to be put together each time. */
+  public String lookQuery() {
+    return LOOK.formatted(query("quick-versions.sql"));
+  }
+
+  public static Look look(Session session, String query) throws SQLException {
     return session
         .first(
-            LOOK,
+            query,
             row ->
                 new Look(
                     XidSnapshot.parse(row.getString(1)),

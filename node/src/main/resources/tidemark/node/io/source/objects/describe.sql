@@ -8,7 +8,8 @@ SELECT id,
     'name', CASE WHEN described THEN c.relname END,
     'parents', ARRAY(
       SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = id AND NOT inhdetachpending ORDER BY inhseqno),
-    'storage', json_build_array(c.relfilenode::int8, columns.version, c.published_as),
+    'storage', json_build_array(
+      c.relfilenode::int8, columns.version, c.published_as, c.key_version, c.parents_version),
     'flags', array_remove(
       ARRAY[
         CASE WHEN is_empty THEN 'EMPTY' END,
@@ -55,6 +56,7 @@ FROM unnest({among}) id
 LEFT JOIN LATERAL (
     SELECT c.xmin, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
       {kind} AS kind, {published_as} AS published_as,
+      {key_version} AS key_version, {parents_version} AS parents_version,
       {thorough} AND {in_trigger} AND {is_superseded} AS superseded
     FROM pg_class c WHERE c.oid = id AND (NOT {thorough} OR NOT {in_trigger} OR {has_latest_name})
     ORDER BY {thorough} AND NOT {is_own_row} LIMIT 1) c ON true,

@@ -6,7 +6,7 @@ SELECT json_build_object(
   'storage', json_build_array(
     relfilenode::int8,
     (SELECT {columns_version} FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),
-    {published_as}),
+    {published_as}, {key_version}, {parents_version}),
   'parents', ARRAY(
     SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = c.oid AND NOT inhdetachpending ORDER BY inhseqno),
   'columns', (

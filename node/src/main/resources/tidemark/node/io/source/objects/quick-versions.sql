@@ -1,14 +1,15 @@
 -- For each lasting table, replicated or not, a number that changes whenever its outline may have. Capture waits for this
--- query before it passes on a commit, so it calls no function of ours and has no subquery for each row. The id 0
--- stands for the enums and composite types.
-SELECT id::int4, sum(hashtext(part)) AS version
-FROM (
-  SELECT c.oid, true, c.xmin::text || nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-  WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't'
-  UNION ALL SELECT attrelid, false, xmin::text FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
-  UNION ALL SELECT inhrelid, false, xmin::text FROM pg_inherits
-  UNION ALL SELECT prrelid, false, xmin::text FROM pg_publication_rel
-  UNION ALL SELECT 0, true, xmin::text FROM pg_enum
-  UNION ALL SELECT 0, true, a.xmin::text FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid
-  WHERE c.oid >= 16384 AND relkind = 'c' AND attnum > 0) parts(id, counts, part)
+-- query before it passes on a commit, so it calls no function of ours and has no subquery for each row. The lowest ids
+-- are those of QuickVersions.
+SELECT id::int4, sum(hashtext(xmin::text || other_xmin::text)) AS version FROM ({quick_rows}) parts
 GROUP BY id HAVING bool_or(counts)
+UNION ALL
+-- A trigger is as installed if the transaction that made its function was the last to write it.
+SELECT 2,
+  CASE
+    WHEN bool_and(evtenabled IN ('A', 'O'))
+      THEN coalesce(sum(t.xmin::text::int8) FILTER (WHERE NOT t.xmin = made.xmin), 0)
+    ELSE -1 END::int8
+FROM pg_event_trigger t,
+  LATERAL (SELECT xmin FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = evtfoid LIMIT 1) made
+WHERE evtname IN ('{name}_drop', '{name}_end') HAVING count(*) = 2

@@ -1,0 +1,244 @@
+package tidemark.it.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static tidemark.it.fixture.Replication.eventually;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+
+/**
+ * Unreported DDL that something else has followed before capture looks. It runs while Tidemark is
+ * stopped, and the replica is then held at an LSN in between.
+ */
+class UnreportedHistoryTest {
+  private static final String TRIGGERS =
+      "DO $$ DECLARE t name; BEGIN FOR t IN SELECT evtname FROM pg_event_trigger LOOP EXECUTE format('ALTER EVENT TRIGGER %%I %s', t); END LOOP; END $$";
+
+  private static final String TABLES =
+      """
+      CREATE TABLE bystander (id int PRIMARY KEY, body text);
+      CREATE TABLE postings (id int PRIMARY KEY) PARTITION BY LIST (id);
+      CREATE TABLE one PARTITION OF postings FOR VALUES IN (1); INSERT INTO postings VALUES (1);
+      CREATE TABLE fees (id int PRIMARY KEY, amount int); INSERT INTO fees VALUES (1, 5);
+      CREATE TABLE codes (id int PRIMARY KEY, code int NOT NULL); INSERT INTO codes VALUES (1, 1), (2, 2);
+      CREATE TYPE state AS ENUM ('open'); CREATE TABLE cases (id int PRIMARY KEY, s state); INSERT INTO cases VALUES (1, 'open');
+      CREATE TABLE docs (id int PRIMARY KEY, body text, words tsvector GENERATED ALWAYS AS (to_tsvector('english', body)) STORED)""";
+
+  private static final String DOUBLE_FEES =
+      "ALTER TABLE fees ALTER amount TYPE int USING amount * 2";
+
+  private static final String BRAKE =
+      """
+      CREATE FUNCTION public.brake() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM pg_advisory_xact_lock_shared(1) WHERE NEW.applied_lsn > %d; RETURN NEW; END $$;
+      CREATE TRIGGER brake BEFORE INSERT OR UPDATE ON tidemark_data.channel FOR EACH ROW EXECUTE FUNCTION public.brake();
+      ALTER TABLE tidemark_data.channel ENABLE ALWAYS TRIGGER brake""";
+
+  /** The query is asked between the two commands. */
+  private record History(String first, String query, String later) {}
+
+  @SideBySide
+  @Test
+  void withoutATraceOnTheTriggers() throws SQLException {
+    String off = "SET LOCAL event_triggers = off; ";
+    try (Replication replication = replicate(Servers.newDatabase(Postgres.Version.V17))) {
+      assertNeverWrong(
+          replication,
+          new History(
+              "EXPLAIN ANALYZE CREATE TABLE made AS SELECT 1 AS id",
+              "TABLE made",
+              "ALTER TABLE made ADD note text"),
+          new History(
+              off + "ALTER TABLE postings DETACH PARTITION one",
+              "TABLE postings",
+              off + "ALTER TABLE postings ATTACH PARTITION one FOR VALUES IN (1)"),
+          new History(
+              "ALTER TABLE fees ADD note text; " + off + DOUBLE_FEES, "TABLE fees", "SELECT"),
+          new History(
+              off
+                  + "ALTER TABLE codes DROP CONSTRAINT codes_pkey, ADD PRIMARY KEY (code); UPDATE codes SET id = 2",
+              "SELECT * FROM codes ORDER BY code",
+              "SELECT"),
+          // As an upgrade of the source's libraries does.
+          new History(
+              "UPDATE pg_ts_dict SET dictinitoption = $$language = 'turkish'$$ WHERE dictname = 'english_stem';"
+                  + " INSERT INTO docs VALUES (1, 'rivers')",
+              "TABLE docs",
+              "SELECT"));
+      assertThat(replication.run().log())
+          .doesNotContain("resyncing table public.bystander", "resyncing table public.cases");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void whileTheTriggersWereDisabled() throws SQLException {
+    try (Replication replication = replicate(Servers.newDatabase(Postgres.Version.V17))) {
+      assertNeverWrong(
+          replication,
+          new History(disabled(DOUBLE_FEES), "TABLE fees", "ALTER TABLE fees ADD note text"),
+          new History(
+              disabled(
+                  "CREATE TABLE two PARTITION OF postings FOR VALUES IN (2); INSERT INTO postings VALUES (2)"),
+              "SELECT * FROM postings ORDER BY id",
+              disabled("DROP TABLE two")),
+          new History(
+              disabled("ALTER TYPE state RENAME VALUE 'open' TO 'shut'"),
+              "TABLE cases",
+              disabled("ALTER TYPE state RENAME VALUE 'shut' TO 'open'")));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void inALongBacklogWithNoSlotFree() throws SQLException {
+    try (Postgres server =
+            Postgres.start(Postgres.Version.V17, Map.of("max_replication_slots", "8"));
+        Replication replication = replicate(server.createDatabase("source"))) {
+      assertNeverWrong(
+          replication,
+          new History(
+              "EXPLAIN ANALYZE CREATE TABLE made AS SELECT 1 AS id",
+              "TABLE made",
+              """
+              DO $$ BEGIN LOOP
+                EXIT WHEN (SELECT count(*) = 8 AND NOT bool_or(temporary) FROM pg_replication_slots);
+                PERFORM pg_create_physical_replication_slot('taken_' || count(*)) FROM pg_replication_slots HAVING count(*) < 8 AND NOT bool_or(temporary);
+              END LOOP; END $$;
+              INSERT INTO bystander SELECT i, repeat('x', 50000) FROM generate_series(1, 500) i"""));
+      assertThat(replication.run().log()).contains("cannot scan the backlog");
+    }
+  }
+
+  /** Full queues hold capture amid the backlog. */
+  @SideBySide
+  @Test
+  void aBacklogIsNotScannedAgainWhenTheStreamBreaks() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(TABLES);
+    try (Replication replication =
+        Replication.between(
+            source,
+            Servers.newDatabase(),
+            it -> it.set("queue.cap", "4MB").set("apply.evict-after", "1h"))) {
+      replication.assertSame();
+      replication.run().kill();
+      replication.replica().execute(BRAKE.formatted(replication.sourceLsn().bits()));
+      for (int i = 0; i < 40; i++) {
+        source.execute(
+            "INSERT INTO bystander SELECT %d + i, repeat('x', 50000) FROM generate_series(1, 20) i"
+                .formatted(i * 20));
+      }
+      source.execute("ALTER TABLE fees ADD note text");
+      try (OpenTransaction unused =
+          OpenTransaction.on(replication.replica(), "BEGIN; SELECT pg_advisory_xact_lock(1)")) {
+        replication.run().restart();
+        eventually(
+            () ->
+                assertThat(replication.run().log()).contains("the queues have reached their cap"));
+        long streams = lines(replication, "following the source's WAL");
+        source.execute(
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
+                + " WHERE datname = current_database() AND application_name LIKE 'tidemark %'");
+        eventually(
+            () ->
+                assertThat(lines(replication, "following the source's WAL"))
+                    .isGreaterThan(streams));
+      }
+      replication.assertSame();
+      assertThat(lines(replication, "WAL for reports of DDL")).isOne();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void maintenanceClosesNothingAndALapseOnlyWhatHasChanged() {
+    try (Replication replication = replicate(Servers.newDatabase(Postgres.Version.V17))) {
+      Database source = replication.source();
+      replication.run().kill();
+      source.execute(
+          "VACUUM (FULL, FREEZE, ANALYZE) pg_inherits, pg_event_trigger, pg_depend, pg_ts_dict, fees, docs",
+          "VACUUM (FREEZE, ANALYZE)",
+          "REINDEX TABLE CONCURRENTLY codes",
+          "GRANT SELECT (code) ON codes TO PUBLIC; GRANT USAGE ON SCHEMA public TO pg_monitor",
+          "CREATE TABLE two (LIKE postings INCLUDING ALL); ALTER TABLE two RENAME TO second",
+          "ALTER TABLE postings ATTACH PARTITION second FOR VALUES IN (2)",
+          "ALTER TABLE postings DETACH PARTITION one",
+          "ALTER TABLE postings ATTACH PARTITION one FOR VALUES IN (1)",
+          "ALTER TABLE cases ADD note text",
+          "TRUNCATE cases");
+      replication.run().restart();
+      replication.assertSame();
+      assertThat(replication.run().log()).doesNotContain("without a report", "resyncing table");
+
+      source.execute(disabled("ALTER TABLE fees ALTER amount SET DEFAULT 1"));
+      replication.awaitOpen();
+      replication.run().kill();
+      replication.run().restart();
+      replication.awaitOpen();
+      assertThat(replication.run().log().lines().filter(line -> line.contains("resyncing table")))
+          .isNotEmpty()
+          .allMatch(line -> line.contains("public.fees") || line.contains("public.postings"));
+    }
+  }
+
+  private static Replication replicate(Database source) {
+    source.execute(TABLES);
+    Replication replication =
+        Replication.between(
+            source,
+            Servers.newDatabase(Postgres.Version.V17),
+            it -> it.set("apply.evict-after", "1h"));
+    replication.assertSame();
+    return replication;
+  }
+
+  private static long lines(Replication replication, String text) {
+    return replication.run().log().lines().filter(line -> line.contains(text)).count();
+  }
+
+  private static String disabled(String statements) {
+    return String.join(
+        "; ", TRIGGERS.formatted("DISABLE"), statements, TRIGGERS.formatted("ENABLE ALWAYS"));
+  }
+
+  private static void assertNeverWrong(Replication replication, History... all)
+      throws SQLException {
+    Database source = replication.source();
+    Database replica = replication.replica();
+    List<History> histories = List.of(all);
+    replication.run().kill();
+    histories.forEach(history -> source.execute(history.first()));
+    List<List<String>> expected = histories.stream().map(it -> source.rows(it.query())).toList();
+    Lsn between = replication.sourceLsn();
+    // The channels note their positions at each barrier.
+    source.execute("ALTER TABLE bystander ADD first int", "ALTER TABLE bystander ADD second int");
+    replica.execute(BRAKE.formatted(replication.sourceLsn().bits()));
+    histories.forEach(history -> source.execute(history.later()));
+    try (OpenTransaction unused =
+        OpenTransaction.on(replica, "BEGIN; SELECT pg_advisory_xact_lock(1)")) {
+      replication.run().restart();
+      replication.cluster().awaitLsn(between, Replication.TIMEOUT);
+      assertSoftly(
+          softly -> {
+            for (int i = 0; i < all.length; i++) {
+              String refusal = Replication.refusal(replica, all[i].query());
+              List<String> answer =
+                  refusal.isEmpty() ? replica.rows(all[i].query()) : List.of(refusal);
+              softly.assertThat(answer).as(all[i].query()).isIn(List.of("40001"), expected.get(i));
+            }
+          });
+    }
+    replication.catchUp();
+  }
+}

@@ -1,0 +1,9 @@
+-- The transactions that hold no lock that DDL would have taken. Renaming a schema takes none, but marks its row.
+WITH locks AS MATERIALIZED (SELECT locktype, transactionid, virtualtransaction, mode FROM pg_lock_status())
+SELECT transactionid::text::int8::bit(32)::int4 FROM locks
+WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'
+  AND virtualtransaction NOT IN (
+    SELECT virtualtransaction FROM locks
+    WHERE locktype IN ('relation', 'object')
+      AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock'))
+  AND NOT EXISTS (SELECT FROM pg_namespace WHERE age(xmax) BETWEEN -100000000 AND age(transactionid))
