@@ -39,26 +39,6 @@ def shard_that_lacks_a_moved_row_is_not_rebuilt_with_the_other(rig):
     assert not harm, f"shard 0 was intact, and the log says: {harm[0]}"
 
 
-@expected_to_fail("head-denies-a-table-that-an-old-shard-lacks", fails_with="42P01")
-@case(Cluster, **ONE_COPY)
-def head_denies_a_table_that_an_old_shard_lacks(rig):
-    """The shard returns with a disk from before an ALTER TABLE, and is kept from catching up. The reader begins as the documents advise."""
-    rig.follow()
-    image = rig.a.backup()
-    rig.source.sql("UPDATE accounts SET balance = 0")
-    rig.source.sql("ALTER TABLE accounts ADD note text")
-    assert rig.caught_up(150), "the set-up has failed"
-    rig.kill()
-    rig.a.restore(image)
-    with contextlib.closing(rig.stall(rig.a)), contextlib.closing(left_open(rig, "BEGIN; SELECT txid_current()")):
-        rig.start()
-        deadline = time.monotonic() + 120
-        while time.monotonic() < deadline:
-            answer = attempt(rig.head, "SELECT tidemark.consistent_lsn(); SELECT count(*) FROM accounts")
-            assert "42P01" not in answer, answer
-            time.sleep(0.2)
-
-
 @expected_to_fail("rebuilt-spare-copy-makes-the-gate-discard-intact-ones", fails_with="both shards were intact")
 @case(Cluster, servers="head a1 a2 b", sites="sites.main.heads = [{head}]\nsites.main.shards = [[{a1}, {a2}], [{b}]]",
       config='channels = 4\napply.give-up = "3600s"\nplan."public.documents" = "0-3"', settings={"a1": "max_prepared_transactions = 1"})

@@ -53,3 +53,31 @@ def copy_whose_disk_hangs_in_a_rebuild_stops_the_site(rig):
         rig.source.sql("""INSERT INTO notes (note) SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 30000) i
                           GROUP BY i % 1000""")
     assert rig.caught_up(15), "the site stands still"
+
+
+@expected_to_fail("locked-table-of-a-user-holds-up-a-head", fails_with="the site stands still")
+@case(shards=1, config='channels = 4\napply.evict-after = "500ms"')
+def locked_table_of_a_user_holds_up_a_head(rig):
+    """A prepared transaction keeps a user's table from being renamed."""
+    rig.follow()
+    rig.replica.sql("CREATE TABLE reports AS SELECT 2 AS id")
+    rig.replica.sql("BEGIN; TABLE reports; PREPARE TRANSACTION 'reader'")
+    rig.source.sql("CREATE TABLE reports (id int)")
+    waiting = "SELECT 1 FROM pg_locks WHERE relation = 'reports'::regclass AND NOT granted"
+    assert eventually(lambda: rig.replica.sql(waiting) or rig.caught_up(0.1), 150), "the set-up has failed"
+    assert rig.caught_up(20), "the site stands still"
+
+
+@expected_to_fail("server-denies-a-name-that-exists", fails_with="a reader gets 42P01")
+@case(Cluster, **ONE_COPY)
+def head_denies_a_table_while_its_shard_is_restored(rig):
+    """Tidemark is stopped, and the restore of the shard's dump has come to its first table."""
+    rig.follow()
+    rig.kill()
+    dump = sh(f"{PGBIN}/pg_dump", "--schema-only", rig.a.uri)
+    rig.a.wipe()
+    first_part = re.sub(r"(?m)^\\restrict .*", "", dump[:dump.index("\n-- Name: schema_")] + re.search(r"(?s)\n-- Name: schema_.*?\n(?=CREATE TABLE)", dump)[0])
+    rig.a.sql("CREATE ROLE tidemark_views")
+    rig.a.sql(first_part)
+    answer = attempt(rig.head, "SELECT count(*) FROM accounts")
+    assert refused(answer) or answer.startswith("08"), f"a reader gets {answer}"

@@ -5,8 +5,9 @@ Open. Wrong answer.
 **How it showed.** A reader gets 42P01, 3F000 or 42703, and not 40001, for a name that exists at the consistent LSN:
 - on a head or single server with an empty or old disk, or a head that is cut off or full, until Tidemark has reached it;
 - for the tables of one change beyond those for which the lock table has room (426 by default), in the moment before their drop is published;
-- while a shard's copy is rebuilt, for a reader who has set `postgres_fdw.application_name`, whose idle session there is not ended (read, not run);
 - for a closed table whose [placeholder](table-whose-rename-fails-is-denied.md) the server rejects too, as an event trigger can;
+- while a shard's copy is rebuilt, for a reader who has set `postgres_fdw.application_name` and [is not recognized there](renamed-session-of-a-head-outlasted-a-rebuild.md) (read, not run);
+- on a head, while a dump is restored into the copy that it reads, unless with `--single-transaction`: `pg_dump` puts the marker that lets the head in before all views;
 - for a column, in the moment before its drop or rename is published;
 - in a snapshot that is older than a published drop or rename, and for the old name of a table that a new type has taken.
 
@@ -19,9 +20,10 @@ else uses the name then gets the placeholder too: a `REVOKE` was silently lost, 
 published. That is worse than an error that comes a moment early, so it was not kept.
 
 **Why no fix is possible** for an empty or old disk: the error is raised by the parser of a database in which Tidemark has had no chance to create anything.
+A restore is the same: of all that a plain role can make in a database, a login can require only a text search configuration, which cannot depend on a view.
 Nor for an old snapshot: one name would have to be there for it, and be gone for a newer one, in a catalog that both read as of now.
 
 **How to avoid it.** Begin with `SELECT tidemark.consistent_lsn()`, which fails on a server that is empty, old or cut off. After a drop or rename on
 the source, take such an error for what it will be a moment later.
 
-**Test.** `emptied_replica_denies_a_table` and `column_is_denied_before_its_drop_is_published` in `it/known-issues`.
+**Test.** `emptied_replica_denies_a_table`, `head_denies_a_table_while_its_shard_is_restored` and `column_is_denied_before_its_drop_is_published` in `it/known-issues`.

@@ -32,6 +32,7 @@ final class ActiveHead {
   private final SiteState site;
   private final SpareHeads spares;
   private final long token;
+  private final Lsn schemaSince;
   private final Map<String, CopyHealthProbe> probes = new LinkedHashMap<>();
   private final List<CopyChooser> choosers = new ArrayList<>();
   private final HeldSchemaChange heldChange = new HeldSchemaChange();
@@ -63,6 +64,7 @@ final class ActiveHead {
     this.site = site;
     this.spares = spares;
     token = connected.token();
+    schemaSince = connected.schemaSince();
     for (CopyState copy : site.copies()) {
       probes.put(copy.name(), new CopyHealthProbe(cluster.spec().reportInterval(), nowNanos));
     }
@@ -74,6 +76,11 @@ final class ActiveHead {
 
   long token() {
     return token;
+  }
+
+  /** As the session found it. */
+  Lsn schemaSince() {
+    return schemaSince;
   }
 
   void probeConnected(String copy, Step step) {

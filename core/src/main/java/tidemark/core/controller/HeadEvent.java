@@ -2,6 +2,7 @@ package tidemark.core.controller;
 
 import java.util.List;
 import java.util.Optional;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.quarantine.QuarantinedRelation;
 
@@ -17,8 +18,14 @@ public sealed interface HeadEvent extends Event {
    *
    * @param resumedAt the head's consistent LSN if it was resumed; empty if it has to be activated
    * @param copiesRead the copies that it sends reads to
+   * @param schemaSince the head has no table of a later schema change than this
    */
-  record Connected(String site, long token, Optional<TimedLsn> resumedAt, List<String> copiesRead)
+  record Connected(
+      String site,
+      long token,
+      Optional<TimedLsn> resumedAt,
+      List<String> copiesRead,
+      Lsn schemaSince)
       implements HeadEvent {}
 
   /**

@@ -179,6 +179,7 @@ final class HeadPublisher {
     failure = "";
     serving = Optional.empty();
     site.setHeadEpoch(epoch);
+    site.setSchemaChangeOnHead(session.orElseThrow().schemaSince().min(consistent.lsn()));
     site.published(consistent, step);
     session.orElseThrow().review(step);
     spares.advance(step);

@@ -86,6 +86,12 @@ final class SiteState {
    */
   private long headEpoch;
 
+  /**
+   * No schema change that the active head had published when the gate found it is later than this.
+   * The {@link #catalogs} may lack that one: they come from the copies, whose disks may be old.
+   */
+  private Lsn schemaChangeOnHead = Lsn.ZERO;
+
   private boolean open;
   private boolean promoted;
   private List<QuarantinedRelation> quarantinedOnHead = List.of();
@@ -148,6 +154,10 @@ final class SiteState {
 
   void setHeadEpoch(long epoch) {
     headEpoch = epoch;
+  }
+
+  void setSchemaChangeOnHead(Lsn lsn) {
+    schemaChangeOnHead = lsn;
   }
 
   void setQuarantinedOnHead(List<QuarantinedRelation> now) {
@@ -349,8 +359,12 @@ final class SiteState {
   boolean hasPublishedViews(CopyState copy) {
     return copy.views().isPresent()
         && copy.consistent().lsn().covers(lastSchemaChange())
-        && (consistent.lsn().covers(copy.floor())
-            || copy.views().get().fingerprint().equals(publishedCatalog().viewsFingerprint()));
+        && (consistent.lsn().covers(copy.floor()) || arePublished(copy.views().get()));
+  }
+
+  private boolean arePublished(ShardViews views) {
+    return publishedCatalog().since().covers(schemaChangeOnHead)
+        && views.fingerprint().equals(publishedCatalog().viewsFingerprint());
   }
 
   CatalogVersion publishedCatalog() {
@@ -393,7 +407,7 @@ final class SiteState {
   }
 
   private Lsn lastSchemaChange() {
-    return publishedCatalog().since().min(consistent.lsn());
+    return publishedCatalog().since().max(schemaChangeOnHead).min(consistent.lsn());
   }
 
   private void observeClosedTables() {

@@ -31,7 +31,7 @@ class CopyChooserTest {
           site,
           0,
           probes,
-          new HeadEvent.Connected("main", 1, Optional.of(at(100)), List.of(first.name())),
+          new HeadEvent.Connected("main", 1, Optional.of(at(100)), List.of(first.name()), Lsn.ZERO),
           Duration.ZERO,
           0);
   private long now;

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.gate.MaxSkew;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
 
-/** A new gate activates a site's only head, and can fence no copy. */
+/** A new gate takes over a site's only head, and can fence no copy. */
 class HeadPublisherTest {
   private static final String SITE = "main";
 
@@ -28,10 +30,55 @@ class HeadPublisherTest {
     assertThat(activate(false).actions()).anyMatch(HeadAction.class::isInstance);
   }
 
+  @Test
+  void aCopyBelowTheHeadsLastSchemaChangeLacksItsViews() {
+    resumeWithSchemaChangeAt(80);
+
+    assertThat(hasPublishedViews(70, 0)).isFalse();
+    assertThat(hasPublishedViews(80, 0)).isTrue();
+  }
+
+  @Test
+  void aHeadWhoseSchemaIsAheadAsksForNoMoreThanItsLsn() {
+    resumeWithSchemaChangeAt(150);
+
+    assertThat(hasPublishedViews(99, 0)).isFalse();
+    assertThat(hasPublishedViews(100, 0)).isTrue();
+  }
+
+  /** The copy was built after the change had been taken back, and has the first catalog's views. */
+  @Test
+  void aRebuiltCopyIsComparedOnlyWithTheCatalogThatTheHeadHas() {
+    resumeWithSchemaChangeAt(80);
+    assertThat(hasPublishedViews(120, 120)).isFalse();
+
+    cluster.site(SITE).catalogs().add(new CatalogVersion(1, new Lsn(80), Catalog.EMPTY, ""));
+    assertThat(hasPublishedViews(120, 120)).isTrue();
+  }
+
+  private void resumeWithSchemaChangeAt(long lsn) {
+    reviewAt(0);
+    post(new HeadEvent.RecordRead(SITE, 0, 1));
+    post(new HeadEvent.Connected(SITE, 2, Optional.of(at(100)), List.of(), new Lsn(lsn)));
+  }
+
+  private boolean hasPublishedViews(long consistent, long floor) {
+    SiteState site = cluster.site(SITE);
+    CopyState copy = site.read(0);
+    QueueCursors cursors = new QueueCursors(List.of(0L), List.of(0L));
+    copy.connected(
+        new CopyEvent.Connected(
+            copy.name(), at(consistent), cursors, new Lsn(floor), false, Lsn.ZERO),
+        0);
+    copy.setViews(new ShardViews("", ""));
+    assertThat(site.readsCopyWithOtherSchema()).isNotEqualTo(site.hasPublishedViews(copy));
+    return site.hasPublishedViews(copy);
+  }
+
   private Step activate(boolean afterTimedLease) {
     reviewAt(0);
     post(new HeadEvent.RecordRead(SITE, 0, 1));
-    post(new HeadEvent.Connected(SITE, 2, Optional.empty(), List.of()));
+    post(new HeadEvent.Connected(SITE, 2, Optional.empty(), List.of(), Lsn.ZERO));
     post(new HeadEvent.Activated(SITE, at(100), Optional.empty(), afterTimedLease));
     return post(new HeadEvent.Done(SITE));
   }

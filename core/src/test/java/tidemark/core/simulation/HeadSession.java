@@ -137,7 +137,7 @@ final class HeadSession {
         () -> {
           Optional<TimedLsn> resumed = server.resume(step.recordedEpoch(), issued);
           List<String> read = server.read().stream().map(copy -> copy.host.name()).toList();
-          return new HeadEvent.Connected(name, issued, resumed, read);
+          return new HeadEvent.Connected(name, issued, resumed, read, server.catalogSince());
         });
   }
 

@@ -20,6 +20,7 @@ import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.FormerState;
 import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.RetiredObjects;
+import tidemark.node.io.replica.head.ForeignServer;
 import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.TableLayout;
@@ -57,8 +58,8 @@ final class StorageBuilder {
     catalog = wanted;
     loader.executeEach(loader.texts(SchemaMarker.DROP_ALL));
     loader.execute(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
-            + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')");
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND "
+            + ForeignServer.READERS_SESSIONS);
     Set<Integer> keptIds = new HashSet<>(kept.stream().map(Table::id).toList());
     loader.executeEach(
         loader.fenced(

@@ -33,6 +33,16 @@ public record ForeignServer(Session session, String name) {
   public static final List<String> LOGIN_KEYWORDS = List.of("user", "password");
 
   /**
+   * A condition on a copy's {@code pg_stat_activity}: the sessions of heads that our role may end.
+   * A reader can rename its own with {@code postgres_fdw.application_name}, so they are also known
+   * by their last statement.
+   */
+  public static final String READERS_SESSIONS =
+      "pg_has_role(usesysid, 'USAGE') AND (application_name = 'tidemark reader' OR usename = session_user AND query ~ '^("
+          + "(START|COMMIT|ABORT) TRANSACTION|DEALLOCATE ALL$|EXPLAIN SELECT |(RELEASE |ROLLBACK TO )?SAVEPOINT s[0-9]"
+          + "|(DECLARE|CLOSE|FETCH [0-9]+ FROM|MOVE BACKWARD ALL IN) c[0-9])')";
+
+  /**
    * Estimates are asked of the shards, since the guard keeps a foreign table from being analyzed.
    */
   private static final String SERVER_OPTIONS =

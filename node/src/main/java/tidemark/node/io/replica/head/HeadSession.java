@@ -424,6 +424,14 @@ public final class HeadSession {
     }
   }
 
+  /**
+   * The head has no table of a later schema change. One that lags may have published some steps of
+   * a change that it has no record of yet.
+   */
+  public Lsn schemaSince() throws SQLException {
+    return lags ? Lsn.MAX : new Lsn(session.number("SELECT since FROM tidemark_data.head"));
+  }
+
   /** The copies that new reads are sent to. */
   public List<Copy> copiesRead() throws SQLException {
     Map<String, Map<String, String>> servers = ForeignServer.allOptions(session);

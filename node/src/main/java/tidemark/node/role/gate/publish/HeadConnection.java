@@ -102,7 +102,11 @@ public final class HeadConnection {
     Optional<TimedLsn> resumedAt = session.resume(connect.recordedEpoch(), token);
     controller.post(
         new HeadEvent.Connected(
-            name, token, resumedAt, session.copiesRead().stream().map(Copy::name).toList()));
+            name,
+            token,
+            resumedAt,
+            session.copiesRead().stream().map(Copy::name).toList(),
+            session.schemaSince()));
 
     while (true) {
       HeadAction action = controller.take(HeadAction.class, name);

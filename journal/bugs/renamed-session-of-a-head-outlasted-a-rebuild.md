@@ -1,0 +1,15 @@
+# A reader who had renamed its sessions on the shards could be denied a table during a rebuild
+
+Fixed. Wrong answer.
+
+**How it showed.** By reading. A reader had set `postgres_fdw.application_name`. Its idle session stayed on a copy that was being rebuilt, where it
+would get 42P01 for a view that was not yet made again.
+
+**Cause.** The rebuild, and the fence of a new head, found the heads' sessions by their name alone.
+
+**Fix.** They also end the sessions of Tidemark's own role whose last statement is one that `postgres_fdw` sends. That leaves the few milliseconds in which such a session
+is being set up, and a copy with `track_activities = off`; see [the names that are still denied](server-denies-a-name-that-exists.md).
+
+**Cost.** An operator's session under Tidemark's role on that copy is ended too, if its last statement looks like one, as `EXPLAIN SELECT` does.
+
+**Test.** `ShardThatLacksAViewTest.aRebuildEndsTheSessionOfAReaderWhoHasGivenItAnotherName`
