@@ -1,6 +1,7 @@
 package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.reading.Sharded.refusalWithin;
 
@@ -82,6 +83,26 @@ class HeadAheadOfItsLsnTest {
               .isEqualTo("40001");
         }
       }
+    }
+  }
+
+  @Test
+  void aRevokeIsNotLostOnThePlaceholderOfANameThatTheHeadHasPassed() {
+    Database source = Servers.newDatabase();
+    source.execute("CREATE TABLE cards (k int PRIMARY KEY)");
+    Site site = Site.start(new Site.Layout(1, 1, 1, false), Site::smallServer);
+    try (Sharded sharded = Sharded.of(source, site, cluster -> cluster)) {
+      Database head = sharded.head();
+      sharded.replication().assertSame();
+
+      // The head's state after one step over a rename and the rename back.
+      setSchemaLsn(head, Lsn.MAX);
+      source.execute("ALTER TABLE cards RENAME TO passes");
+      eventually(() -> assertThat(refusal(head, "TABLE passes")).isEqualTo("40001"));
+
+      assertThat(List.of("SELECT", "SELECT (k)"))
+          .map(privilege -> refusal(head, "REVOKE " + privilege + " ON passes FROM pg_monitor"))
+          .containsOnly("40001");
     }
   }
 

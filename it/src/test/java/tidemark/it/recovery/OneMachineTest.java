@@ -1,6 +1,7 @@
 package tidemark.it.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Copies;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -188,6 +190,31 @@ class OneMachineTest {
       replication.awaitOpen();
       replication.assertSameAfter("UPDATE items SET v = 1");
       assertThat(refusal(head, "REVOKE SELECT ON items FROM pg_monitor")).isEmpty();
+    }
+  }
+
+  /** The administrator's session has run a GRANT, and so knows the head's event triggers. */
+  @SideBySide
+  @Test
+  void aRevokeIsNotLostOnAPlaceholderThatIsNewerThanItsSnapshot() throws SQLException {
+    try (Site site = siteWithSmallLockTables();
+        Replication replication = replicate(site, each -> each.set("apply.evict-after", "1s"))) {
+      Database head = replication.replica();
+      replication.assertSameAfter("CREATE TABLE others (k int PRIMARY KEY)");
+      head.execute(HOLD_LOCK.formatted("items"));
+      try (OpenTransaction admin =
+          OpenTransaction.on(head, "GRANT SELECT ON items TO pg_monitor")) {
+        admin.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT; SAVEPOINT before");
+        publish(replication, "ALTER TABLE items RENAME v TO w");
+
+        for (String privilege : List.of("SELECT", "SELECT (k)")) {
+          assertThatThrownBy(
+                  () -> admin.execute("REVOKE " + privilege + " ON items FROM pg_monitor"))
+              .hasMessageContaining("cannot be changed");
+          admin.execute("ROLLBACK TO before");
+        }
+        admin.execute("GRANT SELECT, SELECT (k) ON others TO pg_monitor; COMMIT");
+      }
     }
   }
 

@@ -182,7 +182,6 @@ final class HeadMigrator {
         (Object) closed.stream().map(Sql::name).distinct().toArray(String[]::new));
     placeholders.createOnHead(placeholders.missing(catalog, differing::contains));
     keepNamesOfAbsent();
-    session.call("SELECT tidemark_data.forbid_grants_on_placeholders()");
     return Optional.of(differing);
   }
 
@@ -197,7 +196,8 @@ final class HeadMigrator {
   void revertTo(Catalog catalog, Lsn lsn) throws SQLException {
     Catalog held = storedUpTo(Lsn.MAX).orElseThrow().held();
     ReducedCatalog made = make(held, ReducedCatalog.of(catalog), lsn);
-    session.execute("UPDATE tidemark.consistent SET mismatched = '{}'");
+    session.execute(
+        "UPDATE tidemark.consistent SET mismatched = '{}'; DROP EVENT TRIGGER IF EXISTS tidemark_placeholders");
     for (var each : made.reductions().entrySet()) {
       if (!catalog.isClosed(each.getKey())) {
         throw new ProblemException(

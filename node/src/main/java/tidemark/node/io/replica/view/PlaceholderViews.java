@@ -63,6 +63,9 @@ public record PlaceholderViews(Session session) {
     for (Table table : tables) {
       createForAll(table, "");
     }
+    if (!tables.isEmpty()) {
+      session.call("SELECT tidemark_data.grant_columns_of_placeholders()");
+    }
   }
 
   /** The same for the relations that the head could not create in any form. */

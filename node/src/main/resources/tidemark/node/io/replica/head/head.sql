@@ -52,6 +52,7 @@ END $$;
 -- The copies' views of these names, together. The rows are in foreign tables that inherit from them (observed.sql).
 CREATE TABLE tidemark_data.served (lowest int8, highest int8, fence int8);
 CREATE TABLE tidemark_data.changed (relation int4, lsn int8);
+CREATE TABLE tidemark_data.locked_on_shards (name text);
 
 -- Closes this session's connection to a server. The extension's own name for it may be in a schema that a user controls.
 CREATE FUNCTION tidemark_data.disconnect(server text) RETURNS boolean LANGUAGE C STRICT
@@ -182,7 +183,6 @@ CREATE FUNCTION tidemark_data.hide_views(names text[]) RETURNS void LANGUAGE plp
 DECLARE
   hidden record;
 BEGIN
-  DROP EVENT TRIGGER IF EXISTS tidemark_placeholders;
   PERFORM tidemark_data.displace(name) FROM unnest(names) name;
   FOR hidden IN
     -- No one can foresee the new name, and take it first.
@@ -201,7 +201,6 @@ CREATE FUNCTION tidemark_data.unhide_views() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   hidden record;
 BEGIN
-  DROP EVENT TRIGGER IF EXISTS tidemark_placeholders;
   FOR hidden IN DELETE FROM tidemark_data.hidden_view RETURNING * LOOP
     IF EXISTS (SELECT FROM pg_class WHERE oid = hidden.view) THEN
       PERFORM tidemark_data.displace(hidden.held);
@@ -221,20 +220,28 @@ END $$;
 
 -- A REVOKE on a placeholder would go with it, and the role could read the table again. An event trigger is not told
 -- what the statement is about, but that has just written the row of the view, or of a column that has privileges.
+-- Those are the only rows that an older snapshot has of a relation, which may then be a placeholder too.
 CREATE FUNCTION tidemark_data.refuse_grant() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp AS $$
+  SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
-  written regclass := (
-    SELECT c.oid FROM tidemark_data.placeholders() view JOIN pg_class c ON c.oid = view
-    JOIN pg_attribute a ON attrelid = c.oid WHERE age(c.xmin) <= 0 OR age(a.xmin) <= 0 LIMIT 1);
+  refused regclass;
 BEGIN
-  IF written IS NOT NULL THEN
-    RAISE 'the privileges of % cannot be changed while the head has it closed', written USING ERRCODE = '40001',
-      HINT = 'Try again once it is open. See "tidemark status".';
+  IF starts_with(current_setting('application_name'), 'tidemark ') THEN
+    RETURN;
+  END IF;
+  SELECT relation INTO refused
+  FROM (SELECT oid FROM pg_class WHERE age(xmin) <= 0 UNION SELECT attrelid FROM pg_attribute WHERE age(xmin) <= 0) written(relation)
+  WHERE relation IN (SELECT tidemark_data.placeholders())
+    OR NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation)
+      AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind <> 'v');
+  IF FOUND THEN
+    RAISE 'the privileges of % cannot be changed while the head has it closed, or in an older snapshot', refused
+      USING ERRCODE = '40001', HINT = 'Try again in a new transaction, once it is open. See "tidemark status".';
   END IF;
 END $$;
 
-CREATE FUNCTION tidemark_data.forbid_grants_on_placeholders() RETURNS void LANGUAGE plpgsql AS $$
+-- Makes a REVOKE on a column write that column's row.
+CREATE FUNCTION tidemark_data.grant_columns_of_placeholders() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   statement text;
 BEGIN
@@ -244,8 +251,6 @@ BEGIN
   LOOP
     EXECUTE statement;
   END LOOP;
-  CREATE EVENT TRIGGER tidemark_placeholders ON ddl_command_end WHEN TAG IN ('GRANT', 'REVOKE')
-    EXECUTE FUNCTION tidemark_data.refuse_grant();
 END $$;
 
 CREATE FUNCTION tidemark_data.limit_readers(sessions int) RETURNS void LANGUAGE plpgsql AS $$
@@ -288,3 +293,7 @@ END $$;
 {make_private}
 GRANT USAGE ON SCHEMA tidemark, tidemark_portions TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.fenced, tidemark.lease, tidemark.lease_end TO PUBLIC;
+
+-- It stays: a session that is amid a transaction would not notice a new one before its next statement has run.
+CREATE EVENT TRIGGER tidemark_placeholders ON ddl_command_end WHEN TAG IN ('GRANT', 'REVOKE')
+  EXECUTE FUNCTION tidemark_data.refuse_grant();
