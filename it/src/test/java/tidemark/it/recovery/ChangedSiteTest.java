@@ -21,6 +21,7 @@ import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.Json;
 
@@ -210,6 +211,52 @@ class ChangedSiteTest {
                           || cluster.node("queue1").log().contains(confirm))
                   .isTrue());
       assertThat(server.value("SELECT v FROM items")).isEqualTo("0");
+      server.execute(confirm);
+      replication.assertSame();
+    }
+  }
+
+  /** The new disk has no list of such nodes, and the old one may come back. */
+  @SideBySide
+  @Test
+  void aNewDiskPublishesNothingWithoutTheApplyNodeThatMayVouchForTheOldOne() {
+    Database source = Servers.newDatabase();
+    source.execute(ITEMS);
+    try (Site site = Site.start("far", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication =
+            Replication.between(
+                source,
+                site,
+                cluster ->
+                    cluster
+                        .shape(ClusterShape.parse("coordination+queue+capture+gate,2xapply"))
+                        .set("nodes.apply1.site", "far"))) {
+      LocalCluster cluster = replication.cluster();
+      Database server = replication.replica();
+      Postgres postgres = site.servers().get(0).postgres();
+      replication.assertSame();
+      cluster.node("queue1").kill();
+      String remembered = "SELECT FROM tidemark_data.site_node WHERE published IS NOT NULL";
+      eventually(() -> assertThat(server.rows(remembered)).isNotEmpty());
+      cluster.node("apply1").kill();
+      cluster.node("apply2").kill();
+      postgres.stop();
+      site.servers().get(0).wipe();
+      postgres.restart();
+      source.execute("UPDATE items SET v = 1");
+
+      cluster.set("nodes.apply2.site", "far");
+      cluster.node("queue1").restart();
+      cluster.node("apply2").restart();
+
+      String confirm = "UPDATE tidemark_data.shard SET site_nodes = '{}'";
+      eventually(
+          () ->
+              assertThat(
+                      refusal(server, "TABLE items").isEmpty()
+                          || cluster.node("queue1").log().contains(confirm))
+                  .isTrue());
+      assertThat(refusal(server, "TABLE items")).isEqualTo("40001");
       server.execute(confirm);
       replication.assertSame();
     }

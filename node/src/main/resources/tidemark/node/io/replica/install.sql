@@ -17,11 +17,11 @@ CREATE TABLE tidemark_data.uncatalogued_type (name text NOT NULL);
 -- the one head that may read. "examined" is the LSN as of which "last_whole" is complete. "sweep_is_due" is
 -- set while objects that were kept are yet to be dropped. If the head with that epoch is the site's only one,
 -- "only_head" has its EndlessLease, and "reopens" its address if apply nodes may reopen it. On a single server,
--- "site_nodes" are those that may; see site_node.
+-- "site_nodes" are those that may; see site_node. Only an operator makes that empty, to say that the former ones are gone.
 CREATE TABLE tidemark_data.shard AS
   SELECT 0::int8 AS collected, 0::int8 AS fence, NULL::timestamptz AS fenced_at_start, NULL::oid[] AS fenced_in,
     0::int8 AS examined, false AS sweep_is_due,
-    NULL::text AS only_head, NULL::text AS reopens, ARRAY[]::text[] AS site_nodes;
+    NULL::text AS only_head, NULL::text AS reopens, NULL::text[] AS site_nodes;
 
 -- For each closed table, the storage that has all its rows as of an earlier LSN (see LastWholeRows).
 CREATE TABLE tidemark_data.last_whole (relation int4 PRIMARY KEY, lsn int8 NOT NULL, storage regclass NOT NULL);

@@ -1,7 +1,11 @@
 package tidemark.node.role.gate.publish;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -18,6 +22,7 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.PromotedException;
 import tidemark.node.io.replica.Replica;
@@ -33,6 +38,9 @@ import tidemark.node.role.gate.term.LeaderTerm;
  * maintains the copy's storage.
  */
 public final class CopyConnection {
+  /** The apply nodes that may reopen a single server, in order. */
+  record SiteNodes(List<String> names) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(CopyConnection.class);
   private static final long RENEW_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -49,6 +57,8 @@ public final class CopyConnection {
 
   /** The highest LSN that the copy has had in any of this gate's sessions. */
   private Lsn highest = Lsn.ZERO;
+
+  private boolean hasRecordedNodes;
 
   public CopyConnection(LeaderTerm term, Site site, Copy copy, ReaderLimit readers) {
     this.readers = readers;
@@ -110,7 +120,7 @@ public final class CopyConnection {
     } while (!(answer instanceof CopyEvent.Disconnected));
   }
 
-  private PublishSession connect(Scope scope) throws SQLException, CopyNotBuiltException {
+  private PublishSession connect(Scope scope) throws Exception {
     PublishSession session =
         new PublishSession(
             scope,
@@ -123,8 +133,7 @@ public final class CopyConnection {
                         name, ClusterSpecs.version(entry, copy.behindHead()))));
     session.setGateTerm(term.leadership().number());
     if (!copy.behindHead()) {
-      session.requirePermission(
-          term.config().applyNodesOf(site).stream().map(NodeConfig::name).toList());
+      requirePermission(session);
       session.renewMark();
     }
     session.closeTablesThatARestoreLeftEmpty(term.setup().plan(), copy.shard());
@@ -155,6 +164,25 @@ public final class CopyConnection {
             session.isCurrent(),
             session.unwaited()));
     return session;
+  }
+
+  /** The server's list of the site's apply nodes goes with its disk, so ZooKeeper has it too. */
+  private void requirePermission(PublishSession session) throws Exception {
+    SiteNodes own =
+        new SiteNodes(
+            term.config().applyNodesOf(site).stream().map(NodeConfig::name).sorted().toList());
+    if (hasRecordedNodes) {
+      session.requirePermission(own.names(), own.names());
+      return;
+    }
+    String path = "/site-nodes/" + HexFormat.of().formatHex(site.name().getBytes(UTF_8));
+    ZooKeeperSession.Versioned<SiteNodes> recorded =
+        term.zooKeeper().readOrCreate(path, own, SiteNodes.class);
+    session.requirePermission(own.names(), recorded.value().names());
+    if (!recorded.value().equals(own)) {
+      term.leadership().replace(path, recorded.version(), own);
+    }
+    hasRecordedNodes = true;
   }
 
   private CopyEvent.Answer run(CopyAction action, PublishSession session) throws SQLException {

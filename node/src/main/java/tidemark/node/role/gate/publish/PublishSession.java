@@ -27,6 +27,7 @@ import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.CopyMigrator;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.ddl.RestoredCopy;
+import tidemark.node.io.replica.head.ForeignServer;
 import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
@@ -39,10 +40,7 @@ public final class PublishSession {
    * Whether one of the site's own apply nodes allows publishing, if it has any. They vouch for the
    * server while none does. The server keeps their list, since the nodes' files may differ.
    */
-  private static final String ALLOWED =
-      "(SELECT cardinality(site_nodes) = 0 OR EXISTS (SELECT FROM tidemark_data.site_node"
-          + " WHERE node = ANY (site_nodes) AND allows_publishing AND tidemark.holds_here(since, made_in))"
-          + " FROM tidemark_data.shard)";
+  private static final String ALLOWED = allowedBy("site_nodes");
 
   /** New queues begin the epochs again. The lock waits for a transaction that is doing so. */
   private static final String SAME_QUEUES =
@@ -113,25 +111,48 @@ public final class PublishSession {
    * For a single server: if its site has apply nodes of its own, it publishes and opens only while
    * one of them allows it. Their list changes only with the same permission, or the former nodes
    * could vouch for an LSN that has been passed.
+   *
+   * @param recorded the nodes that the site had last, on this disk or on another that may come back
    */
-  public void requirePermission(List<String> siteNodes) throws SQLException {
+  public void requirePermission(List<String> siteNodes, List<String> recorded) throws SQLException {
     needsPermission = true;
-    Object names = siteNodes.stream().sorted().toArray(String[]::new);
-    String same = "SELECT site_nodes = ?::text[] FROM tidemark_data.shard";
-    for (int poll = 0; !session.queryBoolean(same, names); poll++) {
-      if (poll == PERMISSION_POLLS) {
-        throw new SQLException(
-            "the file names other apply nodes for the site than %s, and none of those is connected to both the server and the gate;"
-                    .formatted(session.text("SELECT site_nodes FROM tidemark_data.shard"))
-                + " once they are stopped or have the new file, run on the server: UPDATE tidemark_data.shard SET site_nodes = '{}'",
-            "40001");
-      }
-      // The lock is that of a publishing statement, for which a node waits when it withdraws.
-      session.call(
-          "BEGIN; LOCK tidemark.consistent IN ROW EXCLUSIVE MODE; UPDATE tidemark_data.shard SET site_nodes = ? WHERE %s; COMMIT; SELECT pg_sleep(0.02)"
-              .formatted(ALLOWED),
-          names);
+    Object names = siteNodes.toArray(String[]::new);
+    List<String> former = recorded.equals(siteNodes) ? List.of() : recorded;
+    Object formerNames = former.toArray(String[]::new);
+    String same =
+        "SELECT site_nodes IS NOT DISTINCT FROM nullif(?::text[], '{}') FROM tidemark_data.shard";
+    if (former.isEmpty() && session.queryBoolean(same, names)) {
+      return;
     }
+    String change =
+        "UPDATE tidemark_data.shard SET site_nodes = nullif(?::text[], '{}') FROM (SELECT ?::text[]) recorded(former)"
+            + " WHERE site_nodes = '{}' OR %s AND %s RETURNING true"
+                .formatted(ALLOWED, allowedBy("former"));
+    for (int poll = 0; poll < PERMISSION_POLLS; poll++) {
+      // The lock is that of a publishing statement, for which a node waits when it withdraws.
+      session.execute("BEGIN; LOCK tidemark.consistent IN ROW EXCLUSIVE MODE");
+      boolean changed = session.queryBoolean(change, names, formerNames);
+      session.execute("COMMIT");
+      if (changed) {
+        return;
+      }
+      session.execute("SELECT pg_sleep(0.02)");
+    }
+    throw new SQLException(
+        "the file names other apply nodes for the site than %s, and none of those is connected to both the server and the gate;"
+                .formatted(
+                    session.texts(
+                        "SELECT DISTINCT unnest(site_nodes || ?::text[]) FROM tidemark_data.shard ORDER BY 1",
+                        formerNames))
+            + " once they are stopped or have the new file, run on the server: UPDATE tidemark_data.shard SET site_nodes = '{}'",
+        "40001");
+  }
+
+  private static String allowedBy(String nodes) {
+    return ("(SELECT coalesce(cardinality(%1$s), 0) = 0 OR EXISTS (SELECT FROM tidemark_data.site_node"
+            + " WHERE node = ANY (%1$s) AND allows_publishing AND tidemark.holds_here(since, made_in))"
+            + " FROM tidemark_data.shard)")
+        .formatted(nodes);
   }
 
   /**
@@ -260,7 +281,8 @@ public final class PublishSession {
   public long fence(long epoch, boolean hasOwnNodes) throws SQLException {
     session.call(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
-            + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')"
+            + " AND "
+            + ForeignServer.READERS_SESSIONS
             + " AND xact_start < now() - interval '500 ms' AND (SELECT fence FROM tidemark_data.shard) < ? AND "
             + SAME_QUEUES,
         epoch,
