@@ -61,18 +61,18 @@ def renamed_table_refuses_while_another_shard_is_stalled(rig):
     assert answer == [(50000,)], f"a reader gets: {answer}"
 
 
-@expected_to_fail("new-gate-does-not-yet-name-a-table-that-refuses", fails_with="names no closed table", race=True)
+@expected_to_fail("status-without-a-gate-misses-a-table-that-refuses", fails_with="names no closed table")
 @case(Cluster, **TWO_SHARDS, config=ON_SHARD_0)
-def new_gate_does_not_yet_name_a_table_that_refuses(rig):
-    """A table refuses behind a stalled shard, and the gate restarts. A poll has to fall in its first 1.5 s."""
+def status_without_a_gate_misses_a_table_that_refuses(rig):
+    """A table refuses behind a stalled shard. A lock keeps the gate from posting that before it is killed."""
     rig.follow(LEDGER)
     with contextlib.closing(rig.stall(rig.b)):
-        rig.source.sql("UPDATE accounts SET balance = balance + 1")
-        rig.source.sql("ALTER TABLE holds RENAME TO former_holds")
-        staged(lambda: "public.holds" in json.dumps(rig.status().get("closed")), "the table is not named")
-        rig.kill()
-        rig.start()
-        status = eventually(lambda: (answer := rig.status()).get("consistent_lsn") and answer, 120)
-        assert status, "the set-up has failed: the status has no LSN"
+        with contextlib.closing(session(rig.head)) as holder:
+            ask(holder, "BEGIN; LOCK tidemark_data.posted_status IN SHARE MODE")
+            rig.source.sql("UPDATE accounts SET balance = balance + 1")
+            rig.source.sql("ALTER TABLE holds RENAME TO former_holds")
+            staged(lambda: "public.holds" in json.dumps(rig.status().get("closed")), "the table is not named")
+            rig.kill()
+            staged(lambda: not rig.head.sql("SELECT 1 FROM pg_stat_activity WHERE application_name = 'tidemark report'"), "a post is pending")
         assert refused(attempt(rig.head, "SELECT count(*) FROM holds")), "the set-up has failed: the table answers"
-    assert status.get("closed"), "the table refuses, and the status names no closed table"
+        assert rig.head.sql("TABLE tidemark.closed_tables"), "the table refuses, and the status names no closed table"

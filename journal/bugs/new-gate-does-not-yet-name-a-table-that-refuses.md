@@ -1,13 +1,14 @@
-# For its first seconds, a new gate does not name a table that refuses
+# For its first seconds, a new gate did not name a table that refused
 
-Open. Status.
+Fixed. Status.
 
 **How it showed.** In the promise check, a table had refused for ten seconds when `run` was back from a restart. For 3 s its status had an LSN and no closed table. It did not report health.
 
-**Cause.** [A table that is ahead of its site](status-does-not-name-a-table-that-refuses.md) is listed once the gate's own probe has seen it so for 1.5 s. A new gate starts that clock anew.
+**Cause.** [A table that is ahead of its site](status-does-not-name-a-table-that-refuses.md) was listed once the gate's own probe had seen it so for 1.5 s. A new gate started that clock anew.
 
-**What was tried.** Nothing yet. What the first probe finds could be listed at once.
+**Fix.** What the probe's first round finds is listed at once, and an open site's status has no LSN before that round has ended.
+[The status that is made without a gate](status-without-a-gate-misses-a-table-that-refuses.md) can still miss it.
 
-**How to avoid it.** After a restart or failover, ask again in five seconds.
+**Cost.** A gate's first status can take half a second longer. A table that refuses only for a moment is listed if a new gate meets that moment.
 
-**Test.** `new_gate_does_not_yet_name_a_table_that_refuses` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ObservedHealthTest.aNewGateNamesATableThatRefusesInItsFirstStatusWithAnLsn`

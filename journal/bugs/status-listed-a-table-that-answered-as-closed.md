@@ -8,8 +8,7 @@ Fixed. Status.
 **Cause.** A shard [keeps the earlier view](changed-table-refuses-while-another-shard-is-stalled.md) across such a change, and the status took every
 change for a refusal.
 
-**Fix.** `tidemark_data.changed` leaves out a change whose earlier view is still there, and still reads the table. Where it cannot tell, as after a rename
-on a shard that holds none of the table's rows, it lists the table.
+**Fix.** `tidemark_data.changed` leaves out a change whose earlier view is still there, and still reads the table.
 
 **Cost.** Installed SQL has changed.
 

@@ -19,7 +19,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -41,7 +44,15 @@ class MonitoringTest {
   void aLockAndASchemaChangeAreNamedEverywhere() throws Exception {
     Database source = Servers.newDatabase();
     source.execute(TABLE);
-    try (Postgres server = Postgres.start();
+    try (Postgres server =
+            Postgres.start(
+                Map.of(
+                    "log_lock_waits",
+                    "on",
+                    "log_line_prefix",
+                    "%a:",
+                    "deadlock_timeout",
+                    "100ms"));
         Replication replication =
             Replication.between(
                 source,
@@ -56,7 +67,7 @@ class MonitoringTest {
         source.execute("UPDATE holds SET v = 1");
         eventually(() -> assertNamed(replication, "lock held by pid " + lock.pid()));
         eventually(() -> assertThat(get(page, "readyz?lag=1s").statusCode()).isEqualTo(503));
-        eventually(() -> assertThat(get(page, "readyz?lag=1h").statusCode()).isEqualTo(200));
+        assertReadyButForLag(page, server);
         assertThat(get(page, "healthz").statusCode()).isEqualTo(200);
       }
       awaitAllWell(replication);
@@ -73,6 +84,30 @@ class MonitoringTest {
           .as("the same problem is logged once a minute")
           .hasSizeBetween(2, 8);
     }
+  }
+
+  /**
+   * The first answer must be 200, unless the gate's own query has gone unanswered for two seconds,
+   * as it may on a slow machine. The server's log shows that no lock was the cause of that.
+   */
+  private static void assertReadyButForLag(URI page, Postgres server) {
+    List<String> refusals = new ArrayList<>();
+    eventually(
+        () -> {
+          HttpResponse<String> answer = get(page, "readyz?lag=1h");
+          if (answer.statusCode() != 200) {
+            refusals.add(answer.body());
+          }
+          assertThat(answer.statusCode()).isEqualTo(200);
+        });
+    assertThat(refusals)
+        .allSatisfy(
+            body ->
+                assertThat(body)
+                    .containsPattern("a reader's query (hangs|has yet to be answered)"));
+    eventually(() -> assertThat(server.log()).containsPattern("tidemark apply.*still waiting for"));
+    assertThat(server.log())
+        .doesNotContainPattern("tidemark (health|admission).*still waiting for");
   }
 
   private static void assertBadRequestsAreRefused(URI page) throws Exception {

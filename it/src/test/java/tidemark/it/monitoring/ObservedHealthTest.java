@@ -1,6 +1,7 @@
 package tidemark.it.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
@@ -16,6 +17,7 @@ import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Replication;
@@ -108,11 +110,69 @@ class ObservedHealthTest {
             .execute(
                 "UPDATE items SET v = 1",
                 "ALTER TABLE notes ADD note text",
+                "ALTER TABLE items RENAME TO former_items",
                 "ALTER TABLE holds RENAME TO former_holds");
         assertOnlyHoldsRefuses(replication, page);
         assertThat(replication.replica().rows("TABLE notes")).containsExactly("1");
+        assertThat(replication.replica().rows("TABLE items")).hasSize(100);
       }
       awaitAllWell(replication);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aNewGateNamesATableThatRefusesInItsFirstStatusWithAnLsn() {
+    try (Site site = twoShards();
+        Replication replication = replicate(site)) {
+      URI page = awaitAllWell(replication);
+
+      try (ReplicaLock unused = ReplicaLock.onTable(site.copiesOf(1).get(0).database(), "items")) {
+        replication
+            .source()
+            .execute("UPDATE items SET v = 1", "ALTER TABLE holds RENAME TO former_holds");
+        assertOnlyHoldsRefuses(replication, page);
+        replication.run().kill();
+        replication.run().restart();
+
+        Status[] first = new Status[1];
+        eventually(
+            () -> {
+              assertThatCode(() -> first[0] = status(page)).doesNotThrowAnyException();
+              assertThat(first[0].state()).isNotEqualTo(Status.State.DOWN);
+              assertThat(first[0].consistentLsn()).isNotNull();
+            });
+        assertThat(first[0].closed()).isNotNull();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void readersWhoWaitForALockOnOneTableAreNoticed() throws Exception {
+    try (Site site = twoShards();
+        Replication replication = replicate(site)) {
+      URI page = awaitAllWell(replication);
+      Database head = replication.replica();
+      Database shard = site.copiesOf(1).get(0).database();
+      Map<Database, String> locks =
+          Map.of(
+              head,
+              "ALTER VIEW holds OWNER TO CURRENT_USER",
+              shard,
+              "LOCK " + ReplicaLock.storageOf(shard, "holds"));
+
+      for (Map.Entry<Database, String> each : locks.entrySet()) {
+        CompletableFuture<List<String>> read;
+        try (ReplicaLock unused = new ReplicaLock(each.getKey(), each.getValue())) {
+          read =
+              CompletableFuture.supplyAsync(
+                  () -> head.rows("TABLE holds"), task -> new Thread(task).start());
+          assertUnreadable(page, "waits for a lock on");
+        }
+        assertThat(read.get()).hasSize(100);
+        awaitAllWell(replication);
+      }
     }
   }
 

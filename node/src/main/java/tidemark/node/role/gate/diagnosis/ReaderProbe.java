@@ -1,11 +1,15 @@
 package tidemark.node.role.gate.diagnosis;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.DatabaseUri;
@@ -35,6 +39,7 @@ final class ReaderProbe {
   private record Change(Lsn commit, long seenNanos) {}
 
   private static final long PAUSE_MILLIS = 400;
+  private static final long FIRST_LOOK_MILLIS = 500;
   private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(10);
 
   /** Every schema change makes its table refuse for a moment. */
@@ -49,6 +54,11 @@ final class ReaderProbe {
   private static final String RENEWAL = "SELECT tidemark_data.disconnect('tidemark_' || ?::int)";
   private static final String CHANGED =
       "SELECT relation, max(lsn) FROM tidemark_data.changed WHERE lsn > (SELECT tidemark.lsn()) GROUP BY relation";
+  private static final String CHANGED_ON_SHARDS =
+      Sql.load(ReaderProbe.class, "changed-on-shards.sql");
+  private static final String LOCKED = "SELECT name FROM tidemark_data.locked";
+  private static final String LOCKED_ON_SHARDS =
+      " UNION ALL SELECT name || ' on shard ' || substring(tableoid::regclass::text FROM '[0-9]+$') FROM tidemark_data.locked_on_shards";
   private static final String GATES_SESSION =
       "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND usename = current_user"
           + " AND application_name = 'tidemark head' AND wait_event_type = 'Lock'";
@@ -57,6 +67,8 @@ final class ReaderProbe {
   private final DatabaseUri server;
   private final ReaderAnswers answers = new ReaderAnswers();
   private final LockHolders holders = new LockHolders();
+  private final CountDownLatch firstLook = new CountDownLatch(1);
+  private final AtomicBoolean awaited = new AtomicBoolean();
   private Interest interest = Interest.NONE;
   private List<String> copiesRead = List.of();
   private Scope connection = new Scope();
@@ -94,6 +106,20 @@ final class ReaderProbe {
     return answers;
   }
 
+  /** Whether a first round of questions has ended, well or not. */
+  boolean hasLooked() {
+    return firstLook.getCount() == 0;
+  }
+
+  /** Only the first caller waits, and not for long. */
+  void awaitFirstLook() {
+    if (!awaited.getAndSet(true)) {
+      boolean unused =
+          Uninterruptibles.awaitUninterruptibly(
+              firstLook, FIRST_LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
   /** Who holds up the gate's session on this head, if anyone does. */
   Optional<String> blocker() {
     return blocker;
@@ -123,7 +149,7 @@ final class ReaderProbe {
             "a reader of " + server,
             () -> keepAsking(Database.replica(server).open(attempt, "health")));
       } catch (SQLException e) {
-        answers.failed(Database.firstLine(e));
+        failed(e);
       }
     }
   }
@@ -133,6 +159,7 @@ final class ReaderProbe {
     // A query that hangs would hold a snapshot on the head, and on the other shards.
     session.withNetworkTimeout(NETWORK_TIMEOUT).execute("SET statement_timeout = '5s'");
     boolean turnedAway = false;
+    Optional<String> lock = Optional.empty();
     for (long round = 1; ; round++, Thread.sleep(PAUSE_MILLIS)) {
       boolean late = awaitInterest() == Interest.DELAYS_TOO;
       answers.asking(System.nanoTime());
@@ -149,15 +176,32 @@ final class ReaderProbe {
           }
         }
         Optional<String> refusal = ask(session);
-        findChanges(session, late);
-        refusal.ifPresentOrElse(answers::failed, () -> answers.answered(System.nanoTime()));
+        findChanges(session, late || !hasLooked() || !changes.isEmpty());
+        firstLook.countDown();
+        if (lock.isPresent() || round % ROUNDS_PER_RENEWAL == 0) {
+          lock = findLock(session);
+        }
+        (refusal.isPresent() ? refusal : lock)
+            .ifPresentOrElse(answers::failed, () -> answers.answered(System.nanoTime()));
       } catch (SQLException e) {
         if (session.connection().isClosed()) {
           throw e;
         }
-        answers.failed(Database.firstLine(e));
+        failed(e);
       }
     }
+  }
+
+  private void failed(SQLException e) {
+    answers.failed(Database.firstLine(e));
+    firstLook.countDown();
+  }
+
+  /** The probe's own query reads no table, so it looks for readers who hang on one. */
+  private Optional<String> findLock(Session session) throws SQLException {
+    return session.texts(LOCKED + (hasShards() ? LOCKED_ON_SHARDS : "")).stream()
+        .findFirst()
+        .map(name -> "it waits for a lock on " + name);
   }
 
   /**
@@ -191,9 +235,13 @@ final class ReaderProbe {
   private void findChanges(Session session, boolean late) throws SQLException {
     Map<Integer, Change> found = new HashMap<>();
     if (late) {
-      Change first = new Change(Lsn.ZERO, System.nanoTime());
+      // What a new gate finds may have been so for long.
+      Change first =
+          new Change(Lsn.ZERO, System.nanoTime() - (hasLooked() ? 0 : 2 * USUAL_REFUSAL_NANOS));
       for (Map.Entry<Integer, Lsn> each :
-          session.list(CHANGED, row -> Map.entry(row.getInt(1), new Lsn(row.getLong(2))))) {
+          session.list(
+              hasShards() ? CHANGED_ON_SHARDS : CHANGED,
+              row -> Map.entry(row.getInt(1), new Lsn(row.getLong(2))))) {
         long seenNanos = changes.getOrDefault(each.getKey(), first).seenNanos();
         found.put(each.getKey(), new Change(each.getValue(), seenNanos));
       }

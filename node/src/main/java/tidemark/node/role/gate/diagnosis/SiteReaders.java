@@ -46,6 +46,17 @@ final class SiteReaders {
     return site.open() && serving(site).answers().isFailing(nowNanos);
   }
 
+  /** Whether the site is open, and it is too early to say which of its tables refuse. */
+  boolean isUnseen(ClusterSnapshot.Site site) {
+    return site.open() && !site.promoted() && !serving(site).hasLooked();
+  }
+
+  void awaitFirstLook(ClusterSnapshot.Site site) {
+    if (isUnseen(site)) {
+      serving(site).awaitFirstLook();
+    }
+  }
+
   Optional<String> blockerOnHead(ClusterSnapshot.Site site) {
     return serving(site).blocker();
   }

@@ -140,6 +140,7 @@ public final class StatusBuilder {
   public synchronized Status status(int number, boolean withChannels) {
     ClusterSnapshot cluster = controller.get();
     UpstreamState upstream = observe(cluster);
+    cluster.sites().forEach(each -> readers(each).awaitFirstLook(each));
     ClusterSnapshot.Site site = cluster.sites().get(number);
     List<Status.Site> sites =
         cluster.sites().stream().map(each -> site(cluster, each, upstream)).toList();
@@ -219,11 +220,13 @@ public final class StatusBuilder {
     LagEstimator lag = lag(site);
     long millis = lagMillis(site, upstream);
     Optional<ClosedTables> closed = closedTables(site, Map.of());
+    // An LSN with no closed table beside it says that every table answers there.
+    Optional<Lsn> reportable = site.reportable().filter(unused -> !readers(site).isUnseen(site));
     Map<String, Lsn> ahead = readers(site).changedAhead(site, upstream.nowNanos());
     OptionalInt active = site.heads().active();
     return new Status.Site(
         site.spec().name(),
-        site.reportable().map(Lsn::toString).orElse(null),
+        reportable.map(Lsn::toString).orElse(null),
         site.gate().toString(),
         active.isPresent()
             ? config.site(site.spec().name()).heads().get(active.getAsInt()).toString()

@@ -86,3 +86,11 @@ SELECT name, state, consistent_lsn, lag_ms * interval '1 ms' AS lag, read, probl
 FROM tidemark_data.fresh_status, json_to_recordset(document -> 'copies')
   AS each_one(name text, state text, consistent_lsn pg_lsn, lag_ms int8, read bool, problem text)
 ORDER BY state = 'following', problem IS NULL, name;
+
+-- For the gate: Tidemark's relations for which some reader has been waiting for a second.
+CREATE VIEW tidemark_data.locked AS
+SELECT DISTINCT nspname || '.' || relname AS name
+FROM pg_locks l JOIN pg_stat_activity a USING (pid) JOIN pg_class c ON c.oid = l.relation JOIN pg_namespace n ON n.oid = relnamespace
+WHERE NOT granted AND mode = 'AccessShareLock' AND waitstart < now() - interval '1 s' AND datname = current_database()
+  AND (application_name !~ '^tidemark ' OR application_name = 'tidemark reader')
+  AND (nspname = 'tidemark_data' OR tidemark.is_replicated_view(l.relation));
