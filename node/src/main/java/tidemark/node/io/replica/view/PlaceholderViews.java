@@ -71,6 +71,7 @@ public record PlaceholderViews(Session session) {
   /** The same for the relations that the head could not create in any form. */
   public void createOnHeadForAbsent(ReducedCatalog catalog, int most) throws SQLException {
     createForAbsent(catalog, most, table -> "");
+    session.call("SELECT tidemark_data.grant_columns_of_placeholders()");
   }
 
   /** Passes over those whose names a view of Tidemark's has. */
