@@ -7,10 +7,10 @@ promotion of a restored copy that no gate had seen made an empty table of one th
 
 **Cause.** It was [a trigger that refused a restore](restore-into-a-filled-database-doubles-rows.md), and that option turns it off. Only a gate looked for empty tables.
 
-**Fix.** A check constraint takes the trigger's place. Its function has no arguments and is declared immutable, so it runs once for each statement. The constraint is
+**Fix.** A check constraint takes the trigger's place. Its first term is a function that is declared immutable, so for all but a restore it is decided once for each statement. The constraint is
 `NOT VALID`, so the planner leaves it alone, and a restore adds it after the rows. A promotion closes the empty tables as a gate does.
 
-**Cost.** About 3 µs for each statement that writes, as the trigger took for each that inserts (PostgreSQL 15, a busy machine). Such a promotion also leaves out
+**Cost.** A few microseconds for each statement that writes, about what the trigger took for each that inserts. Such a promotion also leaves out
 the tables that really were empty, and names them. The layout changed.
 
 **Test.** `RestoredDatabaseTest.aRestoreAddsNoRowsToADatabaseThatIsFilled` and `aPromotionLeavesSuchATableOut`

@@ -25,29 +25,33 @@ SELECT true AS finished, ARRAY(SELECT tidemark_data.empty_after_restore()) AS em
 CREATE UNIQUE INDEX ON tidemark_data.restore_has_finished (finished);
 REFRESH MATERIALIZED VIEW tidemark_data.restore_has_finished;
 
--- A restore into a database that has its tables already would add each row once more. Every script of pg_dump and
--- pg_restore begins with these two settings. Not truly IMMUTABLE: that has a check call it once for each statement,
--- and not for each row. It runs with its caller's search path.
-CREATE FUNCTION tidemark_data.refuse_restore() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+-- A restore into a database that has its tables already would add each row once more.
+CREATE FUNCTION tidemark_data.refuse_restore() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF pg_catalog.current_setting('check_function_bodies') OPERATOR(pg_catalog.=) 'on'
-    OR pg_catalog.length(pg_catalog.current_setting('search_path')) OPERATOR(pg_catalog.>) 0 THEN
-    RETURN true;
-  END IF;
-  IF (SELECT relispopulated FROM pg_catalog.pg_class WHERE oid = to_regclass('tidemark_data.restore_has_finished')) THEN
+  IF (SELECT relispopulated FROM pg_class WHERE oid = to_regclass('tidemark_data.restore_has_finished')) THEN
     RAISE 'a dump cannot be restored into a database that Tidemark has filled' USING ERRCODE = '55000',
       HINT = 'Stop Tidemark, and restore into a new, empty database.';
   END IF;
   RETURN true;
 END $$;
 
--- A restore can turn off a trigger, but not a check. The planner leaves one alone that is NOT VALID, so no reader calls it.
+-- Not truly IMMUTABLE: that has the check below decided once for each statement, and not for each row.
+CREATE FUNCTION tidemark_data.checks_function_bodies() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN current_setting('check_function_bodies') = 'on';
+END $$;
+
+-- Every script of pg_dump and pg_restore begins by changing these two settings. It can turn off a trigger, but not a
+-- check. The planner leaves one alone that is NOT VALID, so no reader calls these functions.
 CREATE FUNCTION tidemark_data.refuse_restores(VARIADIC tables regclass[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   target regclass;
 BEGIN
   FOREACH target IN ARRAY tables LOOP
-    EXECUTE format('ALTER TABLE %s ADD CONSTRAINT _tm_restore CHECK (tidemark_data.refuse_restore()) NOT VALID', target);
+    EXECUTE format(
+      'ALTER TABLE %s ADD CONSTRAINT _tm_restore CHECK (tidemark_data.checks_function_bodies() '
+      'OR length(current_setting(''search_path'')) > 0 OR tidemark_data.refuse_restore()) NOT VALID',
+      target);
   END LOOP;
 END $$;
 SELECT tidemark_data.refuse_restores(VARIADIC array_agg(oid::regclass)) FROM pg_class
