@@ -15,4 +15,4 @@ its columns pass through in a rename are random, and so is that of a view which 
 tables. A server that refuses even the placeholder [still denies the name](server-denies-a-name-that-exists.md). The layout changed.
 
 **Test.** `UsersObjectsTest.aTableThatTheServerCannotHoldInAnyFormKeepsItsName`, `soDoesOneThatItCannotHoldAtTheInitialSync`,
-`aSchemaThatTidemarkMayNotUseHoldsTheReplicaBeforeItsFirstTable` and `noOneCanTakeANameThatARenamePassesThrough`
+`aSchemaThatTidemarkMayNotUseHoldsTheReplicaBeforeItsFirstTable` and `noOneCanTakeANameThatARenamePassesThrough`; `OneMachineTest.aHeadThatPassesAReaderDeniesNoNameOrValueAndLosesNoRevoke`

@@ -167,6 +167,7 @@ class OneMachineTest {
               + " CREATE TABLE base (k int PRIMARY KEY); CREATE TABLE heir () INHERITS (base)");
       head.execute(
           "GRANT SELECT ON items TO pg_monitor; CREATE TABLE fresh AS SELECT 1 AS k",
+          "CREATE TABLE _tm_hidden_%s ()".formatted(head.value("SELECT 'items'::regclass::oid")),
           HOLD_LOCK.formatted("items"));
 
       publish(replication, "ALTER TABLE items RENAME v TO w");
