@@ -26,12 +26,12 @@ final class InterferenceCheck {
       Pattern.compile("tidemark|advisory lock|of class (6104|6106|6237) ");
 
   /**
-   * Before SET UNLOGGED and DETACH CONCURRENTLY, Tidemark takes the very lock that the command
-   * would take next.
+   * Before SET UNLOGGED, SET EXPRESSION and DETACH CONCURRENTLY, Tidemark takes the very lock that
+   * the command would take next.
    */
   private static final Pattern COMMANDS_OWN_LOCK =
       Pattern.compile(
-          "LOCK (?:ONLY )?(.+) IN (ACCESS|SHARE UPDATE) EXCLUSIVE MODE /\\* as the command will");
+          "LOCK (ONLY )?(?:public\\.)?(.+) IN (ACCESS|SHARE UPDATE) EXCLUSIVE MODE /\\* as the command will");
 
   private static final Pattern ENTRY_START =
       Pattern.compile("(?m)^(?=[^|\\n]*\\|(LOG|WARNING|ERROR|FATAL): )");
@@ -87,16 +87,21 @@ final class InterferenceCheck {
     charactersChecked = log.length();
   }
 
-  /** SET EXPRESSION goes on to the table's children, which the statement does not name. */
+  /** The lock must be on the table that the command names, and on its children only if it is. */
   private static boolean isCommandsOwnLock(String context, String statement) {
     Matcher lock = COMMANDS_OWN_LOCK.matcher(context.replace("\"", ""));
     if (!lock.find()) {
       return false;
     }
-    String unquoted = statement.replace("\"", "");
-    return lock.group(2).equals("ACCESS")
-        ? unquoted.contains(lock.group(1) + " SET UNLOGGED") || unquoted.contains("SET EXPRESSION")
-        : unquoted.contains(lock.group(1) + " DETACH PARTITION")
-            && unquoted.contains("CONCURRENTLY");
+    boolean withChildren = lock.group(1) == null;
+    String action =
+        !lock.group(3).equals("ACCESS")
+            ? "DETACH PARTITION [^;]* CONCURRENTLY"
+            : withChildren ? "SET EXPRESSION" : "SET (UNLOGGED|EXPRESSION)";
+    return Pattern.compile(
+            "ALTER TABLE %s(public\\.)?%s [^;]*%s"
+                .formatted(withChildren ? "" : "(ONLY )?", Pattern.quote(lock.group(2)), action))
+        .matcher(statement.replace("\"", ""))
+        .find();
   }
 }

@@ -97,7 +97,7 @@ final class ReplicaReader implements AutoCloseable {
 
   /** Reads a table and the LSN in one READ COMMITTED statement. */
   private Optional<ReplicaRead> readOneTable() throws SQLException {
-    queryLsn();
+    Lsn before = queryLsn();
     List<String> tables = SimpleQueries.column(connection, TABLES);
     if (tables.isEmpty()) {
       return Optional.empty();
@@ -119,9 +119,12 @@ final class ReplicaReader implements AutoCloseable {
       return Optional.of(
           new ReplicaRead(lsn, lsn, Map.of(table, content), Set.of(), Map.of(), false));
     } catch (SQLException e) {
-      if (!UNKNOWN_NAME.contains(e.getSQLState())) {
-        requireRetryable(e, table);
+      if (UNKNOWN_NAME.contains(e.getSQLState())) {
+        return Optional.of(
+            new ReplicaRead(
+                before, queryLsn(), Map.of(), Set.of(), Map.of(table, e.getMessage()), false));
       }
+      requireRetryable(e, table);
       return Optional.empty();
     }
   }

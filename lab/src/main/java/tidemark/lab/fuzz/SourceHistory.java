@@ -14,6 +14,7 @@ import tidemark.lab.fuzz.SourceState.SourceTable;
 final class SourceHistory {
   private final List<SourceState> states = new ArrayList<>();
   private final FuzzCounts counts;
+  private boolean latestIsPending;
 
   SourceHistory(FuzzCounts counts) {
     this.counts = counts;
@@ -29,14 +30,27 @@ final class SourceHistory {
     states.set(states.size() - 1, new SourceState(old.line(), old.before(), old.after(), tables));
   }
 
+  /** From now on, the latest state may begin at any LSN after its {@code before}. */
+  void latestBeginsAtAnUnknownLsn() {
+    latestIsPending = true;
+  }
+
+  void latestHasBegunBy(Lsn lsn) {
+    SourceState old = latest();
+    states.set(
+        states.size() - 1,
+        new SourceState(old.line(), old.before(), old.after().max(lsn), old.tables()));
+    latestIsPending = false;
+  }
+
   SourceState latest() {
     return states.get(states.size() - 1);
   }
 
   /**
    * Fails unless the whole read equals one state that the source may have had at its LSN. There are
-   * two only if the LSN lies in the few bytes of WAL that were written while a commit ran. Every
-   * commit that began before the read ended must have been added.
+   * two only if the LSN lies in the few bytes of WAL that were written while a commit ran, or while
+   * new patterns took effect. Every commit that began before the read ended must have been added.
    */
   void check(ReplicaRead read) {
     List<FindingException> differences = new ArrayList<>();
@@ -51,7 +65,7 @@ final class SourceHistory {
         return;
       }
       differences.add(0, difference.get());
-      if (read.lsn().covers(state.after())) {
+      if (read.lsn().covers(state.after()) && !(latestIsPending && i == states.size() - 1)) {
         break;
       }
     }
@@ -92,7 +106,7 @@ final class SourceHistory {
     }
     for (Map.Entry<String, SourceTable> table : state.tables().entrySet()) {
       String name = table.getKey();
-      if (read.complete()
+      if ((read.complete() || read.errors().containsKey(name))
           && table.getValue().promise() != Promise.MAY_BE_MISSING
           && !read.answers().containsKey(name)
           && !read.refused().contains(name)

@@ -228,22 +228,31 @@ final class StepRunner implements AutoCloseable {
   }
 
   /**
-   * The change takes effect at an LSN that is not known, so reads are not verified until the
-   * replica has the new list of tables. The patterns must change that list, or this cannot tell
-   * when.
+   * The change takes effect at an LSN that is not known. Until a read has the new list of tables,
+   * each must be right for either the old patterns or the new.
    */
   private void changeExclude(String patterns) throws SQLException {
     settle();
-    backgroundReaders.close();
-    backgroundReaders = new BackgroundReaders();
+    driver.exclude(patterns, log.lines().size());
+    history.latestBeginsAtAnUnknownLsn();
     tidemark.set(
         "exclude", Json.write(patterns.isEmpty() ? List.of() : List.of(patterns.split(" "))));
-    driver.exclude(patterns, log.lines().size());
-    await(
-        () ->
-            hasCaughtUp() && reader.readAll(Duration.ZERO).filter(history::agreesWith).isPresent());
+    boolean tookEffect =
+        await(
+            () -> {
+              ReplicaRead read = catchUp();
+              boolean agrees = history.agreesWith(read);
+              if (agrees) {
+                history.latestHasBegunBy(read.lsn());
+              }
+              return agrees;
+            });
+    if (!tookEffect) {
+      throw new FindingException(
+          Kind.REPLICA_STOPPED,
+          "the new patterns did not take effect in %d s".formatted(timeout.toSeconds()));
+    }
     settle();
-    backgroundReaders.start(heads());
   }
 
   private void resyncAll() throws SQLException {

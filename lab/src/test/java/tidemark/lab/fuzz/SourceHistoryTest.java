@@ -73,6 +73,30 @@ class SourceHistoryTest {
   }
 
   @Test
+  void oneStatementMayNotDenyATableThatExists() {
+    Map<String, String> denied = Map.of("b", "does not exist");
+    history.check(new ReplicaRead(new Lsn(40), new Lsn(60), Map.of(), Set.of(), denied, false));
+
+    assertFinds(
+        Kind.MISSING_TABLE,
+        new ReplicaRead(new Lsn(40), new Lsn(50), Map.of(), Set.of(), denied, false));
+  }
+
+  @Test
+  void whileNewPatternsTakeEffectAReadMustFitTheOldOrTheNew() {
+    commit(70, Map.of("a", table(1, "1", "2"), "c", table(3, "3")));
+    history.latestBeginsAtAnUnknownLsn();
+    history.check(read(90, Map.of("a", rows("1", "2"))));
+    history.check(read(90, Map.of("a", rows("1", "2"), "c", rows("3"))));
+    assertFinds(Kind.MISSING_TABLE, read(90, Map.of()));
+    assertFinds(Kind.WRONG_ANSWER, read(90, Map.of("a", rows("1"))));
+
+    history.latestHasBegunBy(new Lsn(100));
+    history.check(read(90, Map.of("a", rows("1", "2"))));
+    assertFinds(Kind.MISSING_TABLE, read(100, Map.of("a", rows("1", "2"))));
+  }
+
+  @Test
   void aDroppedTableMayNotStayClosed() {
     ReplicaRead read =
         new ReplicaRead(new Lsn(60), new Lsn(60), Map.of(), Set.of("a", "b"), Map.of(), true);
