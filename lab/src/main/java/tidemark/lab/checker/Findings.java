@@ -1,7 +1,9 @@
 package tidemark.lab.checker;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.CheckReport.Kind;
 import tidemark.lab.checker.CheckReport.Violation;
@@ -11,6 +13,7 @@ final class Findings {
   private static final int DETAILS_KEPT = 20;
 
   private final List<Violation> details = new ArrayList<>();
+  private final Set<String> headsThatAnswered = new HashSet<>();
   private final boolean trustsLsn;
   private Lsn highest = Lsn.ZERO;
   private boolean everAnswered;
@@ -36,6 +39,15 @@ final class Findings {
 
   synchronized boolean everAnswered() {
     return everAnswered;
+  }
+
+  /** A head that is restarted, or whose database is made anew, counts as another. */
+  synchronized boolean hasAnswered(String head) {
+    return headsThatAnswered.contains(head);
+  }
+
+  synchronized void answeredBy(String head) {
+    headsThatAnswered.add(head);
   }
 
   /**

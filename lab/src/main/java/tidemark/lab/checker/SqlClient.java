@@ -19,6 +19,10 @@ import tidemark.lab.rig.ReconnectingConnection;
 /** One ordinary client, which reconnects after any error, to the next head. Owned by one thread. */
 final class SqlClient implements AutoCloseable {
   private static final String LSN = "SELECT tidemark.consistent_lsn()::text";
+  private static final String HEAD =
+      """
+      SELECT concat_ws(' ', inet_server_port(), pg_postmaster_start_time(), oid)
+      FROM pg_database WHERE datname = current_database()""";
   private static final Set<String> NO_SCHEMA_YET = Set.of("42P01", "3F000", "42883");
 
   /** The state that a read saw. */
@@ -28,6 +32,7 @@ final class SqlClient implements AutoCloseable {
   private final Findings findings;
   private final boolean pinned;
   private final ReconnectingConnection session = new ReconnectingConnection(this::openConnection);
+  private String head = "";
   private boolean answeredHere;
   private boolean isNew;
   private Connection connection;
@@ -55,8 +60,10 @@ final class SqlClient implements AutoCloseable {
     long began = System.nanoTime();
     try {
       connect();
+      answeredHere |= findings.hasAnswered(head);
       Answer answer = asTransaction ? inOneTransaction(queries) : inOneStatement(queries);
       answeredHere = true;
+      findings.answeredBy(head);
       heads.answeredAfter(Duration.ofNanos(System.nanoTime() - began));
       findings.answered(answer.lsn(), floor, began);
       return Optional.of(answer);
@@ -87,7 +94,7 @@ final class SqlClient implements AutoCloseable {
 
   /**
    * A head that comes back with an empty disk has no schema that could raise 40001. That excuse
-   * does not hold for an error from a shard.
+   * ends once it has answered any reader, and does not hold for an error from a shard.
    */
   private boolean mayBeAnEmptyHead(SQLException failure) {
     return (pinned || heads.areSeveral())
@@ -167,6 +174,7 @@ final class SqlClient implements AutoCloseable {
       isNew = false;
       // A scan keeps to one core, so that checking leaves the machine to what is being checked.
       execute("SET TimeZone = 'UTC'; SET max_parallel_workers_per_gather = 0");
+      head = fetch(HEAD).get(0);
     }
   }
 

@@ -34,6 +34,28 @@ class HeadRotationTest {
     }
   }
 
+  @Test
+  void aHeadMayDenyATableOnlyUntilItHasAnswered() {
+    Findings findings = new Findings();
+    try (Site site = Site.start(new Site.Layout(0, 0, 2, false), Site::smallServer);
+        SqlClient first = SqlClient.pinnedTo(site.heads().get(0).database().uri(), findings);
+        SqlClient onEmpty = SqlClient.pinnedTo(site.heads().get(1).database().uri(), findings);
+        SqlClient late = SqlClient.pinnedTo(site.heads().get(0).database().uri(), findings)) {
+      pretend(site.heads().get(0).database(), "RETURN '0/20'");
+      awaitAnswer(first, "0/20");
+
+      onEmpty.read(List.of("TABLE absent"), false);
+      assertThat(findings.report().violations()).isZero();
+      assertThat(
+              Wait.until(
+                  Duration.ofMinutes(2),
+                  () ->
+                      late.read(List.of("TABLE absent"), false).isEmpty()
+                          && findings.report().violations() > 0))
+          .isTrue();
+    }
+  }
+
   private static void awaitAnswer(SqlClient reader, String lsn) {
     Optional<Lsn> wanted = Optional.of(Lsn.parse(lsn));
     assertThat(
