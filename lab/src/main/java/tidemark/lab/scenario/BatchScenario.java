@@ -79,13 +79,13 @@ final class BatchScenario {
     findings.figure("lag is under 1 s again after", run.recover(committed), "s");
     findings.figure("the batch was open for", committed - opened, "s");
     double whileOpen = run.worstP99Between(opened, committed - 0.5);
-    findings.atMost("worst second's p99 while it is open", whileOpen, 250, "ms");
+    findings.millis("worst second's p99 while it is open", whileOpen, 250);
     double worst =
         run.lagBetween(committed - 1.5, run.now()).stream()
             .mapToDouble(LagReport.Second::maxMs)
             .max()
             .orElse(0);
-    findings.atMost("worst lag after its commit", worst / 1000, 10, "s");
+    findings.seconds("worst lag after its commit", worst / 1000, 10);
   }
 
   private static void awaitMidStream(ScenarioRun run, Runnable whileOpen) {

@@ -69,10 +69,9 @@ final class FaultEpisode {
       run.recover(from);
       double worstMs =
           run.lagBetween(from, to).stream().mapToDouble(LagReport.Second::maxMs).max().orElse(0);
-      run.sheet().atMost(name + ": worst lag", worstMs / 1000, lagGoalSeconds, "s");
+      run.sheet().seconds(name + ": worst lag", worstMs / 1000, lagGoalSeconds);
       run.sheet()
-          .atMost(
-              name + ": longest refusal", reader.longestGapSeconds(), REFUSAL_GOAL_SECONDS, "s");
+          .seconds(name + ": longest refusal", reader.longestGapSeconds(), REFUSAL_GOAL_SECONDS);
     }
   }
 

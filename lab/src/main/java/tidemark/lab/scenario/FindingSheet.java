@@ -6,6 +6,9 @@ import java.util.Locale;
 
 /** Collects the findings of a scenario. */
 final class FindingSheet {
+  /** Far beyond every goal, so that a slow or busy machine does not reach it. */
+  private static final double LONGEST_SECONDS = 300;
+
   private final List<Finding> findings = new ArrayList<>();
 
   void promise(String name, boolean kept, String detail) {
@@ -31,6 +34,24 @@ final class FindingSheet {
 
   void atMost(String name, double value, double goal, String unit) {
     goal(name, value <= goal, amount(value, unit) + " (at most " + amount(goal, unit) + ")");
+  }
+
+  /** A goal for a time. To miss it by far breaks a promise. */
+  void seconds(String name, double seconds, double goal) {
+    atMost(name, seconds, goal, "s");
+    limit(name, seconds, LONGEST_SECONDS, "s");
+  }
+
+  void millis(String name, double millis, double goal) {
+    atMost(name, millis, goal, "ms");
+    limit(name, millis / 1000, LONGEST_SECONDS, "s");
+  }
+
+  /** A bound that holds on any machine. It is reported only if it is passed. */
+  void limit(String name, double value, double limit, String unit) {
+    if (value > limit) {
+      promise(name, false, amount(value, unit) + " (never above " + amount(limit, unit) + ")");
+    }
   }
 
   void atLeast(String name, double value, double goal, String unit) {

@@ -59,22 +59,21 @@ final class QuietScenario {
     Lsn last = run.source().loaded().stopLoad();
     double silent = run.event("the source falls silent");
     run.awaitLsn(last);
-    findings.atMost("worst second's p99", run.worstP99Between(0, silent), USUAL_LAG_MS, "ms");
+    findings.millis("worst second's p99", run.worstP99Between(0, silent), USUAL_LAG_MS);
     run.await("the WAL to be released", () -> run.source().released().covers(last));
     findings.kept("a silent source's WAL is released", "through " + last);
     findings.figure("released after", run.now() - silent, "s");
     // Longer than any timeout on the connection to the source.
     run.hold(silent, run.scale().seconds(35, 3));
     Status status = run.awaitStatus("a status that waits for nothing", s -> s.waitingFor() == null);
-    findings.atMost(
-        "lag by the status, in the silence", (double) status.lagMs(), USUAL_LAG_MS, "ms");
+    findings.millis("lag by the status, in the silence", (double) status.lagMs(), USUAL_LAG_MS);
     findings.promise("capture keeps its connection", ThrottleScenario.connections(run) == 1, "");
     double woken = run.event("the source wakes");
     run.source().startLoad();
     run.hold(woken, Duration.ofSeconds(3));
     run.recover(woken);
     double worst = run.worstP99Between(woken - 1, woken + 3);
-    findings.atMost("worst second's p99 after the silence", worst, USUAL_LAG_MS, "ms");
+    findings.millis("worst second's p99 after the silence", worst, USUAL_LAG_MS);
   }
 
   private static void elsewhere(ScenarioRun run) {
@@ -98,7 +97,7 @@ final class QuietScenario {
         !first.covers(last) && source.loaded().counts().committed() == 0,
         Quantity.showBytes(last.bits() - first.bits()));
     findings.kept("the consistent LSN follows, and the WAL is released", "through " + last);
-    findings.atMost("the consistent LSN trails the WAL by", 1000 * slowest, USUAL_LAG_MS, "ms");
+    findings.millis("the consistent LSN trails the WAL by", 1000 * slowest, USUAL_LAG_MS);
   }
 
   /** A slot's WAL is removed only when its restart_lsn moves, which a checkpoint allows. */
@@ -157,10 +156,10 @@ final class QuietScenario {
             .problem();
     double named = run.event("status: channel " + CHANNEL + ": " + problem);
     run.sheet().kept(cut + ": the status names the channel and the cause", problem);
-    run.sheet().atMost(cut + ": named after", named - began, 2, "s");
+    run.sheet().seconds(cut + ": named after", named - began, 2);
     run.hold(began, cutLength(run.scale()));
     double worst = run.worstP99Between(began, run.now());
-    run.sheet().atMost(cut + ": worst second's p99", worst, USUAL_LAG_MS, "ms");
+    run.sheet().millis(cut + ": worst second's p99", worst, USUAL_LAG_MS);
     return run.source().end();
   }
 

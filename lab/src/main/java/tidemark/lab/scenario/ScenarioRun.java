@@ -85,6 +85,7 @@ final class ScenarioRun implements AutoCloseable {
     List<MemoryPeaks.Peak> peaks = memory.peaks();
     long resident = peaks.stream().mapToLong(MemoryPeaks.Peak::residentMb).max().orElseThrow();
     findings.atMost("largest resident size of a node", (double) resident, 1024, "MB");
+    findings.limit("largest resident size of a node", (double) resident, 4096, "MB");
     boolean passed = findings.findings().stream().noneMatch(Finding::failsTheRun);
     return new ScenarioReport(
         name, passed, findings.findings(), display.events(), peaks, checks, probe.report());
@@ -264,7 +265,7 @@ final class ScenarioRun implements AutoCloseable {
     String text = "channel %d %s: %s".formatted(channel, wait.tables(), wait.reason());
     double named = event("status: waiting for " + text);
     findings.kept(fault + ": the status names the channel and the cause", text);
-    findings.atMost(fault + ": named after", named - since, 2, "s");
+    findings.seconds(fault + ": named after", named - since, 2);
   }
 
   private ProblemException stuck(String message) {

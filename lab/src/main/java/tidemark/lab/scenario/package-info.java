@@ -11,6 +11,7 @@
  * hold on any machine, so scripts wait for outcomes and compare LSNs, never durations. A
  * <em>proof</em> shows that the fault had an effect, since a run in which it had none has tested
  * nothing. Either fails the run. A <em>goal</em> is a speed or a size, and is reported as met or
- * missed. A <em>figure</em> is only reported.
+ * missed; a time or a size that is far beyond its goal breaks a promise. A <em>figure</em> is only
+ * reported.
  */
 package tidemark.lab.scenario;
