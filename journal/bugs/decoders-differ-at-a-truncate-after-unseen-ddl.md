@@ -10,4 +10,4 @@ Fixed. Stop.
 
 **Cost.** None beyond that fix's.
 
-**Test.** `PhysicalDecodingTest`, which requires the walsender beside the physical decoder.
+**Test.** `PhysicalDecodingTest.aTruncateAfterUnseenDdlClosesTheTableAsItDoesWithTheWalsender`

@@ -168,6 +168,38 @@ class PhysicalDecodingTest {
     }
   }
 
+  /**
+   * Only pgoutput describes a table before its TRUNCATE. If the commit closed the table for one
+   * decoder and not for the other, a restart could leave the channels with different barriers.
+   */
+  @SideBySide
+  @Test
+  void aTruncateAfterUnseenDdlClosesTheTableAsItDoesWithTheWalsender() {
+    try (Postgres server = Servers.small(Version.V18);
+        Replication replication =
+            start(createSource(server, "CREATE TABLE staging (k int PRIMARY KEY)"))) {
+      replication.assertSameAfter("INSERT INTO staging VALUES (1)");
+      awaitPhysical(replication);
+      replication
+          .source()
+          .execute(
+              "BEGIN; SET LOCAL event_triggers = off; ALTER TABLE staging ADD memo text;"
+                  + " TRUNCATE staging; COMMIT");
+      replication.catchUp();
+
+      // The query fails with 22012 if the table is open without its new column.
+      String open =
+          """
+          SELECT 1 / (count(*) + (
+            SELECT count(*) FROM pg_attribute WHERE attrelid = 'staging'::regclass AND attname = 'memo'))
+          FROM staging""";
+      assertThat(Replication.refusal(replication.replica(), open)).isIn("", "40001");
+      replication.awaitOpen();
+      replication.assertSameAfter("INSERT INTO staging VALUES (2, 'new')");
+      assertThat(decoding(replication).path("mismatch").asText()).isEmpty();
+    }
+  }
+
   /** The digest is stored before the slot is advanced, and ZooKeeper has it a moment later. */
   private static void stopWithADigest(Replication replication) {
     awaitPhysical(replication);
