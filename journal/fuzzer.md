@@ -142,7 +142,7 @@ Each ran on a machine of four cores, with `--seconds 3600 --postgres V15,V16,V17
 | `d2027c55` | `--seed 3100000` | 68 | 0 | 99,674 | 725 | 1,814,718 | **None** |
 | `d2027c55` | `--seed 3110000 --shards 2` | 52 | 1 | 73,863 | 534 | 682,602 | **None** |
 | `d2027c55` | `--seed 3120000 --shards 2 --copies 2` | 43 | 1 | 62,147 | 444 | 625,098 | **None** |
-| `d2027c55` | `--seed 3130000`, with physical decoding; stopped after 55 minutes | 66 | 0 | | | | [Three, still open](experiments/fuzz-findings); one is a missing table |
+| `d2027c55` | `--seed 3130000`, with physical decoding; stopped after 55 minutes | 66 | 0 | | | | [Three, since fixed](experiments/fuzz-findings); one is a missing table |
 
 Other runs were stopped early to take up a fix; their findings are all listed above. None of those was a wrong answer. About one round in sixty had a finding, each time a
 statement that failed or waited on the source or a table that stayed closed, so more of those kinds are to be expected.
