@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import tidemark.core.Problem;
 import tidemark.core.handover.DecoderStatus;
 import tidemark.core.handover.LayoutDigest;
+import tidemark.core.log.Lsn;
 import tidemark.node.base.task.Signal;
 
 /**
@@ -55,18 +56,47 @@ public final class CaptureWarnings {
     }
   }
 
+  private record Halt(String slot, Lsn read, String text) {}
+
   private final AtomicReference<Messages> page = new AtomicReference<>(Messages.BLANK);
   private final Signal changed = new Signal();
+  private Optional<Halt> halt = Optional.empty();
 
   public static Messages read(ZooKeeperSession zooKeeper) throws Exception {
     return zooKeeper.read(PATH, Messages.class).orElse(Messages.BLANK);
   }
 
-  public void obstacle(String text) {
+  public synchronized void obstacle(String text) {
     page.updateAndGet(
         now ->
             new Messages(text, now.warning(), now.resync(), null, now.decoding(), now.layouts()));
     changed.raise();
+  }
+
+  /** A stream has failed after {@code read}, and the next will probably fail there too. */
+  public synchronized void halted(String slot, Lsn read, String text) {
+    halt = Optional.of(new Halt(slot, read, text));
+  }
+
+  /** A new stream ends every obstacle, except one that it has yet to get past. */
+  public synchronized void connected(String slot, Lsn read) {
+    hasRead(slot, read);
+    obstacle(halt.map(Halt::text).orElse(""));
+  }
+
+  public synchronized void hasRead(String slot, Lsn read) {
+    halt.filter(it -> !it.slot().equals(slot) || !it.read().covers(read))
+        .ifPresent(
+            passed -> {
+              halt = Optional.empty();
+              if (obstacle().equals(passed.text())) {
+                obstacle("");
+              }
+            });
+  }
+
+  String obstacle() {
+    return page.get().obstacle();
   }
 
   public void copying(SyncProgress progress) {

@@ -96,7 +96,7 @@ final class SourceReader {
               "following the source's WAL from {} on {} channels",
               captureLoop.read(),
               setup.channels());
-          notes.obstacle("");
+          notes.connected(setup.slot().name(), captureLoop.read());
           attempt.spawn("watching the source", this::keepWatching);
           attempt.spawn("watching the catalogs", () -> catalogWatch.run(attempt));
           try {
@@ -105,6 +105,9 @@ final class SourceReader {
             notes.obstacle(obstacle.toString());
           } catch (IOException | SQLException | RuntimeException e) {
             awaitHeld();
+            if (e instanceof ProblemException) {
+              notes.halted(setup.slot().name(), captureLoop.read(), Retry.reason(e));
+            }
             attempt.fail(e); // Open transactions will be sent again, so they must be forgotten.
           }
         });
@@ -261,6 +264,7 @@ final class SourceReader {
       isBetweenTransactions = false;
       Thread.sleep(WATCH_MILLIS);
       poll();
+      notes.hasRead(setup.slot().name(), captureLoop.read());
       behind =
           isBetweenTransactions && !wasThrottled && watch.isFarBehind(captureLoop.read())
               ? behind + 1
