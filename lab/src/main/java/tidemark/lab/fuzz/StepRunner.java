@@ -243,7 +243,8 @@ final class StepRunner implements AutoCloseable {
               ReplicaRead read = catchUp();
               boolean agrees = history.agreesWith(read);
               if (agrees) {
-                history.latestHasBegunBy(read.lsn());
+                // An older snapshot lacks the names that have gone meanwhile too.
+                history.latestHasBegunBy(read.lsnAfterwards());
               }
               return agrees;
             });
