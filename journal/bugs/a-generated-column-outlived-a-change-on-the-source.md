@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**How it showed.** After the source's text search configuration or dictionary was changed, with DDL or without, a column of `to_tsvector('english', ...)` got other values than on the replica.
+**How it showed.** After the source's text search configuration or dictionary was changed without DDL, a column of `to_tsvector('english', ...)` got other values than on the replica.
 Its table stayed open until the next full comparison, for up to ten minutes. A change while Tidemark was stopped, such as an upgrade of glibc or ICU, closed it only after the backlog.
 
 **Cause.** Only the thorough comparison read what a column depends on, and commits do not wait for that.

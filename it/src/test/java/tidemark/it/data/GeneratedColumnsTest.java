@@ -205,7 +205,7 @@ class GeneratedColumnsTest {
       replication
           .source()
           .execute(
-              "ALTER TEXT SEARCH CONFIGURATION english ALTER MAPPING FOR asciiword WITH simple",
+              "UPDATE pg_ts_dict SET dictinitoption = $$language = 'turkish'$$ WHERE dictname = 'english_stem'",
               "UPDATE same SET t = t || ' rivers'; UPDATE \"any\" SET n = 2");
       replication.catchUp();
 

@@ -224,6 +224,8 @@ class UnreportedHistoryTest {
     // The channels note their positions at each barrier.
     source.execute("ALTER TABLE bystander ADD first int", "ALTER TABLE bystander ADD second int");
     replica.execute(BRAKE.formatted(replication.sourceLsn().bits()));
+    // A barrier's change is made before the brake takes hold.
+    source.execute("ALTER TABLE bystander ADD third int");
     histories.forEach(history -> source.execute(history.later()));
     try (OpenTransaction unused =
         OpenTransaction.on(replica, "BEGIN; SELECT pg_advisory_xact_lock(1)")) {

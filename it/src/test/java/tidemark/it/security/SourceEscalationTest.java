@@ -180,6 +180,9 @@ class SourceEscalationTest {
       TableResyncSource resyncs =
           source.asSource().tableResyncSource(scope, source.slot()).orElseThrow();
       assertThat(resyncs.tablesUnder("t")).hasSize(1);
+      assertThat(catchThrowable(() -> source.execute("ALTER SCHEMA @ RENAME TO vacated")))
+          .as("a rename would take no lock")
+          .hasMessageContaining("does not exist");
       try (OpenTransaction administrator =
           OpenTransaction.on(
               source.database(),
