@@ -17,13 +17,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -63,6 +66,8 @@ class StoppedSourceTest {
       END $$;
       CREATE EVENT TRIGGER audit ON login EXECUTE FUNCTION audit()
       """;
+
+  private static final String LIFT = "SET LOCAL application_name = 'tidemark in name only'; ";
 
   private static final String LEFTOVERS = "SELECT tgname FROM pg_trigger WHERE tgname ~ 'tidemark'";
 
@@ -134,6 +139,61 @@ class StoppedSourceTest {
                   LEFTOVERS
                       + " UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ 'tidemark'"))
           .isEmpty();
+    }
+  }
+
+  /** The users' own DDL trigger writes for each of Tidemark's statements. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void norRunDdlOrWriteToAPartitionThatKeepsItsListOfTriggers(Pairing pairing) {
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          """
+          CREATE TABLE audit (tag text); CREATE ROLE teller;
+          CREATE TABLE days (day int PRIMARY KEY, v int) PARTITION BY LIST (day); CREATE TABLE day1 PARTITION OF days DEFAULT;
+          INSERT INTO days VALUES (1); GRANT ALL ON day1 TO teller;
+          CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
+          CREATE TRIGGER pass AFTER INSERT ON days FOR EACH ROW EXECUTE FUNCTION pass();
+          CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.audit VALUES (tg_tag); END';
+          CREATE EVENT TRIGGER audit ON ddl_command_end EXECUTE FUNCTION audit()
+          """);
+      String transaction =
+          "BEGIN READ WRITE; SET LOCAL session_replication_role = replica; TABLE day1; %s; COMMIT";
+      List<String> writes =
+          List.of(
+              "INSERT INTO day1 VALUES (2)",
+              "COPY day1 (day) FROM PROGRAM 'echo 3'",
+              "SET LOCAL ROLE teller; UPDATE day1 SET v = 1",
+              "MERGE INTO day1 USING (SELECT) one ON day = 1 WHEN MATCHED THEN DELETE",
+              "WITH gone AS (DELETE FROM day1) SELECT",
+              "TRUNCATE day1",
+              "CREATE TABLE latecomer AS SELECT 1",
+              "DROP TABLE latecomer, day1");
+      try (Pairing.Running running = pairing.start(source, UnaryOperator.identity())) {
+        Replication replication = running.replication();
+        replication.catchUp();
+
+        assertThat(Promotions.whatIsLeftOut(promote(replication.cluster())))
+            .containsExactly("event trigger audit");
+
+        assertThat(writes.stream().map(write -> refusal(source, transaction.formatted(write))))
+            .containsOnly("25006");
+        assertThat(source.rows("TABLE days")).hasSize(1);
+        assertThat(source.rows("SELECT tgname FROM pg_trigger WHERE tgrelid = 'day1'::regclass"))
+            .containsExactly("pass");
+        source.execute(
+            "BEGIN READ WRITE; ALTER DATABASE source RESET default_transaction_read_only; COMMIT");
+        writes.subList(0, 7).forEach(write -> source.execute(transaction.formatted(write)));
+        replication.run().kill();
+        finish(replication.cluster().command("destroy", "--yes"), 0);
+        assertThat(
+                source.rows(
+                    "SELECT relname FROM pg_class WHERE relname ~ 'tidemark' UNION ALL SELECT stxname FROM pg_statistic_ext"
+                        + " UNION ALL SELECT evtname FROM pg_event_trigger"))
+            .containsExactly("audit");
+      }
     }
   }
 
@@ -267,8 +327,8 @@ class StoppedSourceTest {
   @ValueSource(
       strings = {
         "SELECT nextval('numbers')",
-        "ALTER TABLE drafts DISABLE TRIGGER ALL; INSERT INTO drafts DEFAULT VALUES",
-        "ALTER TABLE postings DISABLE TRIGGER ALL; INSERT INTO postings VALUES (gen_random_uuid())"
+        LIFT + "ALTER TABLE drafts DISABLE TRIGGER ALL; INSERT INTO drafts DEFAULT VALUES",
+        LIFT + "ALTER TABLE postings DISABLE TRIGGER ALL; INSERT INTO postings VALUES (gen_random_uuid())"
       })
   void soDoesOneOfASequenceOrOneThatDisablesTheTriggers(String write) throws Exception {
     try (Postgres server = Site.smallServer();

@@ -422,7 +422,7 @@ final class OldSource implements AutoCloseable {
         return; // Our session was lost, and the promotion of another site has taken over.
       }
       try {
-        stop.orElseThrow().removeTriggers(own); // While no client waits for the tables.
+        stop.orElseThrow().removeGuards(own); // While no client waits for the tables.
       } catch (SQLException e) {
         // They do nothing once the source is open.
       }
@@ -448,9 +448,9 @@ final class OldSource implements AutoCloseable {
     return "The source is read-only by default now, and only superusers and members of role %s may connect to it.%s"
             .formatted(role, before.isEmpty() ? "" : " This undoes that: " + undo())
         + (unguarded.isEmpty()
-            ? " While it is stopped, triggers refuse their writes too."
+            ? " While it is stopped, their writes to tables and their DDL are refused too."
             : " WARNING: those can still write " + unguarded + ".")
-        + " \"tidemark destroy\" removes its slot, which retains WAL until then, and any such triggers.";
+        + " \"tidemark destroy\" removes its slot, which retains WAL until then, and any triggers of the stop.";
   }
 
   private String undo() {

@@ -422,7 +422,7 @@ WITH locked AS MATERIALIZED (
   WHERE x.relkind = 'i' AND indisvalid AND (indisclustered OR x.reloptions IS NOT NULL) AND sql IS NOT NULL
   UNION ALL
   SELECT 'TUNING', r.oid, s.oid, format('statistics %I', stxname), pg_get_statisticsobjdef(s.oid)
-  FROM rel r JOIN pg_statistic_ext s ON stxrelid = r.oid
+  FROM rel r JOIN pg_statistic_ext s ON stxrelid = r.oid WHERE stxname !~ '^tidemark_stop_[0-9a-f]{32}_'
   UNION ALL
   SELECT CASE WHEN word IN ('INDEX', 'CONSTRAINT') THEN 'TUNING' ELSE 'COMMENT' END, owner, 0,
     'the comment on ' || name,
@@ -636,7 +636,7 @@ SELECT json_build_object(
         WHERE y.oid >= 16384 AND typtype <> 'e'))
     FROM rel r JOIN pg_index ON indrelid = r.oid JOIN pg_class x ON x.oid = indexrelid
     LEFT JOIN pg_constraint c ON conindid = indexrelid AND conrelid = r.oid AND contype IN ('p', 'u', 'x')
-    WHERE indisvalid OR r.relkind = 'p' ORDER BY indexrelid),
+    WHERE (indisvalid OR r.relkind = 'p') AND x.relname !~ '^tidemark_stop_[0-9a-f]{32}_' ORDER BY indexrelid),
   'constraints', ARRAY(
     SELECT json_build_object(
       'owner', owner::int4, 'kind', kind, 'target', target, 'name', name, 'definition', definition,

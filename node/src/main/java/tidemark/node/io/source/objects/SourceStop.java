@@ -7,12 +7,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import tidemark.node.Json;
+import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 
 /**
  * The schema that a planned promotion leaves in the source that it stops. Its comment says whose
- * stop that is, and its function serves the triggers that refuse even a superuser's writes.
+ * stop that is, and its functions serve the guards that refuse even a superuser's writes and DDL.
  *
  * <p>Both count only while the database's read-only default is the promotion's. That is spelled
  * {@code TRUE} as long as no site can have been fenced, and {@code ON} from then on. An
@@ -24,12 +25,25 @@ public record SourceStop(String schema, Note note) {
   private static final String PROVISIONAL = "TRUE";
   private static final String FINAL = "ON";
 
+  /** The indexes whose predicate is the function of the given schema. */
+  private static final String INDEXES =
+      """
+      SELECT indexrelid, indrelid, indisready FROM pg_proc p
+      JOIN pg_depend ON (refclassid, refobjid, classid) = (p.tableoid, p.oid, 'pg_class'::regclass)
+      JOIN pg_index ON indexrelid = objid WHERE pronamespace = to_regnamespace(?)
+      """;
+
   private static final String UNGUARDED =
       """
-      SELECT c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      SELECT c.oid::regclass::text, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
       WHERE relkind IN ('r', 'p') AND nspname !~ '^(pg_|information_schema$)'
-        AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = ?) ORDER BY c.oid
-      """;
+        AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = ?)
+        AND c.oid NOT IN (SELECT indrelid FROM (%s) own WHERE NOT indisready)
+      """
+          .formatted(INDEXES);
+
+  private static final String PARTITIONS_WITH_TRIGGERS =
+      "AND relkind = 'r' AND relispartition AND c.oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal)";
 
   /**
    * Whose stop it is.
@@ -89,40 +103,106 @@ public record SourceStop(String schema, Note note) {
   }
 
   /**
-   * Makes the tables refuse writes, and returns those that it could not lock. Only a superuser can
-   * do that: anyone else's function would gain a superuser's rights.
+   * Makes the tables refuse writes, and the database DDL. Returns the tables that it could not
+   * lock. Only a superuser can do that: anyone else's function would gain a superuser's rights.
    */
   public List<String> guard(Session source) throws SQLException {
     source.execute(
         Sql.template(
             SourceStop.class,
             "refuse-writes.sql",
-            Map.of("schema", schema, "provisional", PROVISIONAL, "final", FINAL)));
-    for (List<String> tables :
-        Lists.partition(source.texts(UNGUARDED, schema), TABLES_PER_TRANSACTION)) {
+            Map.of(
+                "schema", schema,
+                "event_trigger", eventTrigger(),
+                "provisional", PROVISIONAL,
+                "final", FINAL)));
+    for (Map.Entry<String, Long> partition :
+        source.list(
+            UNGUARDED + PARTITIONS_WITH_TRIGGERS,
+            row -> Map.entry(row.getString(1), row.getLong(2)),
+            schema,
+            schema)) {
+      guardWithoutTrigger(source, partition.getKey(), schema + "_" + partition.getValue());
+    }
+    for (List<String> tables : Lists.partition(unguarded(source), TABLES_PER_TRANSACTION)) {
       source.call("SELECT " + schema + ".guard(?)", (Object) tables.toArray(String[]::new));
     }
-    return source.texts(UNGUARDED, schema);
+    source.execute(
+        "CREATE EVENT TRIGGER %1$s ON ddl_command_start EXECUTE FUNCTION %2$s.refuse_ddl(); ALTER EVENT TRIGGER %1$s ENABLE ALWAYS"
+            .formatted(eventTrigger(), schema));
+    return unguarded(source);
+  }
+
+  private List<String> unguarded(Session source) throws SQLException {
+    return source.texts(UNGUARDED + "ORDER BY c.oid", schema, schema);
+  }
+
+  /** Its form tells an installation that it is none of the users'. */
+  private String eventTrigger() {
+    return "tidemark_" + schema.substring(schema.length() - 12) + "_stop";
+  }
+
+  /**
+   * Which triggers fire on a partition is set for each one, and only {@code pg_trigger} shows it.
+   * This leaves that list as it is, to be compared with the promoted database's.
+   *
+   * <p>PostgreSQL loads the expressions of a table's statistics to plan an update or a delete, and
+   * its indexes' predicates to insert or truncate. The guard refuses its own index's build, so no
+   * row is read, and queries, dumps and {@code VACUUM} pass the index over.
+   */
+  private void guardWithoutTrigger(Session source, String table, String name) throws SQLException {
+    String application = source.text("SHOW application_name");
+    try {
+      source.execute("SET lock_timeout = '2s'");
+      // TRUNCATE or REINDEX on a source that was opened again has built an earlier one.
+      for (String index :
+          source.texts(
+              "SELECT indexrelid::regclass::text FROM (%s) own WHERE indrelid = ?::regclass"
+                  .formatted(INDEXES),
+              schema,
+              table)) {
+        source.execute("DROP INDEX " + index);
+      }
+      source.execute(
+          "CREATE STATISTICS IF NOT EXISTS %1$s.%2$s ON (%1$s.refuse_writer()) FROM %3$s; SET application_name = tidemark"
+              .formatted(schema, name, table));
+      source.execute(
+          "CREATE INDEX CONCURRENTLY %s ON %s ((0)) WHERE %s.refuse_writer()"
+              .formatted(name, table, schema));
+    } catch (SQLException e) {
+      // That is the refusal. If it came any earlier, the partition gets a trigger after all.
+      if (Database.isUnavailable(e)) {
+        throw e;
+      }
+    }
+    source.execute("SET lock_timeout = 0; SET application_name = " + Sql.literal(application));
   }
 
   /** Takes one table's lock at a time, and waits for none long. It can be repeated. */
-  public void removeTriggers(Session source) throws SQLException {
-    for (String table :
+  public void removeGuards(Session source) throws SQLException {
+    for (String guard :
         source.texts(
-            "SELECT tgrelid::regclass::text FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE pronamespace = to_regnamespace(?)",
+            """
+            SELECT format('TRIGGER IF EXISTS %%I ON %%s', tgname, tgrelid::regclass) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+            WHERE pronamespace = to_regnamespace(?)
+            UNION ALL SELECT 'INDEX IF EXISTS ' || indexrelid::regclass FROM (%s) own
+            UNION ALL SELECT format('STATISTICS IF EXISTS %%s.%%I', stxnamespace::regnamespace, stxname) FROM pg_statistic_ext
+            WHERE stxnamespace = to_regnamespace(?)
+            """
+                .formatted(INDEXES),
+            schema,
+            schema,
             schema)) {
-      source.execute(
-          "SET LOCAL lock_timeout = '2s'; DROP TRIGGER IF EXISTS %s ON %s"
-              .formatted(schema, table));
+      source.execute("SET LOCAL lock_timeout = '2s'; DROP " + guard);
     }
   }
 
   public void remove(Session source) throws SQLException {
-    removeTriggers(source);
+    removeGuards(source);
     source.execute(removal());
   }
 
-  /** The statement that drops the stop's schema, and any of its triggers that are left. */
+  /** The statement that drops the stop's schema, and any of its guards that are left. */
   public String removal() {
     return "DROP SCHEMA IF EXISTS " + schema + " CASCADE";
   }

@@ -1,19 +1,47 @@
--- See SourceStop. A login trigger that writes has to admit Tidemark, which then overrides the default as it connects.
-CREATE OR REPLACE FUNCTION {schema}.refuse_write() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- See SourceStop. Tidemark's own sessions pass. They feed the other sites and remove its objects, and the users' login
+-- and DDL triggers may write for them.
+DROP EVENT TRIGGER IF EXISTS {event_trigger};
+
+CREATE OR REPLACE FUNCTION {schema}.is_in_force() RETURNS bool LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF EXISTS (
-      SELECT FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase
-      WHERE datname = current_database() AND setrole = 0
-        AND setconfig && ARRAY['default_transaction_read_only={provisional}', 'default_transaction_read_only={final}'])
-    AND NOT (current_setting('application_name') ^@ 'tidemark '
-      AND (SELECT source = 'client' FROM pg_settings WHERE name = 'default_transaction_read_only'))
-  THEN
-    RAISE 'this database has been stopped by "tidemark promote"' USING ERRCODE = '25006',
-      DETAIL = 'What is committed here would not be in the promoted database.',
-      HINT = 'Write to the promoted database. Resetting this database''s default_transaction_read_only lifts the stop.';
-  END IF;
+  RETURN NOT current_setting('application_name') ^@ 'tidemark ' AND EXISTS (
+    SELECT FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase
+    WHERE datname = current_database() AND setrole = 0
+      AND setconfig && ARRAY['default_transaction_read_only={provisional}', 'default_transaction_read_only={final}']);
+END $$;
+
+CREATE OR REPLACE FUNCTION {schema}.refuse() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'this database has been stopped by "tidemark promote"' USING ERRCODE = '25006',
+    DETAIL = 'What is committed here would not be in the promoted database.',
+    HINT = 'Write to the promoted database. Resetting this database''s default_transaction_read_only lifts the stop.';
+END $$;
+
+CREATE OR REPLACE FUNCTION {schema}.refuse_write() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM {schema}.refuse() WHERE {schema}.is_in_force();
   RETURN NULL;
 END $$;
+
+CREATE OR REPLACE FUNCTION {schema}.refuse_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM {schema}.refuse() WHERE {schema}.is_in_force();
+END $$;
+
+-- For the guard that is no trigger. It is declared IMMUTABLE, so PostgreSQL calls it whenever it loads an expression
+-- that has it. A statement that is about to write has taken its lock by then.
+CREATE OR REPLACE FUNCTION {schema}.refuse_writer() RETURNS bool LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF {schema}.is_in_force() THEN
+    PERFORM {schema}.refuse() FROM pg_locks
+    WHERE pid = pg_backend_pid() AND relation >= 16384 AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock');
+  END IF;
+  RETURN false;
+END $$;
+GRANT EXECUTE ON FUNCTION {schema}.refuse_writer() TO PUBLIC;
 
 -- The triggers are marked as internal, so that neither a dump nor a promotion takes them for the users' own.
 CREATE OR REPLACE FUNCTION {schema}.guard(tables text[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $$
