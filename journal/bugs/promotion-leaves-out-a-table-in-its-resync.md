@@ -13,4 +13,4 @@ changes up to the final LSN on all shards or on none, and converts the table lik
 
 **Cost.** Until the table opens, its changes take room on each copy, twice while they are also deferred. A promotion copies the table once, before any table opens. The catalog's format has a new field.
 
-**Test.** `LastWholeRowsTest.aTableInARequestedResyncComesWithAllItsLaterChanges`, `CatalogUpdaterTest.aTableStaysIntactThroughARequestedResyncAndNothingElse`
+**Test.** `LastWholeRowsTest.aTableInARequestedResyncComesWithAllItsLaterChanges`, `CatalogUpdaterTest.aTableStaysIntactAsLongAsItsChangesCanBeFollowed`

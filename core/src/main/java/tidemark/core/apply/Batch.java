@@ -6,11 +6,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import tidemark.core.ProblemException;
-import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
@@ -142,27 +140,8 @@ public final class Batch {
             deferred.computeIfAbsent(new Deferral(channel, stream), key -> new ByteWriter(1024)));
   }
 
-  /**
-   * The writes that a chunk of a table's missed changes makes up to an LSN. Empty if a key update
-   * there needs the row from another channel.
-   */
-  public static Optional<Batch> ofMissed(Table table, byte[] chunk, Lsn upTo) {
-    Batch batch = new Batch(Catalog.of(List.of(table)), Map.of(table.id(), table));
-    for (ByteReader in = new ByteReader("a chunk of missed changes", chunk); in.remaining() > 0; ) {
-      if (FrameItem.read(in) instanceof FrameItem.Part part && upTo.covers(part.commit().lsn())) {
-        for (Change change : part.changes()) {
-          if (change.kind() == Change.Kind.HAND_OVER || change.kind() == Change.Kind.TAKE_OVER) {
-            return Optional.empty();
-          }
-          batch.add(change, part.commit().lsn());
-        }
-      }
-    }
-    return Optional.of(batch);
-  }
-
   /** Returns how many bytes the batch grew by beyond the change's own. */
-  long add(Change change, Lsn commit) {
+  public long add(Change change, Lsn commit) {
     if (change.kind() == Change.Kind.FRAGMENT) {
       fragments.add(new EarlyFragment(ValueFragment.of(change), commit));
       return 0;

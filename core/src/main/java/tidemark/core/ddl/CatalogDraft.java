@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,7 +22,6 @@ import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.SourceSchemaState;
 import tidemark.core.schema.SourceSchemaState.NameDigest;
-import tidemark.core.schema.SourceSchemaState.Storage;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
@@ -77,9 +75,11 @@ final class CatalogDraft {
   void close(int relation, Cause cause, String detail) {
     if (relations.containsKey(relation)) {
       boolean intact =
-          cause == Cause.REQUESTED
+          cause.sparesRows()
               && !partitioned.contains(relation)
-              && (!closed.containsKey(relation) || closed.get(relation).intact());
+              && (closed.containsKey(relation)
+                  ? closed.get(relation).intact()
+                  : cause != Cause.COPY_FAILED); // That is the initial sync's.
       ClosureReason closure = ClosureReason.of(cause, detail).withIntact(intact);
       closed.merge(relation, closure, (earlier, next) -> next.withSince(earlier.since()));
       emptied.add(relation);
@@ -90,7 +90,7 @@ final class CatalogDraft {
   void requireResync(int relation, Cause cause) {
     if (isAwaitingResync(relation)) {
       emptied.add(relation);
-      if (cause != Cause.REQUESTED) {
+      if (!cause.sparesRows()) {
         endIntact(relation);
       }
     } else {
@@ -98,24 +98,18 @@ final class CatalogDraft {
     }
   }
 
-  private void endIntact(int relation) {
+  void endIntact(int relation) {
     closed.computeIfPresent(relation, (id, closure) -> closure.withIntact(false));
   }
 
-  /** The rows that were set aside at the closing follow no later schema change. */
-  private void endIntactOfAltered() {
+  /** The rows that were set aside at the closing cannot follow a type that is made anew. */
+  private void endIntactOfBrokenTypes() {
     for (int id : List.copyOf(closed.keySet())) {
       if (closed.get(id).intact()
-          && !(before.table(id).filter(relations.get(id)::hasShapeOf).isPresent()
-              && storage(before.source().relations(), id).equals(storage(tracked, id))
-              && !relations.get(id).uses(before.typesBrokenIn(types)))) {
+          && before.table(id).filter(old -> !old.uses(before.typesBrokenIn(types))).isEmpty()) {
         endIntact(id);
       }
     }
-  }
-
-  private static Optional<Storage> storage(Map<Integer, TrackedRelation> relations, int id) {
-    return Optional.ofNullable(relations.get(id)).map(TrackedRelation::storage);
   }
 
   /**
@@ -158,8 +152,7 @@ final class CatalogDraft {
   /** The table is known to have no rows. A resync that is under way may still bring some. */
   void truncate(int table) {
     emptied.add(table);
-    closed.computeIfPresent(
-        table, (id, closure) -> closure.withToken(Catalog.STALE).withIntact(false));
+    closed.computeIfPresent(table, (id, closure) -> closure.withToken(Catalog.STALE));
   }
 
   void beginResync(int table, long token) {
@@ -182,7 +175,7 @@ final class CatalogDraft {
   }
 
   SchemaChange.Outcome finish() {
-    endIntactOfAltered();
+    endIntactOfBrokenTypes();
     Map<Integer, Set<Integer>> members = members();
     List<Table> tables = new ArrayList<>();
     List<ParentTable> parents = new ArrayList<>();

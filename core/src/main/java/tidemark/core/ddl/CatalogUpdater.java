@@ -185,6 +185,7 @@ final class CatalogUpdater {
     Optional<Cause> lost = whyRowsAreLost(state, known, before, after);
     if (lost.isPresent() && state.has(Flag.EMPTY)) {
       draft.truncate(id);
+      draft.endIntact(id);
     } else if (lost.isPresent()) {
       draft.requireResync(id, lost.get());
     } else if (draft.closed.containsKey(id) && !before.hasShapeOf(after)) {

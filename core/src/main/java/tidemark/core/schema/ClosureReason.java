@@ -74,6 +74,11 @@ public record ClosureReason(
       return this != DETACHING && !fix.equals(WAIT);
     }
 
+    /** Whether the rows that the table has had, and its changes, still mean what they did. */
+    public boolean sparesRows() {
+      return this == REQUESTED || this == COPY_FAILED || this == REPLICA_FAILED;
+    }
+
     public String fix() {
       return fix;
     }

@@ -89,7 +89,7 @@ class CatalogUpdaterTest {
   }
 
   @Test
-  void aTableStaysIntactThroughARequestedResyncAndNothingElse() {
+  void aTableStaysIntactAsLongAsItsChangesCanBeFollowed() {
     SchemaChange request = new SchemaChange.Close(List.of(LEAF), Cause.REQUESTED, "");
     start(new Relation(LEAF).value(2205));
     Catalog requested = request.applyTo(catalog).catalog();
@@ -99,11 +99,20 @@ class CatalogUpdaterTest {
             .applyTo(requested)
             .catalog();
 
-    for (Catalog closed : List.of(requested, copying, request.applyTo(copying).catalog())) {
+    List<Catalog> intact = new ArrayList<>(List.of(requested, copying));
+    for (SchemaChange harmless :
+        List.of(
+            request,
+            new SchemaChange.Truncate(List.of(LEAF)),
+            new SchemaChange.Close(List.of(LEAF), Cause.COPY_FAILED, ""),
+            new SchemaChange.Close(List.of(LEAF), Cause.REPLICA_FAILED, ""))) {
+      intact.add(harmless.applyTo(copying).catalog());
+    }
+
+    for (Catalog closed : intact) {
       assertThat(closed.isClosedIntact(LEAF)).isTrue();
       for (SchemaChange other :
           List.of(
-              new SchemaChange.Truncate(List.of(LEAF)),
               new SchemaChange.Close(List.of(LEAF), Cause.UNDECODABLE_VALUE, ""),
               new SchemaChange.NamesChanged(List.of(ObjectKind.RELATION), 1),
               ddl(Origin.TRIGGER, now(), new Relation(LEAF).value(2205).storage(2, 2)),

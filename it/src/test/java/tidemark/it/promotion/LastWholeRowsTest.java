@@ -26,6 +26,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.command.promote.PromotionReport;
 
@@ -128,7 +129,6 @@ class LastWholeRowsTest {
     }
   }
 
-  /** Not so one in which the key of a row with a TOASTed value has changed. */
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
@@ -168,7 +168,8 @@ class LastWholeRowsTest {
             List.of(
                 "TABLE holds ORDER BY k",
                 "TABLE keyless",
-                "SELECT k, md5(body) FROM documents ORDER BY k");
+                "SELECT k, md5(body) FROM documents ORDER BY k",
+                "SELECT k, md5(body) FROM moved");
         List<List<String>> rows = queries.stream().map(source::rows).toList();
         server.halt();
 
@@ -177,8 +178,62 @@ class LastWholeRowsTest {
         assertThat(queries.stream().map(replication.replica()::rows)).isEqualTo(rows);
         assertThat(refusal(replication.replica(), "INSERT INTO holds VALUES (5)"))
             .isEqualTo("23505");
-        assertThat(Promotions.whatIsLeftOut(report)).containsExactly("table public.moved");
-        assertThat(exposed(report, "moved", running.copies(), Lsn.ZERO, Lsn.MAX)).hasSize(1);
+        assertThat(Promotions.whatIsLeftOut(report)).isEmpty();
+      }
+    }
+  }
+
+  /** No resync can read these tables. One of them is rewritten too, and so is left out. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
+  void soDoesOneWhoseResyncFailsWhileItIsAlteredOrTruncated(Pairing pairing) {
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          SCHEMA,
+          """
+          CREATE TABLE files (k int PRIMARY KEY, a varchar(9), b text, body text); ALTER TABLE files ALTER body SET STORAGE EXTERNAL;
+          INSERT INTO files SELECT k, 'a', 'b', repeat(k::text, CASE k WHEN 1 THEN 3000000 ELSE 9000 END) FROM generate_series(1, 20) k;
+          CREATE TABLE keyless (k int, v int); INSERT INTO keyless VALUES (1, 1), (1, 2), (2, 2);
+          CREATE INDEX ON files ((k + one())); CREATE INDEX ON keyless ((k + one())); CREATE TABLE expected (line text)
+          """);
+      try (Pairing.Running running =
+          pairing.start(
+              source,
+              cluster -> cluster.plan(Map.of("public.files", "0-3", "public.rates", "0-3")))) {
+        Replication replication = running.replication();
+        LocalCluster cluster = replication.cluster();
+        replication.catchUp();
+        source.execute(UNREADABLE);
+        finish(cluster.command("resync", "files", "keyless", "rates", "holds"), 1);
+        String rows =
+            """
+            SELECT concat_ws(' ', k, b, c, md5(body)) FROM files UNION ALL SELECT t::text FROM keyless t
+            UNION ALL SELECT t::text FROM rates t
+            """;
+        source.execute(
+            "BEGIN",
+            "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1'",
+            "UPDATE files SET k = k + 100, b = 'first' WHERE k < 15; UPDATE keyless SET v = 3 WHERE k = 2",
+            "ALTER TABLE files ADD c int DEFAULT 7, ALTER a TYPE text; ALTER TABLE files ALTER c SET DEFAULT 8",
+            "ALTER TABLE files RENAME b TO gone; ALTER TABLE files RENAME a TO b",
+            "UPDATE files SET k = k + 100, b = 'much longer' WHERE k % 2 = 1; INSERT INTO files VALUES (0)",
+            "ALTER TABLE files DROP gone; DELETE FROM files WHERE k = 16",
+            "ALTER TABLE keyless DROP v, ADD w text DEFAULT 'w'; DELETE FROM keyless WHERE k = 2",
+            "UPDATE rates SET v = 2; TRUNCATE rates; INSERT INTO rates VALUES (1, 3), (2, 3), (3, 3)",
+            "ALTER TABLE holds ALTER k TYPE int8",
+            "INSERT INTO expected " + rows,
+            UNREADABLE,
+            "COMMIT");
+        awaitSwept(replication, running.copies());
+        List<String> expected = source.rows("TABLE expected");
+        server.halt();
+
+        PromotionReport report = promote(cluster, "--source-lost");
+
+        assertThat(replication.replica().rows(rows)).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(Promotions.whatIsLeftOut(report)).contains("table public.holds");
       }
     }
   }

@@ -328,7 +328,8 @@ class StoppedSourceTest {
       strings = {
         "SELECT nextval('numbers')",
         LIFT + "ALTER TABLE drafts DISABLE TRIGGER ALL; INSERT INTO drafts DEFAULT VALUES",
-        LIFT + "ALTER TABLE postings DISABLE TRIGGER ALL; INSERT INTO postings VALUES (gen_random_uuid())"
+        LIFT
+            + "ALTER TABLE postings DISABLE TRIGGER ALL; INSERT INTO postings VALUES (gen_random_uuid())"
       })
   void soDoesOneOfASequenceOrOneThatDisablesTheTriggers(String write) throws Exception {
     try (Postgres server = Site.smallServer();

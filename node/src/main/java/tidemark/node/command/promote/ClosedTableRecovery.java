@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import tidemark.core.log.CorruptException;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.TableFailureException;
 import tidemark.core.schema.Catalog;
@@ -13,7 +14,7 @@ import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.io.replica.ddl.LastWholeRows;
-import tidemark.node.io.replica.ddl.MissedChanges;
+import tidemark.node.io.replica.ddl.MissedReplay;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /** Makes the most of the tables that are closed at the final LSN, on all shards alike. */
@@ -33,25 +34,30 @@ record ClosedTableRecovery(List<SiteServer> copies, Lsn lsn) {
   }
 
   private boolean catchUp(Table table) throws SQLException {
-    boolean whole = true;
     for (SiteServer copy : copies) {
       copy.begin("bringing %s up to %s".formatted(table.qualifiedName(), lsn), true);
       copy.session().execute("BEGIN");
-      whole = whole && catchUp(copy, table);
-      copy.endWatch();
     }
+    boolean whole = replay(table);
     for (SiteServer copy : copies) {
       copy.session().execute(whole ? "COMMIT" : "ROLLBACK");
+      copy.endWatch();
     }
     return whole;
   }
 
   /** The rows may be damaged, which may be why the resync was asked for. */
-  private boolean catchUp(SiteServer copy, Table table) throws SQLException {
+  private boolean replay(Table table) throws SQLException {
     try {
-      return !new QuarantineTable(copy.session()).closeIn(Catalog.EMPTY, lsn).isClosed(table.id())
-          && new MissedChanges(copy.session()).catchUp(table, lsn);
-    } catch (TableFailureException e) {
+      MissedReplay replay = new MissedReplay(table, lsn);
+      for (SiteServer copy : copies) {
+        if (new QuarantineTable(copy.session()).closeIn(Catalog.EMPTY, lsn).isClosed(table.id())
+            || !replay.restore(copy.session())) {
+          return false;
+        }
+      }
+      return replay.applyChanges();
+    } catch (TableFailureException | CorruptException e) {
       return false;
     } catch (SQLException e) {
       if (Database.isUnavailable(e) || StepRunner.isTemporary(e)) {

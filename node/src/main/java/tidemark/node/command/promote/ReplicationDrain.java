@@ -92,9 +92,9 @@ final class ReplicationDrain {
   }
 
   /**
-   * Nothing keeps a superuser from sequences, or from removing a guard. So this watches the source for a moment, and
-   * returns how far it has looked, or nothing if any commit above {@code end} has changed a table.
-   * What capture does not carry shows in the sequences and the statistics.
+   * Nothing keeps a superuser from sequences, or from removing a guard. So this watches the source
+   * for a moment, and returns how far it has looked, or nothing if any commit above {@code end} has
+   * changed a table. What capture does not carry shows in the sequences and the statistics.
    */
   private Optional<Lsn> proveStopped(
       OldSource source, Lsn end, SequenceReading sequences, Duration watch)

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
@@ -24,6 +25,7 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.LastWholeRows;
+import tidemark.node.io.replica.ddl.MissedChanges;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
@@ -41,6 +43,8 @@ public final class OldVersionCollector {
   static final String SET_LOCK_TIMEOUT = "SET lock_timeout = '1s'";
 
   /** For the tables that hold other things than undo, and are quiet between their bursts. */
+  private static final long MAX_MISSED_BYTES = 4L << 30;
+
   private static final long SHRINK_ABOVE_BYTES = 64 << 20;
 
   private static final int PASSES_HELD_BACK = 30;
@@ -111,7 +115,7 @@ public final class OldVersionCollector {
                 + (snapshotWatch.isUnchanged() ? "" : ", tidemark_data.channel"));
       }
       catalogNumber = catalogVersions.latestAfter(catalogNumber.number()).orElse(catalogNumber);
-      sweep(versions, bounds.handovers());
+      sweep(catalogNumber.source(), versions, bounds.handovers());
       collect("inserted", versions, ANY_VERSION);
       collect("handover", bounds.handovers().min(consistent), ANY_VERSION);
       collect("fragment", bounds.handovers().min(consistent), ANY_VERSION);
@@ -198,9 +202,10 @@ public final class OldVersionCollector {
     session.call("UPDATE tidemark_data.shard SET collected = greatest(collected, ?)", floor.bits());
   }
 
-  private void sweep(Lsn retired, Lsn forgotten) throws SQLException {
+  private void sweep(Catalog catalog, Lsn retired, Lsn forgotten) throws SQLException {
     try {
       catalogVersions.sweep(retired, forgotten);
+      new MissedChanges(session).limit(catalog, MAX_MISSED_BYTES);
     } catch (SQLException e) {
       rethrowUnlessLocked(e);
     }

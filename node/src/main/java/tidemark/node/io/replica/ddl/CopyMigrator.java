@@ -248,7 +248,7 @@ public final class CopyMigrator {
       new FreedNames(session).holdAbsent(made, commit, LockBudget.placeholders(session));
     }
     discardDeferredChanges(outcome);
-    new MissedChanges(session).begin(before.source(), outcome.catalog(), commit);
+    new MissedChanges(session).follow(before.source(), schemaChange, outcome, commit);
   }
 
   /**

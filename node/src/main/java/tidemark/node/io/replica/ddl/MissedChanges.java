@@ -1,37 +1,41 @@
 package tidemark.node.io.replica.ddl;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import tidemark.core.apply.Batch;
+import tidemark.core.apply.MissedStretch;
 import tidemark.core.apply.StagedChanges;
-import tidemark.core.apply.TableWrites;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.ValueFragment;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.layout.FragmentTable;
-import tidemark.node.io.replica.layout.RowArray;
-import tidemark.node.io.replica.layout.TableLayout;
 
 /**
  * The changes that tables have missed since they were closed intact. With a table's {@link
  * LastWholeRows} they give all its rows at a later LSN, without the source.
  *
  * <p>They are a stream in {@code tidemark_data.stage}. Its row of channel -1 is numbered with the
- * commit that closed the table, and shows that the copy has the stream from its start. All methods
- * run in the caller's transaction.
+ * commit that closed the table, and shows that the copy has the stream from its start. Its rows of
+ * channel -2 are its {@link MissedStretch}es. All methods run in the caller's transaction.
  */
 public record MissedChanges(Session session) {
-  /** Starts the streams of the tables that a schema change closes intact. */
-  void begin(Catalog before, Catalog after, Lsn commit) throws SQLException {
-    for (int table : after.closed().keySet()) {
-      if (after.isClosedIntact(table) && !before.isClosedIntact(table)) {
-        long stream = StagedChanges.missedStream(table);
+  /** Starts streams and stretches, at a barrier: every channel has staged all that came before. */
+  void follow(Catalog before, SchemaChange change, SchemaChange.Outcome outcome, Lsn commit)
+      throws SQLException {
+    Catalog after = outcome.catalog();
+    for (int id : after.closed().keySet()) {
+      if (!after.isClosedIntact(id)) {
+        continue;
+      }
+      Table table = after.table(id).orElseThrow();
+      long stream = StagedChanges.missedStream(id);
+      boolean begins = !before.isClosedIntact(id);
+      if (begins) {
         session.call(
             "DELETE FROM tidemark_data.stage WHERE stream = ?;"
                 + " INSERT INTO tidemark_data.stage VALUES (-1, ?, ?, 0, DEFAULT, '')",
@@ -39,7 +43,27 @@ public record MissedChanges(Session session) {
             stream,
             commit.bits());
       }
+      boolean truncated = change instanceof SchemaChange.Truncate && outcome.emptied().contains(id);
+      if (begins || truncated || !table.hasShapeOf(before.table(id).orElseThrow())) {
+        Map<Integer, Long> last = lastChunks(id);
+        Map<Integer, String> fills = change.fills().getOrDefault(id, Map.of());
+        session.call(
+            "INSERT INTO tidemark_data.stage VALUES (-2, ?, ?, 0, DEFAULT, convert_to(?, 'UTF8'))",
+            stream,
+            last.getOrDefault(-2, 0L) + 1,
+            Json.write(new MissedStretch(commit.bits(), table, fills, truncated, last)));
+      }
     }
+  }
+
+  private Map<Integer, Long> lastChunks(int table) throws SQLException {
+    return session
+        .list(
+            "SELECT channel, max(number) FROM tidemark_data.stage WHERE stream = ? GROUP BY channel",
+            row -> Map.entry(row.getInt(1), row.getLong(2)),
+            StagedChanges.missedStream(table))
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   /** Removes the streams that have ended by an LSN below which the copy will never be reverted. */
@@ -56,79 +80,63 @@ public record MissedChanges(Session session) {
   }
 
   /**
-   * For a copy that has been rewound to the LSN: puts the table's rows of that LSN in the place of
-   * what its resync has brought. If that cannot be done it returns false, and the caller must roll
-   * back.
+   * A table whose resync fails may stay closed for any time, and must not fill the disk. Gives up
+   * the longest of those tables' streams, if together they have more than so many bytes.
    */
-  public boolean catchUp(Table table, Lsn lsn) throws SQLException {
-    long stream = StagedChanges.missedStream(table.id());
-    Optional<LastWholeRows.Kept> kept =
-        Optional.ofNullable(new LastWholeRows(session).all().get(table.id()));
-    if (kept.isEmpty()
-        || !session.queryBoolean(
-            "SELECT EXISTS (SELECT FROM tidemark_data.stage WHERE (channel, stream, number) = (-1, ?, ?))",
-            stream,
-            kept.get().lsn().bits() + 1)) {
-      return false;
+  public void limit(Catalog catalog, long bytes) throws SQLException {
+    long[] failing =
+        catalog.closed().entrySet().stream()
+            .filter(each -> each.getValue().intact() && each.getValue().cause().needsOperator())
+            .mapToLong(each -> StagedChanges.missedStream(each.getKey()))
+            .toArray();
+    if (failing.length > 0
+        && session.queryBoolean("SELECT pg_table_size('tidemark_data.stage') > ?", bytes / 2)) {
+      session.call(
+          """
+          WITH kept AS (SELECT stream, sum(octet_length(changes)) FROM tidemark_data.stage WHERE stream = ANY (?) GROUP BY stream)
+          DELETE FROM tidemark_data.stage
+          WHERE stream = (SELECT stream FROM kept WHERE (SELECT sum(sum) FROM kept) > ? ORDER BY sum DESC LIMIT 1)
+          """,
+          failing,
+          bytes);
     }
-    restore(table, kept.get());
-    session.call(
-        "DECLARE missed CURSOR FOR SELECT changes FROM tidemark_data.stage WHERE stream = %d ORDER BY channel, number"
-            .formatted(stream));
-    for (Optional<byte[]> chunk = next(); chunk.isPresent(); chunk = next()) {
-      Optional<Batch> batch = Batch.ofMissed(table, chunk.get(), lsn);
-      if (batch.isEmpty()) {
-        return false;
+  }
+
+  /**
+   * Those up to the LSN, from the last truncation on. None if the copy lacks the stream's start.
+   */
+  List<MissedStretch> stretches(int table, Lsn lsn) throws SQLException {
+    List<MissedStretch> stretches = new ArrayList<>();
+    for (String json :
+        session.texts(
+            """
+            SELECT convert_from(changes, 'UTF8') FROM tidemark_data.stage s WHERE channel = -2 AND stream = ?
+              AND EXISTS (SELECT FROM tidemark_data.stage WHERE channel = -1 AND stream = s.stream) ORDER BY number
+            """,
+            StagedChanges.missedStream(table))) {
+      MissedStretch stretch = Json.read(json, MissedStretch.class);
+      if (lsn.covers(new Lsn(stretch.commit()))) {
+        if (stretch.truncated()) {
+          stretches.clear();
+        }
+        stretches.add(stretch);
       }
-      write(batch.get());
     }
-    session.execute("CLOSE missed");
-    return true;
+    return stretches;
   }
 
-  /** The casts are for rows from a peer, which have users' types as text. */
-  private void restore(Table table, LastWholeRows.Kept kept) throws SQLException {
-    TableLayout layout = new TableLayout(table);
-    String values =
-        table.columns().stream()
-            .map(column -> Sql.name(column.name()) + "::" + column.type())
-            .collect(Collectors.joining(", "));
-    session.execute(
-        "TRUNCATE %s; INSERT INTO %s (%s) SELECT %s FROM %s WHERE _tm_from <= %6$d AND _tm_to > %6$d; ANALYZE %2$s"
-            .formatted(
-                layout.versions(),
-                layout.current(),
-                Sql.list(Sql.columns(table), "_tm_from"),
-                Sql.list(values, "_tm_from"),
-                session.text("SELECT ?::oid::regclass", kept.storage()),
-                kept.lsn().bits()));
+  /** Those that have any changes. */
+  List<Integer> channels(int table) throws SQLException {
+    return lastChunks(table).keySet().stream().filter(channel -> channel >= 0).toList();
   }
 
-  private Optional<byte[]> next() throws SQLException {
-    return session.first("FETCH missed", row -> row.getBytes(1));
-  }
-
-  private void write(Batch batch) throws SQLException {
-    for (Batch.EarlyFragment ahead : batch.fragments()) {
-      ValueFragment fragment = ahead.fragment();
-      session.call(
-          FragmentTable.INSERT,
-          fragment.name(),
-          fragment.offset(),
-          fragment.bytes(),
-          ahead.until().bits());
-    }
-    for (TableWrites writes : batch.writes()) {
-      List<RowArray> lists =
-          Stream.of(writes.passing(), writes.deleted(), writes.updated(), writes.inserted())
-              .map(RowArray::of)
-              .toList();
-      session.call(
-          "SELECT %s(%s)"
-              .formatted(
-                  new TableLayout(writes.table()).routines().apply(),
-                  lists.stream().map(RowArray::placeholder).collect(Collectors.joining(", "))),
-          lists.toArray());
-    }
+  /** A channel's chunks are numbered from 1, without gaps. */
+  Optional<byte[]> chunk(int table, int channel, long number) throws SQLException {
+    return session.first(
+        "SELECT changes FROM tidemark_data.stage WHERE (channel, stream, number) = (?, ?, ?)",
+        row -> row.getBytes(1),
+        channel,
+        StagedChanges.missedStream(table),
+        number);
   }
 }

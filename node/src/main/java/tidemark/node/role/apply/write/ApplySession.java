@@ -26,6 +26,7 @@ import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
+import tidemark.node.io.replica.layout.HandoverTable;
 
 /**
  * A connection on which workers commit. Commits are asynchronous: the publisher's next synchronous
@@ -209,7 +210,7 @@ public final class ApplySession implements StagedChanges {
 
   @Override
   public Optional<Tuple> handedOver(long handover) {
-    return unchecked(() -> MovedRowFetcher.read(session, handover))
+    return unchecked(() -> HandoverTable.read(handover, session, session))
         .or(() -> movedRows.fetch(handover, session));
   }
 

@@ -3,7 +3,6 @@ package tidemark.node.role.apply.write;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.log.Change;
-import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
 import tidemark.node.base.config.Config;
@@ -19,7 +17,7 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
-import tidemark.node.io.replica.layout.FragmentTable;
+import tidemark.node.io.replica.layout.HandoverTable;
 
 /**
  * Fetches a row that a key update moved here from another shard. Any copy of that shard will do, so
@@ -49,29 +47,6 @@ public final class MovedRowFetcher implements AutoCloseable {
             .toList();
   }
 
-  static Optional<Tuple> read(Session session, long handover) throws SQLException {
-    return session.first(
-        "SELECT columns FROM tidemark_data.handover WHERE handover = ?",
-        row -> parse((String[]) row.getArray(1).getArray()),
-        handover);
-  }
-
-  /** Takes the columns as {@code handover_value()} spells them. */
-  private static Tuple parse(String[] columns) {
-    Map<Integer, LargeValue> large = new HashMap<>();
-    for (int i = 0; i < columns.length; i++) {
-      if (columns[i] != null && columns[i].startsWith("@")) {
-        String[] words = columns[i].substring(1).split(" ", 2);
-        large.put(i, new LargeValue(words[1], Integer.parseInt(words[0])));
-      }
-    }
-    return Tuple.of(
-            Arrays.stream(columns)
-                .map(column -> Optional.ofNullable(column).map(text -> text.substring(1)))
-                .toList())
-        .referringTo(large);
-  }
-
   /** Also brings the row's large values to the copy that {@code own} is connected to. */
   synchronized Optional<Tuple> fetch(long handover, Session own) {
     failedNanos.values().removeIf(then -> System.nanoTime() - then > AVOID_NANOS);
@@ -89,13 +64,7 @@ public final class MovedRowFetcher implements AutoCloseable {
 
   private Optional<Tuple> fetch(Copy copy, long handover, Session own) {
     try {
-      Optional<Tuple> row = read(sessionTo(copy), handover);
-      for (int column = 0; column < row.map(Tuple::columns).orElse(0); column++) {
-        if (row.get().isLarge(column)) {
-          FragmentTable.copy(row.get().large(column), sessions.get(copy), own);
-        }
-      }
-      return row;
+      return HandoverTable.read(handover, sessionTo(copy), own);
     } catch (SQLException e) {
       failed(copy, e);
       return Optional.empty();
