@@ -110,7 +110,46 @@ class LastRevokeTest {
     }
   }
 
+  /** The tables stay Tidemark's meanwhile, so her index's function must not exist yet. */
+  @SideBySide
+  @Test
+  void alsoWithoutASuperuserOnTheReplica() throws SQLException {
+    try (Postgres server = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          SCHEMA,
+          """
+          CREATE ROLE clerk; CREATE ROLE plain LOGIN IN ROLE clerk; CREATE SCHEMA hers AUTHORIZATION clerk;
+          ALTER TABLE cards OWNER TO clerk; SET ROLE clerk; CREATE DOMAIN hers.positive AS int CHECK (VALUE > 0);
+          CREATE FUNCTION hers.twice(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END';
+          CREATE TABLE hers.notes (id serial PRIMARY KEY, v hers.positive); INSERT INTO hers.notes DEFAULT VALUES;
+          CREATE UNIQUE INDEX ON hers.notes (hers.twice(id))
+          """);
+      Database replica = server.createDatabase("replica");
+      replica.execute("ALTER DATABASE replica OWNER TO plain");
+      String plain = replica.uri().replace("postgres@", "plain@");
+      try (Replication replication =
+          Replication.between(source, replica, cluster -> cluster.set("replica", plain))) {
+        promoteAfterUnread(replication, "ALTER TABLE cards OWNER TO postgres", plain);
+
+        assertThat(refusal(replica, "SET ROLE clerk; TABLE cards")).isEqualTo("42501");
+        assertThat(replica.rows("SELECT FROM pg_proc WHERE proname = 'twice'")).isEmpty();
+        assertThat(replica.rows("TABLE cards")).containsExactly("1");
+        promote(replication.cluster(), "--source-lost", "--accept-old-grants");
+        String insert = "SET ROLE clerk; INSERT INTO hers.notes (v) VALUES (%d)";
+        assertThat(refusal(replica, insert.formatted(1))).isEmpty();
+        assertThat(refusal(replica, insert.formatted(0))).isEqualTo("23514");
+        assertThat(replica.rows("SELECT FROM pg_indexes WHERE indexdef ~ 'twice'")).hasSize(1);
+      }
+    }
+  }
+
   private static PromotionReport promoteAfterUnread(Replication replication, String statements)
+      throws SQLException {
+    return promoteAfterUnread(replication, statements, replication.replica().uri());
+  }
+
+  private static PromotionReport promoteAfterUnread(Replication replication, String statements, String uri)
       throws SQLException {
     Database replica = replication.replica();
     replication.catchUp();
@@ -125,6 +164,6 @@ class LastRevokeTest {
           "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = current_database() AND application_name ~ '^tidemark '");
       blocker.execute("COMMIT");
     }
-    return promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
+    return promote(replication.cluster(), "--source-lost", "--replica=" + uri);
   }
 }

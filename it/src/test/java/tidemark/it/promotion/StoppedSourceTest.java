@@ -151,9 +151,9 @@ class StoppedSourceTest {
       Database source = server.createDatabase("source");
       source.execute(
           """
-          CREATE TABLE audit (tag text); CREATE ROLE teller;
+          CREATE TABLE audit (tag text);
           CREATE TABLE days (day int PRIMARY KEY, v int) PARTITION BY LIST (day); CREATE TABLE day1 PARTITION OF days DEFAULT;
-          INSERT INTO days VALUES (1); GRANT ALL ON day1 TO teller;
+          INSERT INTO days VALUES (1); GRANT SELECT, UPDATE ON day1 TO pg_monitor;
           CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
           CREATE TRIGGER pass AFTER INSERT ON days FOR EACH ROW EXECUTE FUNCTION pass();
           CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.audit VALUES (tg_tag); END';
@@ -165,7 +165,7 @@ class StoppedSourceTest {
           List.of(
               "INSERT INTO day1 VALUES (2)",
               "COPY day1 (day) FROM PROGRAM 'echo 3'",
-              "SET LOCAL ROLE teller; UPDATE day1 SET v = 1",
+              "SET LOCAL ROLE pg_monitor; UPDATE day1 SET v = 1",
               "MERGE INTO day1 USING (SELECT) one ON day = 1 WHEN MATCHED THEN DELETE",
               "WITH gone AS (DELETE FROM day1) SELECT",
               "TRUNCATE day1",
@@ -540,6 +540,31 @@ class StoppedSourceTest {
       assertRefused(replication, access, "has lost WAL");
       replication.run().kill();
       assertThat(finish(replication.cluster().command("wait"), 1)).contains("has lost WAL");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSessionOfTidemarksThatDoesNotEndIsNamedAndNotWaitedForEver() throws Exception {
+    try (Postgres server = Site.smallServer();
+        Replication replication =
+            Replication.between(server.createDatabase("source"), server.createDatabase("replica"));
+        OpenTransaction probe =
+            OpenTransaction.on(replication.replica(), "SET application_name = 'tidemark stuck'")) {
+      replication.catchUp();
+      String pid =
+          replication
+              .replica()
+              .value("SELECT pid FROM pg_stat_activity WHERE application_name = 'tidemark stuck'");
+      new ProcessBuilder("sh", "-c", "kill -STOP " + pid).start().waitFor();
+      try {
+        assertThat(finish(replication.cluster().command("promote", "--yes"), 1))
+            .contains("do not end", pid);
+      } finally {
+        new ProcessBuilder("sh", "-c", "kill -CONT " + pid).start().waitFor();
+      }
+
+      assertThat(promote(replication.cluster()).sourceLost()).isFalse();
     }
   }
 

@@ -270,9 +270,17 @@ final class SiteServer {
           AND application_name ~ '^tidemark ' AND pg_has_role(usesysid, 'USAGE') AND backend_start < ?::timestamptz
         """;
     String now = session.text("SELECT clock_timestamp()::text");
+    long started = System.nanoTime();
     for (List<String> pids = session.texts(theirs, second.backendPid(), now);
         !pids.isEmpty();
         pids = session.texts(theirs, second.backendPid(), now)) {
+      if (System.nanoTime() - started > READERS_TIMEOUT_NANOS) {
+        throw new ProblemException(
+            "Tidemark's sessions on %s do not end".formatted(uri),
+            "Those are the processes %s. On a head, one may be connecting to a copy that is frozen."
+                .formatted(pids),
+            "Stop any such copy, or restart this server, and run \"tidemark promote\" again.");
+      }
       end(session, pids);
       session.execute("SELECT pg_sleep(0.02)");
     }

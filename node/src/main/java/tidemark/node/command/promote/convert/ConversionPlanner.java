@@ -217,6 +217,10 @@ public final class ConversionPlanner {
     if (statement.creates() == 0 || promotedTables.isReplicatedType(statement.creates())) {
       step.onFailure(OnFailure.ACCEPT_DUPLICATE);
     }
+    if (List.of(Stage.FUNCTION, Stage.CODE, Stage.RULE).contains(statement.stage())
+        && rights.hasOtherOwner(object)) {
+      standIns.followCode(step);
+    }
     switch (statement.stage()) {
       case OWNER, LATE_OWNER -> standIns.follow(statement, step.handsOver(object));
       case PROTECTION, RULE -> step.provides(Fact.PROTECTED, object);
@@ -302,12 +306,15 @@ public final class ConversionPlanner {
           .add(ConversionPhase.VALIDATION, "validating " + check.subject(), validate)
           .of(check.owner());
     }
-    addConstraint(ConversionPhase.CONVERT, check, add);
+    ConversionStep step = addConstraint(ConversionPhase.CONVERT, check, add);
+    if (check.callsVolatile() && rights.hasOtherOwner(check.owner())) {
+      standIns.followCode(step);
+    }
   }
 
   /** A partition may have the constraint already, from its parent. */
-  private void addConstraint(ConversionPhase phase, Constraint constraint, String sql) {
-    steps
+  private ConversionStep addConstraint(ConversionPhase phase, Constraint constraint, String sql) {
+    return steps
         .add(phase, constraint.subject(), sql)
         .of(constraint.owner())
         .uses(constraint.definition())

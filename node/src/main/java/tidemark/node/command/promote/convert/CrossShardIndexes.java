@@ -16,6 +16,9 @@ import tidemark.node.io.replica.layout.TableLayout;
 /**
  * A head's steps for the unique indexes and exclusion constraints that no shard can enforce alone.
  * The head keeps the indexed columns of all rows in a table of its own, which has that index.
+ *
+ * <p>So it does for a deferred one. A shard would check that as it commits, when another may have
+ * committed its part already; the head checks it before any does.
  */
 record CrossShardIndexes(
     PromotedTables outline, TableShards tableShards, OwnerRights rights, ConversionSteps steps) {
@@ -23,15 +26,9 @@ record CrossShardIndexes(
   boolean addFor(List<Relation> family) {
     boolean any = false;
     for (Relation relation : family) {
-      for (Table table :
-          outline
-              .table(relation.owner())
-              .filter(each -> tableShards.onlyShard(each).isEmpty())
-              .stream()
-              .toList()) {
+      for (Table table : outline.table(relation.owner()).stream().toList()) {
         for (Index index : outline.all(Index.class)) {
-          if (index.owner() == table.id()
-              && (index.exclusion() || (index.unique() && !TableShards.isByKey(table, index)))) {
+          if (index.owner() == table.id() && needsHead(relation, table, index)) {
             add(relation, table, index);
             any = true;
           }
@@ -41,17 +38,35 @@ record CrossShardIndexes(
     return any;
   }
 
-  private void add(Relation relation, Table table, Index index) {
+  private boolean needsHead(Relation relation, Table table, Index index) {
+    return tableShards.onlyShard(table).isEmpty()
+        ? index.exclusion() || (index.unique() && !TableShards.isByKey(table, index))
+        : index.constraint().endsWith(" INITIALLY DEFERRED") && canEnforce(relation, index);
+  }
+
+  private boolean canEnforce(Relation relation, Index index) {
+    return !columns(relation, index).isEmpty()
+        && (!rights.hasOtherOwner(index.owner())
+            || SqlText.qualifiedNames(text(relation, index)).isEmpty());
+  }
+
+  private static List<Column> columns(Relation relation, Index index) {
     List<String> words = SqlText.parts(index.method());
-    List<Column> columns =
-        relation.columns().stream().filter(column -> words.contains(column.unquoted())).toList();
-    String text =
-        index.method()
-            + columns.stream().map(Column::type).collect(Collectors.joining(" ", " ", ""));
+    return relation.columns().stream().filter(column -> words.contains(column.unquoted())).toList();
+  }
+
+  private static String text(Relation relation, Index index) {
+    return index.method()
+        + columns(relation, index).stream()
+            .map(Column::type)
+            .collect(Collectors.joining(" ", " ", ""));
+  }
+
+  private void add(Relation relation, Table table, Index index) {
+    List<Column> columns = columns(relation, index);
     String name = "across_shards_" + steps.nextNumber();
     String sql;
-    if (columns.isEmpty()
-        || (rights.hasOtherOwner(table.id()) && !SqlText.qualifiedNames(text).isEmpty())) {
+    if (!canEnforce(relation, index)) {
       sql =
           "CREATE TRIGGER _tm_%s BEFORE INSERT OR UPDATE %s ON %s EXECUTE FUNCTION tidemark.refuse_unchecked(%s)"
               .formatted(
@@ -74,7 +89,7 @@ record CrossShardIndexes(
             "enforcing %s across the shards".formatted(index.qualifiedName()),
             sql)
         .of(table.id())
-        .uses(text)
+        .uses(text(relation, index))
         .provides(Fact.ENFORCED, table.id());
   }
 
@@ -83,6 +98,7 @@ record CrossShardIndexes(
       Relation relation, Table table, Index index, List<Column> columns, String name) {
     String rows =
         IntStream.range(0, tableShards.shard().count())
+            .filter(shard -> tableShards.onlyShard(table).orElse(shard) == shard)
             .mapToObj(
                 shard ->
                     "SELECT %s FROM tidemark.%s"

@@ -19,10 +19,14 @@ import tidemark.node.command.promote.convert.Definitions.Statement;
  * operator accepts the definitions, each ordinary role's objects belong to a <em>stand-in</em>: a
  * role that has its rights, and that nobody can act as. They cannot stay Tidemark's, since
  * PostgreSQL runs an index's functions as the table's owner.
+ *
+ * <p>Only a superuser is sure to be able to make such a role. Without one, the objects do stay
+ * Tidemark's, and so the ordinary roles' code has to wait as well.
  */
 final class StandIns {
   private final ConversionSteps steps;
   private final PromotedTables outline;
+  private final boolean canBeMade;
 
   /** By object; empty if there is no need for stand-ins. */
   private final Map<Integer, String> owners = new HashMap<>();
@@ -33,10 +37,8 @@ final class StandIns {
   StandIns(Session session, PromotedTables outline, ConversionSteps steps) throws SQLException {
     this.steps = steps;
     this.outline = outline;
+    canBeMade = session.queryBoolean("SELECT current_setting('is_superuser')::bool");
     if (steps.hasAllDdl()) {
-      return;
-    } else if (!session.queryBoolean("SELECT current_setting('is_superuser')::bool")) {
-      steps.note("The owners are set as they were last read: withholding them takes a superuser.");
       return;
     }
     Set<String> trusted = OwnerRights.trustedRoles(session);
@@ -52,11 +54,20 @@ final class StandIns {
   void follow(Statement statement, ConversionStep step) {
     if (!owners.containsKey(statement.owner())) {
       return;
+    } else if (!canBeMade) {
+      step.needs(Fact.ACCEPTED, ConversionSteps.DEFINITIONS);
     } else if (statement.stage() == Stage.LATE_OWNER
         || outline.relation(statement.owner()).isPresent()) {
       step.append(holdBack(statement));
     } else {
       late.add(statement);
+    }
+  }
+
+  /** For a step that creates an ordinary role's code. */
+  void followCode(ConversionStep step) {
+    if (!canBeMade && !steps.hasAllDdl()) {
+      step.needs(Fact.ACCEPTED, ConversionSteps.DEFINITIONS);
     }
   }
 
