@@ -109,13 +109,13 @@ public final class Batch {
   /**
    * Takes a change to a closed table. Rows from the resync are inserted at once. Other changes may
    * refer to rows that have not been loaded yet, so they are deferred. If no resync has begun they
-   * are dropped, because its snapshot will include them. Another shard may still have the table
-   * open, and is told not to wait for a moved row.
+   * are kept only for a promotion, because its snapshot will include them. Another shard may still
+   * have the table open, and is told not to wait for a moved row.
    */
   void addToClosed(int channel, Change change, FrameItem.Part part) {
     boolean copied =
         change.kind() == Change.Kind.LOAD || change.kind() == Change.Kind.LOAD_FRAGMENT;
-    if (!copied && catalog.isClosedIntact(change.table())) {
+    if (!copied) {
       defer(channel, StagedChanges.missedStream(change.table()), change, part);
     }
     if (catalog.isStale(change.table()) || (copied && skips(change.table(), part.commit().lsn()))) {

@@ -36,6 +36,15 @@ public record MissedStretch(
     return after.getOrDefault(channel, 0L);
   }
 
+  /** Which of the stretches a chunk belongs to. */
+  public static int indexOf(List<MissedStretch> stretches, int channel, long chunk) {
+    int index = stretches.size() - 1;
+    while (index > 0 && stretches.get(index).lastChunkBefore(channel) >= chunk) {
+      index--;
+    }
+    return index;
+  }
+
   /** The value of a column that one of these later stretches has added. */
   public static Optional<String> fill(Table.Column column, List<MissedStretch> later) {
     return later.stream()

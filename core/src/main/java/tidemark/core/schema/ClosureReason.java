@@ -9,7 +9,7 @@ import tidemark.core.log.TimedLsn;
  * @param since the commit that closed it; {@link TimedLsn#ZERO} until that transaction has ended
  * @param token identifies the resync that is under way; {@link Catalog#STALE} if there is none
  * @param intact whether the table's rows from before {@code since}, with the changes that the
- *     channels have carried since, are still all of it. Copies keep those changes for a promotion.
+ *     channels have carried since, are still all of it. A promotion then applies those changes.
  */
 public record ClosureReason(
     Cause cause, String detail, TimedLsn since, long token, boolean intact) {

@@ -149,8 +149,8 @@ class LastRevokeTest {
     return promoteAfterUnread(replication, statements, replication.replica().uri());
   }
 
-  private static PromotionReport promoteAfterUnread(Replication replication, String statements, String uri)
-      throws SQLException {
+  private static PromotionReport promoteAfterUnread(
+      Replication replication, String statements, String uri) throws SQLException {
     Database replica = replication.replica();
     replication.catchUp();
     replication.source().execute("COMMENT ON TABLE cards IS 'This DDL is read in time'");

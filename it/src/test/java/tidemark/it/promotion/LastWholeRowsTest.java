@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
 import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
@@ -28,7 +29,12 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
 import tidemark.node.command.promote.PromotionReport;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.MissedChanges;
 
 /**
  * The rows that were published outlive a resync, and the loss of the source in the middle of it.
@@ -54,6 +60,8 @@ class LastWholeRowsTest {
    */
   private static final String UNREADABLE =
       "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1 / 0'";
+
+  private static final String READABLE = UNREADABLE.replace(" / 0", "");
 
   private static final String RETIRED =
       "SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark_retired_[0-9]'";
@@ -214,7 +222,7 @@ class LastWholeRowsTest {
             """;
         source.execute(
             "BEGIN",
-            "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1'",
+            READABLE,
             "UPDATE files SET k = k + 100, b = 'first' WHERE k < 15; UPDATE keyless SET v = 3 WHERE k = 2",
             "ALTER TABLE files ADD c int DEFAULT 7, ALTER a TYPE text; ALTER TABLE files ALTER c SET DEFAULT 8",
             "ALTER TABLE files RENAME b TO gone; ALTER TABLE files RENAME a TO b",
@@ -234,6 +242,82 @@ class LastWholeRowsTest {
 
         assertThat(replication.replica().rows(rows)).containsExactlyInAnyOrderElementsOf(expected);
         assertThat(Promotions.whatIsLeftOut(report)).contains("table public.holds");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theLaterChangesOfARewrittenTableAreListed() {
+    try (Postgres server = Servers.small(Postgres.Version.V18)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Database replica = Servers.newDatabase();
+      try (Replication replication = Replication.between(source, replica)) {
+        replication.catchUp();
+        source.execute(
+            "BEGIN",
+            "ALTER TABLE holds ALTER k TYPE int8; UPDATE holds SET note = 'a \"b\"' WHERE k = 1",
+            "ALTER TABLE holds DROP s; DELETE FROM holds WHERE k = 2",
+            "INSERT INTO holds VALUES (0, repeat('x', 3000000))",
+            UNREADABLE,
+            "COMMIT");
+        awaitSwept(replication, List.of(replica));
+        server.halt();
+
+        String report = promote(replication.cluster(), "--source-lost").text();
+        promote(replication.cluster(), "--source-lost");
+
+        Matcher listed =
+            Pattern.compile("changes to public.holds .* listed in (\\S+)\\.").matcher(report);
+        assertThat(listed.find()).as(report).isTrue();
+        assertThat(
+                replica.rows(
+                    """
+                    SELECT change, columns ->> 'k', columns ->> 's', CASE change WHEN 'UPDATE' THEN columns ->> 'note' END
+                    FROM %s WHERE change <> 'FRAGMENT' ORDER BY 2
+                    """
+                        .formatted(listed.group(1))))
+            .containsExactly("INSERT|0||", "UPDATE|1|debit|a \"b\"", "DELETE|2||");
+        assertThat(
+                replica.value(
+                    "SELECT sum(length(decode(columns ->> 'base64', 'base64'))) FROM "
+                        + listed.group(1)))
+            .isEqualTo("3000000");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatFailsForTooLongGivesUpItsChangesAndIsLeftOut() throws SQLException {
+    try (Postgres server = Servers.small(Postgres.Version.V18);
+        Scope scope = new Scope()) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Database replica = Servers.newDatabase();
+      try (Replication replication = Replication.between(source, replica)) {
+        replication.catchUp();
+        List<String> rates = source.rows("TABLE rates");
+        source.execute(UNREADABLE);
+        finish(replication.cluster().command("resync", "rates"), 1);
+        Session copy =
+            tidemark.node.base.postgres.Database.replica(DatabaseUri.parse(replica.uri()))
+                .open(scope, "test");
+        Catalog catalog = new CatalogVersions(copy).latest().source();
+        new MissedChanges(copy).limit(catalog, 1 << 20);
+        assertThat(replica.rows("SELECT FROM tidemark_data.stage")).isNotEmpty();
+
+        new MissedChanges(copy).limit(catalog, 1);
+
+        source.execute("BEGIN", READABLE, "UPDATE rates SET v = 2", UNREADABLE, "COMMIT");
+        awaitSwept(replication, List.of(replica));
+        assertThat(replica.rows("SELECT FROM tidemark_data.stage WHERE stream < -(2 ^ 32)"))
+            .isEmpty();
+        server.halt();
+        PromotionReport report = promote(replication.cluster(), "--source-lost");
+        assertThat(exposed(report, "rates", List.of(replica), Lsn.ZERO, Lsn.MAX))
+            .containsExactlyInAnyOrderElementsOf(rates);
       }
     }
   }

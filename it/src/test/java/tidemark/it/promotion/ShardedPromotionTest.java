@@ -127,27 +127,26 @@ class ShardedPromotionTest {
   @SideBySide
   @Test
   void aDeferredConstraintFailsBeforeAnyShardCommits() {
-Database source = Servers.newDatabase();
-      source.execute(
-          "CREATE TABLE postings (id int PRIMARY KEY, n int UNIQUE INITIALLY DEFERRED)",
-          "CREATE TABLE holds (LIKE postings INCLUDING ALL)");
-      try (Pairing.Running running =
-          Pairing.OLD_TO_NEW_SHARDS.start(
-              source,
-              cluster -> cluster.plan(Map.of("public.postings", "0", "public.holds", "1")))) {
-        Database head = running.replication().replica();
-        running.replication().catchUp();
-        promote(running.replication().cluster());
-        String both =
-            "BEGIN; INSERT INTO postings VALUES (1, 1), (2, %d); INSERT INTO holds VALUES (1, 1), (2, %d); %s COMMIT";
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE postings (id int PRIMARY KEY, n int UNIQUE INITIALLY DEFERRED)",
+        "CREATE TABLE holds (LIKE postings INCLUDING ALL)");
+    try (Pairing.Running running =
+        Pairing.OLD_TO_NEW_SHARDS.start(
+            source, cluster -> cluster.plan(Map.of("public.postings", "0", "public.holds", "1")))) {
+      Database head = running.replication().replica();
+      running.replication().catchUp();
+      promote(running.replication().cluster());
+      String both =
+          "BEGIN; INSERT INTO postings VALUES (1, 1), (2, %d); INSERT INTO holds VALUES (1, 1), (2, %d); %s COMMIT";
 
-        assertThat(refusal(head, both.formatted(1, 2, ""))).isEqualTo("23505");
-        assertThat(refusal(head, both.formatted(2, 1, ""))).isEqualTo("23505");
+      assertThat(refusal(head, both.formatted(1, 2, ""))).isEqualTo("23505");
+      assertThat(refusal(head, both.formatted(2, 1, ""))).isEqualTo("23505");
 
-        assertThat(head.rows("TABLE postings UNION ALL TABLE holds")).isEmpty();
-        head.execute(both.formatted(1, 2, "UPDATE postings SET n = id;"));
-}
-}
+      assertThat(head.rows("TABLE postings UNION ALL TABLE holds")).isEmpty();
+      head.execute(both.formatted(1, 2, "UPDATE postings SET n = id;"));
+    }
+  }
 
   private static void assertReportsTheShards(PromotionReport report, Site site) {
     assertThat(report.shards()).hasSize(2).contains(site.copiesOf(1).get(1).database().uri());

@@ -20,6 +20,7 @@ import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.ShardLogins;
 import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.ddl.MissedListing;
 import tidemark.node.io.replica.head.ForeignServer;
 import tidemark.node.io.source.objects.SourceAccess;
 
@@ -288,10 +289,13 @@ public final class Promotion {
             ConversionPhase.CONVERT,
             ConversionPhase.VALIDATION,
             ConversionPhase.FOREIGN_KEYS,
-            ConversionPhase.REFRESH,
-            ConversionPhase.TIDY)) {
+            ConversionPhase.REFRESH)) {
       run(phase, chosen, runners);
     }
+    for (SiteServer copy : chosen.copies()) {
+      new MissedListing(copy.session(), lsn(chosen)).fillAll();
+    }
+    run(ConversionPhase.TIDY, chosen, runners);
   }
 
   private static Lsn lsn(ChosenServers chosen) {

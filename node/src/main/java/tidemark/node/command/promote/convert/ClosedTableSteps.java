@@ -12,6 +12,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.LastWholeRows;
+import tidemark.node.io.replica.ddl.MissedListing;
 import tidemark.node.io.replica.layout.PrivateObjects;
 import tidemark.node.io.replica.layout.TableLayout;
 
@@ -73,6 +74,17 @@ final class ClosedTableSteps {
     }
     if (present != 0 && whole.filter(rows -> rows.storage() == present).isEmpty()) {
       exposeIncomplete(layout);
+    }
+    Optional<Lsn> missedSince = new MissedListing(session, finalLsn).start(table);
+    if (missedSince.isPresent()) {
+      steps.require(
+          ConversionPhase.CONVERT,
+          "the list of the changes to " + table.qualifiedName() + where,
+          MissedListing.creation(table));
+      steps.note(
+          "The changes to %s%s from LSN %s on are listed in %s."
+              .formatted(
+                  table.qualifiedName(), where, missedSince.get(), MissedListing.name(table)));
     }
   }
 

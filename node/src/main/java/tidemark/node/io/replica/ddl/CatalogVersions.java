@@ -292,7 +292,7 @@ public final class CatalogVersions {
         "number < (SELECT max(number) FROM tidemark_data.catalog WHERE lsn <= %d AND catalog <> '' AND advanced = 0)"
             .formatted(forgotten.min(retired).bits());
     String mayHaveOpened =
-        "lsn BETWEEN (SELECT examined FROM tidemark_data.shard) AND %d AND EXISTS (SELECT FROM tidemark_data.last_whole)"
+        "lsn BETWEEN (SELECT examined FROM tidemark_data.shard) AND %d AND EXISTS (SELECT FROM tidemark_data.last_whole UNION ALL SELECT FROM tidemark_data.stage WHERE channel = -1)"
             .formatted(retired.bits());
     if (!session.queryBoolean(
         "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE %s OR %s OR %s) OR %s OR EXISTS (SELECT FROM tidemark_data.shard WHERE sweep_is_due)"

@@ -1,23 +1,26 @@
 package tidemark.node.io.replica.ddl;
 
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.core.apply.MissedStretch;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 
 /**
- * The changes that tables have missed since they were closed intact. With a table's {@link
- * LastWholeRows} they give all its rows at a later LSN, without the source.
+ * The changes that tables have missed since they were closed. If a table is intact, they and its
+ * {@link LastWholeRows} give all its rows at a later LSN, without the source.
  *
  * <p>They are a stream in {@code tidemark_data.stage}. Its row of channel -1 is numbered with the
  * commit that closed the table, and shows that the copy has the stream from its start. Its rows of
@@ -28,30 +31,37 @@ public record MissedChanges(Session session) {
   void follow(Catalog before, SchemaChange change, SchemaChange.Outcome outcome, Lsn commit)
       throws SQLException {
     Catalog after = outcome.catalog();
-    for (int id : after.closed().keySet()) {
-      if (!after.isClosedIntact(id)) {
-        continue;
-      }
-      Table table = after.table(id).orElseThrow();
+    Set<Integer> emptied = Sets.intersection(outcome.emptied(), after.closed().keySet());
+    if (emptied.isEmpty()) {
+      return;
+    }
+    Map<Integer, Table> earlier = before.tablesById();
+    Map<Integer, Table> tables = after.tablesById();
+    Map<Integer, Map<Integer, String>> fills = change.fills();
+    for (int id : Sets.intersection(emptied, earlier.keySet())) {
+      Table table = tables.get(id);
       long stream = StagedChanges.missedStream(id);
-      boolean begins = !before.isClosedIntact(id);
+      ClosureReason closure = before.closed().get(id);
+      boolean begins = closure == null || closure.cause() == ClosureReason.Cause.CHANGING;
       if (begins) {
+        forget(id);
         session.call(
-            "DELETE FROM tidemark_data.stage WHERE stream = ?;"
-                + " INSERT INTO tidemark_data.stage VALUES (-1, ?, ?, 0, DEFAULT, '')",
-            stream,
+            "INSERT INTO tidemark_data.stage VALUES (-1, ?, ?, 0, DEFAULT, '')",
             stream,
             commit.bits());
       }
-      boolean truncated = change instanceof SchemaChange.Truncate && outcome.emptied().contains(id);
-      if (begins || truncated || !table.hasShapeOf(before.table(id).orElseThrow())) {
-        Map<Integer, Long> last = lastChunks(id);
-        Map<Integer, String> fills = change.fills().getOrDefault(id, Map.of());
-        session.call(
-            "INSERT INTO tidemark_data.stage VALUES (-2, ?, ?, 0, DEFAULT, convert_to(?, 'UTF8'))",
-            stream,
-            last.getOrDefault(-2, 0L) + 1,
-            Json.write(new MissedStretch(commit.bits(), table, fills, truncated, last)));
+      boolean truncated = change instanceof SchemaChange.Truncate;
+      if (begins || truncated || !table.hasShapeOf(earlier.get(id))) {
+        Map<Integer, Long> last = begins ? Map.of(-1, commit.bits()) : lastChunks(id);
+        if (last.containsKey(-1)) {
+          session.call(
+              "INSERT INTO tidemark_data.stage VALUES (-2, ?, ?, 0, DEFAULT, convert_to(?, 'UTF8'))",
+              stream,
+              last.getOrDefault(-2, 0L) + 1,
+              Json.write(
+                  new MissedStretch(
+                      commit.bits(), table, fills.getOrDefault(id, Map.of()), truncated, last)));
+        }
       }
     }
   }
@@ -66,16 +76,18 @@ public record MissedChanges(Session session) {
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
+  void forget(int table) throws SQLException {
+    session.call(
+        "DELETE FROM tidemark_data.stage WHERE stream = ?", StagedChanges.missedStream(table));
+  }
+
   /** Removes the streams that have ended by an LSN below which the copy will never be reverted. */
   void forgetEnded(Catalog catalog, Lsn lsn) throws SQLException {
     session.call(
         "DELETE FROM tidemark_data.stage WHERE stream <= ? AND stream <> ALL (?)"
             + " AND stream NOT IN (SELECT stream FROM tidemark_data.stage WHERE channel = -1 AND number > ?)",
         StagedChanges.missedStream(0),
-        catalog.closed().keySet().stream()
-            .filter(catalog::isClosedIntact)
-            .mapToLong(StagedChanges::missedStream)
-            .toArray(),
+        catalog.closed().keySet().stream().mapToLong(StagedChanges::missedStream).toArray(),
         lsn.bits());
   }
 
@@ -86,7 +98,7 @@ public record MissedChanges(Session session) {
   public void limit(Catalog catalog, long bytes) throws SQLException {
     long[] failing =
         catalog.closed().entrySet().stream()
-            .filter(each -> each.getValue().intact() && each.getValue().cause().needsOperator())
+            .filter(each -> each.getValue().cause().needsOperator())
             .mapToLong(each -> StagedChanges.missedStream(each.getKey()))
             .toArray();
     if (failing.length > 0

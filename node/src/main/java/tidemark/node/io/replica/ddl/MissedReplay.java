@@ -155,10 +155,7 @@ public final class MissedReplay {
       Optional<byte[]> next = new MissedChanges(copy).chunk(table.id(), id, ++chunk);
       finished = next.isEmpty();
       if (next.isPresent()) {
-        int later = 1;
-        while (later < stretches.size() && stretches.get(later).lastChunkBefore(id) < chunk) {
-          later++;
-        }
+        int later = MissedStretch.indexOf(stretches, id, chunk) + 1;
         pending.addAll(
             stretches
                 .get(later - 1)

@@ -38,6 +38,9 @@ final class BatchScript {
       "INSERT INTO tidemark_data.stage SELECT ?, ?, coalesce(max(number), 0) + 1, 0, 2147483647, ?"
           + " FROM tidemark_data.stage WHERE channel = ? AND stream = ?";
 
+  private static final String IF_BEGUN =
+      " HAVING EXISTS (SELECT FROM tidemark_data.stage WHERE channel = -1 AND stream = ?)";
+
   /** The protocol allows 65,535 in one round trip. */
   private static final int MANY_PARAMETERS = 30_000;
 
@@ -160,6 +163,17 @@ final class BatchScript {
       add(REMOVE_STREAM + " AND number = ?", remove.channel(), remove.stream(), remove.number());
     } else if (step instanceof StagedChanges.Clear clear) {
       add(CLEAR, clear.channel());
+    } else if (step instanceof StagedChanges.Defer defer
+        && defer.stream() <= StagedChanges.missedStream(0)) {
+      long stream = defer.stream();
+      add(
+          DEFER + IF_BEGUN,
+          defer.channel(),
+          stream,
+          defer.encoded(),
+          defer.channel(),
+          stream,
+          stream);
     } else if (step instanceof StagedChanges.Defer defer) {
       add(DEFER, defer.channel(), defer.stream(), defer.encoded(), defer.channel(), defer.stream());
     } else if (step instanceof StagedChanges.LoseHandover lost) {

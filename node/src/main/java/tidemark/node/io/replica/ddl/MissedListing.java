@@ -1,0 +1,120 @@
+package tidemark.node.io.replica.ddl;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.apply.MissedStretch;
+import tidemark.core.log.Change;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Tuple;
+import tidemark.core.log.ValueFragment;
+import tidemark.core.schema.Table;
+import tidemark.node.Json;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.layout.PrivateObjects;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/**
+ * For a table that a promotion leaves out: its {@link MissedChanges} up to the final LSN, in a
+ * table that the operator can read. They have no rows to be applied to, but they are all that is
+ * left.
+ */
+public record MissedListing(Session session, Lsn lsn) {
+  private static final String TO_FILL =
+      """
+      SELECT oid::regclass::text, substring(relname FROM '\\d+$')::oid::int4 FROM pg_class
+      WHERE relnamespace = 'tidemark'::regnamespace AND relname ~ '^missed_.*_\\d+$' AND relkind = 'r'
+        AND to_regclass('tidemark_data.stage') IS NOT NULL
+      """;
+
+  private record Line(String lsn, String change, Map<String, Object> row) {}
+
+  public static String name(Table table) {
+    return "tidemark." + new TableLayout(table).name("missed");
+  }
+
+  /** The statements that make the table, empty. */
+  public static String creation(Table table) {
+    return "CREATE TABLE %s (lsn pg_lsn, position int8 GENERATED ALWAYS AS IDENTITY, change text, columns json); %s"
+        .formatted(name(table), PrivateObjects.relation(name(table)));
+  }
+
+  /** The commit from which this copy has them, if it has. */
+  public Optional<Lsn> start(Table table) throws SQLException {
+    return new MissedChanges(session)
+        .stretches(table.id(), lsn).stream().findFirst().map(first -> new Lsn(first.commit()));
+  }
+
+  /** Moves the changes into the tables that have been made. It can be repeated. */
+  public void fillAll() throws SQLException {
+    MissedChanges missed = new MissedChanges(session);
+    for (Map.Entry<String, Integer> each :
+        session.list(TO_FILL, row -> Map.entry(row.getString(1), row.getInt(2)))) {
+      int table = each.getValue();
+      session.execute("BEGIN");
+      List<MissedStretch> stretches = missed.stretches(table, lsn);
+      if (!stretches.isEmpty() && stretches.get(0).truncated()) {
+        Lsn commit = new Lsn(stretches.get(0).commit());
+        insert(each.getKey(), List.of(new Line(commit.toString(), "TRUNCATE", Map.of())));
+      }
+      for (int channel : stretches.isEmpty() ? List.<Integer>of() : missed.channels(table)) {
+        fill(each.getKey(), table, channel, stretches);
+      }
+      missed.forget(table);
+      session.execute("COMMIT");
+    }
+  }
+
+  private void fill(String target, int table, int channel, List<MissedStretch> stretches)
+      throws SQLException {
+    for (long number = stretches.get(0).lastChunkBefore(channel) + 1; ; number++) {
+      Optional<byte[]> chunk = new MissedChanges(session).chunk(table, channel, number);
+      if (chunk.isEmpty()) {
+        return;
+      }
+      MissedStretch stretch = stretches.get(MissedStretch.indexOf(stretches, channel, number));
+      List<Line> lines = new ArrayList<>();
+      for (MissedStretch.Committed each : stretch.read(chunk.get(), lsn, List.of())) {
+        Change.Kind kind = each.change().kind();
+        if (kind != Change.Kind.HAND_OVER) {
+          lines.add(
+              new Line(
+                  each.commit().toString(),
+                  kind == Change.Kind.TAKE_OVER ? "INSERT" : kind.name(),
+                  columns(each.change(), stretch.table())));
+        }
+      }
+      insert(target, lines);
+    }
+  }
+
+  /** A closed table's catalog entry may be behind its rows. Then the columns go by position. */
+  private static Map<String, Object> columns(Change change, Table table) {
+    if (change.kind() == Change.Kind.FRAGMENT) {
+      ValueFragment part = ValueFragment.of(change);
+      return Map.of("of", part.name(), "offset", part.offset(), "base64", part.bytes());
+    }
+    Tuple row = change.row();
+    boolean fits = row.columns() == table.columns().size();
+    Map<String, Object> columns = new LinkedHashMap<>();
+    for (int i = 0; i < row.columns(); i++) {
+      String name = fits ? table.columns().get(i).name() : Integer.toString(i + 1);
+      if (row.isLarge(i)) {
+        columns.put(name, Map.of("fragments_of", row.large(i).name()));
+      } else if (!row.isUnchangedToast(i)) {
+        columns.put(name, row.hasValue(i) ? row.text(i) : null);
+      }
+    }
+    return columns;
+  }
+
+  private void insert(String target, List<Line> lines) throws SQLException {
+    session.call(
+        "INSERT INTO %s (lsn, change, columns) SELECT * FROM json_to_recordset(?::json) line(lsn pg_lsn, change text, \"row\" json)"
+            .formatted(target),
+        Json.write(lines));
+  }
+}
