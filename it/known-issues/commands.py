@@ -3,12 +3,12 @@ from runner import *
 
 @expected_to_fail("superuser-can-still-change-the-old-source", fails_with="has committed on the old source")
 @case()
-def superuser_creates_a_table_on_the_old_source(rig):
+def superuser_uses_a_sequence_on_the_old_source(rig):
     """After a planned promotion, a superuser connects to the old source and overrides its read-only default."""
     rig.follow()
     code, said = rig.command("promote", "--yes")
     assert code == 0, said
-    failure = attempt(rig.source, "BEGIN READ WRITE; CREATE TABLE latecomer AS SELECT 1; COMMIT")
+    failure = attempt(rig.source, "BEGIN READ WRITE; SELECT nextval('bystander_id_seq'); COMMIT")
     assert isinstance(failure, str), "a superuser has committed on the old source"
 
 

@@ -16,7 +16,7 @@ def await_text(rig, table, known):
         time.sleep(0.1)
 
 
-def lose_source_after(rig, statement, table, known, replica=None):
+def lose_source_after(rig, statement, table, known):
     """Once the replica's `table` has the text `known`, a lock keeps it so, as if the source were lost before capture had looked again."""
     await_text(rig, table, known)
     with contextlib.closing(session(rig.replica)) as blocker:
@@ -27,19 +27,7 @@ def lose_source_after(rig, statement, table, known, replica=None):
         rig.source.stop()
         rig.kill()
         rig.replica.sql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name ~ '^tidemark '")
-    promote(rig, "--source-lost", "--replica", replica or rig.replica.uri)
-
-
-@expected_to_fail("plain-role-undoes-a-lost-change-of-owner", fails_with="the former owner reads")
-@case()
-def plain_role_undoes_a_lost_change_of_owner(rig):
-    """A table is taken from its owner just before the source is lost. Tidemark's role on the replica is no superuser."""
-    rig.replica.sql("CREATE ROLE clerk; CREATE ROLE plain LOGIN IN ROLE clerk; ALTER DATABASE postgres OWNER TO plain")
-    plain = rig.replica.uri.replace("postgres@", "plain@")
-    rig.config.write_text(rig.config.read_text().replace(rig.replica.uri, plain))
-    rig.follow("CREATE ROLE clerk; CREATE TABLE cards (id int PRIMARY KEY); ALTER TABLE cards OWNER TO clerk")
-    lose_source_after(rig, "ALTER TABLE cards OWNER TO postgres; INSERT INTO cards VALUES (1)", "tidemark.definitions", "clerk", plain)
-    assert attempt(rig.replica, "SET ROLE clerk; TABLE cards") != [(1,)], "the former owner reads a later row"
+    promote(rig, "--source-lost", "--replica", rig.replica.uri)
 
 
 @expected_to_fail("promotion-misses-a-setval-of-the-last-second", fails_with="the sequence has gone back")

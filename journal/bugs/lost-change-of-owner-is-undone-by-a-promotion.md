@@ -7,7 +7,7 @@ Fixed. Security.
 **Cause.** [The grants were withheld](promotion-made-a-grant-that-had-been-revoked.md), but owners were set as they were last read.
 
 **Fix.** Owners now wait for `--accept-old-grants` too. Meanwhile each ordinary role's objects belong to a stand-in, which has that role's rights and no members, so that their index functions do not run with Tidemark's.
-That [takes a superuser](plain-role-undoes-a-lost-change-of-owner.md).
+Without a superuser [it is done in another way](plain-role-undoes-a-lost-change-of-owner.md).
 
 **Cost.** If the source's last DDL was lost, an application that connects as its tables' owner waits for the second command, as all others do.
 

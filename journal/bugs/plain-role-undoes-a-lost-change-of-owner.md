@@ -1,14 +1,14 @@
-# Without a superuser on the replica, a promotion undoes a change of owner in the source's last moments
+# Without a superuser on the replica, a promotion undid a change of owner in the source's last moments
 
-Open. Security.
+Fixed. Security.
 
-**How it showed.** A table is taken from its owner, and the source is lost before the definitions are read again. Tidemark's role on the replica is no superuser. After `promote --source-lost` the former owner has the table.
-The report says that the definitions are out of date, and that the owners are as they were last read.
+**How it showed.** A table was taken from its owner, and the source was lost before the definitions were read again. Tidemark's role on the replica was no superuser. After `promote --source-lost` the former owner had the table.
 
-**Cause.** Such a role may not be able to create [stand-ins](lost-change-of-owner-is-undone-by-a-promotion.md) for the owners.
+**Cause.** Such a role may not be able to create [stand-ins](lost-change-of-owner-is-undone-by-a-promotion.md) for the owners, so they were set as they were last read.
 
-**What was tried.** The stand-ins, which a superuser's promotion uses. Leaving the tables Tidemark's would run their owners' index functions with Tidemark's rights.
+**Fix.** The ordinary roles' objects stay Tidemark's until `--accept-old-grants`. PostgreSQL runs an index's functions as the table's owner, so those roles' functions, views, rules and volatile checks wait as well,
+just as they do when Tidemark's role cannot act as an owner.
 
-**How to avoid it.** If the report says that the definitions are out of date, repeat the missing DDL before you let clients in.
+**Cost.** In that case, all that needs an ordinary role's code is listed as left out until the second command, and a table whose unique index needs it refuses writes.
 
-**Test.** `plain_role_undoes_a_lost_change_of_owner` in `it/known-issues`.
+**Test.** `LastRevokeTest.alsoWithoutASuperuserOnTheReplica`

@@ -6,8 +6,17 @@ Open. Wrong answer.
 
 **Cause.** The head writes through `postgres_fdw`, which commits on one server after the other, and takes a snapshot on each.
 
-**What was tried.** [Unique indexes](promoted-shards-took-duplicates.md) now hold across the shards. For atomic commits `postgres_fdw` would have to prepare its remote transactions, and it refuses `PREPARE TRANSACTION`.
-SQL on the head cannot reach those transactions. What is left is to refuse every transaction that touches two shards, which is nearly every transfer, or to move all rows to one server, which a promotion does not do.
+**What was tried** ([the script](../experiments/attempts/promoted-shards-are-not-one-database.sql)). [Unique indexes](promoted-shards-took-duplicates.md) hold across the shards, and
+[deferred constraints](deferred-constraint-left-half-a-transaction-on-promoted-shards.md) are checked before any shard commits, unless an ordinary role's table has one on a user's type or function. No check helps against a shard that fails after it.
+For that a shard has to prepare its transaction. `postgres_fdw` refuses to, and a function that it calls on the shard cannot.
+
+So a head was built that writes through `dblink`, and prepares and commits on all shards from a deferred trigger. A shard that failed as it committed then left nothing behind. But three things were worse than the bug:
+
+- With reads through `postgres_fdw`, a transaction did not see its own writes: two deposits of 1 gave a balance of 1.
+- With reads through `dblink`, no condition reaches the shard: an update by key took 0.5 s for a million rows, and not 1 ms.
+- SQL on the head cannot learn of a `ROLLBACK`. The shard's transaction stays open with its locks, and the next commit made a deposit that had been rolled back.
+
+A transaction manager on the head needs the server's callbacks, and so an extension in C. What is left is to refuse every transaction that touches two shards, which is nearly every transfer, or to move all rows to one server, which a promotion does not do.
 
 **How to avoid it.** Make the site that you would promote a single server.
 

@@ -1,15 +1,17 @@
-# After a lost source, a promotion leaves out a table that was closed by a rewrite or a failure
+# After a lost source, a promotion leaves out a table that was closed by a rewrite or a rejected change
 
 Open. Lost data.
 
-**How it showed.** `ALTER TABLE` rewrites a table, and the source is lost before the resync ends. The promoted database has the table's last whole rows under another name, and the report gives
-their LSN. Its later changes are lost, although the consistent LSN had passed them.
+**How it showed.** `ALTER TABLE` rewrites a table, and the source is lost before the resync ends. The promoted database has the table's last whole rows under another name, and
+[a list of its later changes](later-changes-of-a-left-out-table-were-thrown-away.md). It does not have the table as of the final LSN, although the consistent LSN had passed those changes.
 
 **Cause.** A closed table takes no changes until its new rows have arrived, while the other tables go on.
 
-**What was tried.** Copies now [keep a closed table's changes and replay them](promotion-leaves-out-a-table-in-its-resync.md). That restores a table whose resync was requested. It cannot restore one that was rewritten:
-logical decoding does not give the new values, so they never left the source, and the later changes have no rows to apply to. Nor can it restore one whose change the replica has rejected. The replay
-also gives up on a requested resync that has failed, or during which the table was altered or truncated, or the key of a row with a TOASTed value was changed. Those could be followed, with more work.
+**What was tried.** Copies [keep a closed table's changes and replay them](promotion-leaves-out-a-table-in-its-resync.md), also [across other schema changes](promotion-gave-up-on-a-table-that-the-wal-could-restore.md). That cannot restore a table that was rewritten:
+logical decoding does not give the new values, so they never left the source, and the later changes have no rows to apply to. Nor can it restore one on a copy that has rejected one of its changes.
+
+The list begins where the table was closed in the source's WAL. It lacks what that transaction did to the table before, and on a copy that rejected a change, what came between that change and the request for the resync. Those could be kept too, with more work.
+Tables that need an operator keep 4 GB of changes together; beyond that the largest loses its list, and is left out.
 
 **How to avoid it.** Promote a site with `on-closed-table = "wait"`, which ends at an LSN at which every table is whole.
 

@@ -7,7 +7,7 @@ Fixed. Lost data.
 **Cause.** PostgreSQL checks no `CONNECT` for a superuser, and has no read-only mode that a session cannot turn off.
 
 **Fix.** Once the clients are out, the promotion puts a statement trigger on every table and partition, enabled `ALWAYS`, that raises 25006 as long as the database has the promotion's read-only default. So the same statements
-as before undo the stop. The triggers are internal, and so in no dump. [A superuser's DDL, a Tidemark without a superuser, and the time after `destroy`](superuser-can-still-change-the-old-source.md) are not covered.
+as before undo the stop. The triggers are internal, and so in no dump. [Sequences, a Tidemark without a superuser, and the time after `destroy`](superuser-can-still-change-the-old-source.md) are not covered.
 
 **Cost.** The source is stopped longer, by one `CREATE TRIGGER` for each table. The triggers and their schema `tidemark_stop_…` stay until `destroy`.
 

@@ -1,0 +1,13 @@
+# An event trigger that logs DDL in a table made a planned promotion fail
+
+Fixed. Stop.
+
+**How it showed.** The source has an event trigger that inserts a row for each DDL command. `promote` failed with "this database has been stopped", and gave the source back.
+
+**Cause.** The trigger fired for the stop's own `CREATE TRIGGER`, and its table had just been made to refuse writes.
+
+**Fix.** The guards let Tidemark's own sessions pass. The rows are written before the last drain, so the promoted database has them.
+
+**Cost.** A superuser passes too by taking an application name that begins with "tidemark ". Before, that took a connection option as well.
+
+**Test.** `StoppedSourceTest.norRunDdlOrWriteToAPartitionThatKeepsItsListOfTriggers`
