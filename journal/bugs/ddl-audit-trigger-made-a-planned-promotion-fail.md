@@ -8,6 +8,6 @@ Fixed. Stop.
 
 **Fix.** The guards let Tidemark's own sessions pass. The rows are written before the last drain, so the promoted database has them.
 
-**Cost.** A superuser passes too by taking an application name that begins with "tidemark ". Before, that took a connection option as well.
+**Cost.** They are known by the setting `tidemark.own_session`, which a superuser can make too, on purpose.
 
 **Test.** `StoppedSourceTest.norRunDdlOrWriteToAPartitionThatKeepsItsListOfTriggers`

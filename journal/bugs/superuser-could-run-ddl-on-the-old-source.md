@@ -6,7 +6,7 @@ Fixed. Lost data.
 
 **Cause.** [The stop's triggers](superuser-can-write-on-the-old-source.md) were only on the tables that existed, and DDL could drop or disable them.
 
-**Fix.** An event trigger, enabled `ALWAYS`, refuses all DDL with 25006 under the same condition. Sessions with Tidemark's application name pass. [Sequences and large objects](superuser-can-still-change-the-old-source.md) are left.
+**Fix.** An event trigger, enabled `ALWAYS`, refuses all DDL with 25006 under the same condition. Tidemark's own sessions pass. [Sequences and large objects](superuser-can-still-change-the-old-source.md) are left.
 
 **Cost.** An administrator who wants to change the old source has to lift the stop first.
 

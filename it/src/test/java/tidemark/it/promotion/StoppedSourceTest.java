@@ -67,7 +67,7 @@ class StoppedSourceTest {
       CREATE EVENT TRIGGER audit ON login EXECUTE FUNCTION audit()
       """;
 
-  private static final String LIFT = "SET LOCAL application_name = 'tidemark in name only'; ";
+  private static final String LIFT = "SET LOCAL tidemark.own_session = on; ";
 
   private static final String LEFTOVERS = "SELECT tgname FROM pg_trigger WHERE tgname ~ 'tidemark'";
 
@@ -292,6 +292,34 @@ class StoppedSourceTest {
 
         assertKeepsOut(source);
         assertThat(refusal(replication.replica(), WRITE)).isNotEmpty();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void norDoesALostOneUnlessTheOperatorGivesUpTheFirstSite() {
+    try (Postgres server = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Database spare = Servers.newDatabase();
+      try (Replication replication =
+          Replication.between(
+              source,
+              Servers.newDatabase(),
+              cluster -> cluster.set("sites.spare.replica", spare.uri()))) {
+        LocalCluster cluster = replication.cluster();
+        replication.assertSameAfter("INSERT INTO postings VALUES (gen_random_uuid())");
+        eventually(() -> assertThat(refusal(spare, "TABLE postings")).isEmpty());
+        server.halt();
+        promote(cluster, "--source-lost", "--site=spare");
+
+        assertThat(
+                finish(cluster.command("promote", "--yes", "--source-lost", "--site=replica"), 1))
+            .contains("with every commit that this one has", "--replica");
+
+        assertThat(refusal(replication.replica(), WRITE)).isNotEmpty();
+        promote(cluster, "--source-lost", "--replica=" + replication.replica().uri());
       }
     }
   }

@@ -33,7 +33,8 @@ public final class Database {
 
   /**
    * Nothing that the server's or the role's defaults say may change what our statements do. Nobody
-   * reads notices during a {@code COPY}, so they would block it.
+   * reads notices during a {@code COPY}, so they would block it. The guards of a stopped source
+   * look for {@code tidemark.own_session}.
    */
   private static final String SESSION =
       """
@@ -44,6 +45,7 @@ public final class Database {
       SET idle_in_transaction_session_timeout = 0; SET default_transaction_read_only = off;
       SET default_transaction_isolation = 'read committed'; SET synchronous_commit = on;
       SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
+      SET tidemark.own_session = on;
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'
       """
           .formatted(String.join("; ", TEXT_FORMAT_SETTINGS));

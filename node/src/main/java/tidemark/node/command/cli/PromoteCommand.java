@@ -19,7 +19,6 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
-import tidemark.node.command.promote.OtherSites;
 import tidemark.node.command.promote.Promotion;
 import tidemark.node.command.promote.PromotionInputs;
 import tidemark.node.command.promote.PromotionReport;
@@ -153,7 +152,7 @@ final class PromoteCommand implements Callable<Integer> {
           "Give --data-dir or --config. If the source is gone, add --source-lost.");
     }
     if (given.isPresent()) {
-      OtherSites.warnings(given.get(), site(given.get())).forEach(System.err::println);
+      promotion.askOtherSites(given.get(), site(given.get())).forEach(System.err::println);
     }
     boolean withQueues = !sourceLost || given.filter(LocalNodes::mayHaveQueues).isPresent();
     Optional<PromotionInputs> former = promotion.ofFormerState(sourceLost, withQueues);

@@ -262,7 +262,7 @@ final class OldSource implements AutoCloseable {
     listener.say(
         "If this command is killed, run it again. Or, to give up before the replica takes writes, run on the source: "
             + undo());
-    listener.say("After that, " + stop.get().removal() + " removes the stop's idle triggers.");
+    listener.say("After that, " + stop.get().removal() + " removes the stop's idle guards.");
     alter(
         stop.get().recording()
             + change(now, SourceAccess.stopped(role))

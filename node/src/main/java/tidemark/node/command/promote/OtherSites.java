@@ -3,32 +3,38 @@ package tidemark.node.command.promote;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.PromotedCheck;
 
 /**
- * Looks for sites that have been promoted already. That may have been a drill, so it is for the
- * operator to judge. A source that is stopped for another site is refused by {@link OldSource}.
+ * The sites that have been promoted already. If the source has gone on since, that was a drill, and
+ * it is for the operator to judge. A source that is stopped for another site is refused by {@link
+ * OldSource}.
+ *
+ * @param promoted by name, with the final LSN; {@link Lsn#MAX} until that is decided
  */
-public final class OtherSites {
+record OtherSites(Map<String, Lsn> promoted) {
+  static final OtherSites NONE = new OtherSites(Map.of());
+
   /** After a disaster, they are likely to be away. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private OtherSites() {}
-
-  public static List<String> warnings(Config config, Site chosen) throws InterruptedException {
+  static OtherSites ask(Config config, Site chosen) throws InterruptedException {
     List<Copy> copies =
         config.copies().stream().filter(copy -> !copy.site().equals(chosen.name())).toList();
-    Set<String> promoted = new ConcurrentSkipListSet<>();
+    Map<String, Lsn> promoted = new ConcurrentSkipListMap<>();
     CountDownLatch asked = new CountDownLatch(copies.size());
     try (Scope scope = new Scope()) {
       for (Copy copy : copies) {
@@ -36,8 +42,15 @@ public final class OtherSites {
             "check",
             () -> {
               try {
-                if (PromotedCheck.isPromoted(Database.replica(copy.uri()).open(scope, "check"))) {
-                  promoted.add(copy.site());
+                Session session = Database.replica(copy.uri()).open(scope, "check");
+                if (PromotedCheck.isPromoted(session)) {
+                  Lsn lsn =
+                      session
+                          .first(
+                              "SELECT final_lsn FROM tidemark.promotion", row -> row.getString(1))
+                          .map(Lsn::parse)
+                          .orElse(Lsn.MAX);
+                  promoted.merge(copy.site(), lsn, Lsn::min);
                 }
               } catch (SQLException | ProblemException e) {
                 // It has no say.
@@ -47,10 +60,29 @@ public final class OtherSites {
       }
       boolean unused = asked.await(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
-    return promoted.stream()
+    return new OtherSites(promoted);
+  }
+
+  List<String> warnings() {
+    return promoted.keySet().stream()
         .map(
             "WARNING: site %s has been promoted already. With this one, two databases will take writes."
                 ::formatted)
         .toList();
+  }
+
+  /** Fails if one of them has every commit that the chosen site has, up to its {@code last}. */
+  void checkNoneHas(Lsn last, DatabaseUri chosen) {
+    promoted.forEach(
+        (site, lsn) -> {
+          if (lsn.covers(last)) {
+            throw new ProblemException(
+                "site %s has been promoted already, with every commit that this one has"
+                    .formatted(site),
+                "Promoting this site too would leave two writable databases.",
+                "Use that site. If you have given it up, run: tidemark promote --source-lost --replica "
+                    + chosen);
+          }
+        });
   }
 }

@@ -13,6 +13,7 @@ import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
@@ -31,6 +32,7 @@ public final class Promotion {
   private final ReachableServers reachable;
   private boolean acceptsOldGrants;
   private boolean goesBack;
+  private OtherSites otherSites = OtherSites.NONE;
   private volatile Optional<OldSource> source = Optional.empty();
 
   /** {@code servers} are the site's heads and copies. Not all have to answer. */
@@ -120,6 +122,12 @@ public final class Promotion {
       lines.addAll(best.caveats());
     }
     return lines;
+  }
+
+  /** Returns the warnings about the sites that have been promoted already. */
+  public List<String> askOtherSites(Config config, Site chosen) throws InterruptedException {
+    otherSites = OtherSites.ask(config, chosen);
+    return otherSites.warnings();
   }
 
   /** Applies all that the queues hold. */
@@ -239,6 +247,13 @@ public final class Promotion {
       ReachableServers.Best best = reachable.best(inputs.gate());
       reachable.check(best, inputs.gate());
       new PreFenceChecks(best).beforeFencing(inputs);
+      if (inputs.sourceLost()) {
+        Lsn last = Lsn.ZERO;
+        for (SiteServer shard : best.shards()) {
+          last = last.max(shard.lastCommit());
+        }
+        otherSites.checkNoneHas(last, best.head().orElse(best.shards().get(0)).uri());
+      }
     }
     return convert(fence(inputs), started);
   }

@@ -151,7 +151,6 @@ public record SourceStop(String schema, Note note) {
    * row is read, and queries, dumps and {@code VACUUM} pass the index over.
    */
   private void guardWithoutTrigger(Session source, String table, String name) throws SQLException {
-    String application = source.text("SHOW application_name");
     try {
       source.execute("SET lock_timeout = '2s'");
       // TRUNCATE or REINDEX on a source that was opened again has built an earlier one.
@@ -164,7 +163,7 @@ public record SourceStop(String schema, Note note) {
         source.execute("DROP INDEX " + index);
       }
       source.execute(
-          "CREATE STATISTICS IF NOT EXISTS %1$s.%2$s ON (%1$s.refuse_writer()) FROM %3$s; SET application_name = tidemark"
+          "CREATE STATISTICS IF NOT EXISTS %1$s.%2$s ON (%1$s.refuse_writer()) FROM %3$s; SET tidemark.own_session = off"
               .formatted(schema, name, table));
       source.execute(
           "CREATE INDEX CONCURRENTLY %s ON %s ((0)) WHERE %s.refuse_writer()"
@@ -175,7 +174,7 @@ public record SourceStop(String schema, Note note) {
         throw e;
       }
     }
-    source.execute("SET lock_timeout = 0; SET application_name = " + Sql.literal(application));
+    source.execute("SET lock_timeout = 0; SET tidemark.own_session = on");
   }
 
   /** Takes one table's lock at a time, and waits for none long. It can be repeated. */

@@ -1,13 +1,18 @@
 -- See SourceStop. Tidemark's own sessions pass. They feed the other sites and remove its objects, and the users' login
--- and DDL triggers may write for them.
+-- and DDL triggers may write for them. As it logs in, such a session is known by its name and by overriding the default.
 DROP EVENT TRIGGER IF EXISTS {event_trigger};
 
 CREATE OR REPLACE FUNCTION {schema}.is_in_force() RETURNS bool LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN NOT current_setting('application_name') ^@ 'tidemark ' AND EXISTS (
+  IF current_setting('tidemark.own_session', true) = 'on' OR NOT EXISTS (
     SELECT FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase
     WHERE datname = current_database() AND setrole = 0
-      AND setconfig && ARRAY['default_transaction_read_only={provisional}', 'default_transaction_read_only={final}']);
+      AND setconfig && ARRAY['default_transaction_read_only={provisional}', 'default_transaction_read_only={final}'])
+  THEN
+    RETURN false;
+  END IF;
+  RETURN NOT (current_setting('application_name') ^@ 'tidemark '
+    AND (SELECT source = 'client' FROM pg_settings WHERE name = 'default_transaction_read_only'));
 END $$;
 
 CREATE OR REPLACE FUNCTION {schema}.refuse() RETURNS void LANGUAGE plpgsql AS $$
