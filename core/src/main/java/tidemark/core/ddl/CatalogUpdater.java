@@ -144,7 +144,8 @@ final class CatalogUpdater {
               state.schemaId(),
               state.parents(),
               known.storage().withParentsVersion(state.storage().parentsVersion()),
-              known.changedBy()));
+              known.changedBy(),
+              ""));
     }
   }
 
@@ -246,7 +247,8 @@ final class CatalogUpdater {
             named ? state.schemaId() : known.schemaId(),
             union(known.parents(), state.parents()),
             known.storage(),
-            union(known.changedBy(), List.of(ddl.snapshot().transaction()))));
+            union(known.changedBy(), List.of(ddl.snapshot().transaction())),
+            ""));
     draft.requireResync(state.id(), Cause.CONCURRENT_DDL);
   }
 
@@ -264,11 +266,23 @@ final class CatalogUpdater {
     draft.relations.put(state.id(), table);
     draft.tracked.put(
         state.id(),
-        new TrackedRelation(state.schemaId(), state.parents(), state.storage(), changedBy));
+        new TrackedRelation(
+            state.schemaId(), state.parents(), state.storage(), changedBy, boundOf(state)));
     if (state.kind() == Kind.PARTITIONED) {
       draft.partitioned.add(state.id());
     }
     accepted.add(state.id());
+  }
+
+  /** Only a trigger prints it. */
+  private String boundOf(RelationState state) {
+    TrackedRelation known = draft.tracked.get(state.id());
+    return !ddl.isFromTrigger()
+            && known != null
+            && known.parents().equals(state.parents())
+            && known.storage().parentsVersion() == state.storage().parentsVersion()
+        ? known.bound()
+        : state.bound();
   }
 
   private String schemaOf(RelationState state) {

@@ -18,6 +18,7 @@ import tidemark.core.schema.Table;
  * @param parents the relations directly above it
  * @param flags what the describing transaction knows beyond the catalogs' contents
  * @param indexes the indexes other than the key's, as in {@link Table#indexes}
+ * @param bound a partition's, if a trigger describes it and can print that; otherwise empty
  */
 public record RelationState(
     int id,
@@ -30,7 +31,8 @@ public record RelationState(
     List<ColumnState> columns,
     List<KeyColumnState> key,
     List<String> indexes,
-    long writes) {
+    long writes,
+    String bound) {
   /** The most columns that leave room for the replica's own. */
   static final int MAX_COLUMNS = 1594;
 
@@ -43,6 +45,7 @@ public record RelationState(
     columns = withDistinctNames(requireNonNullElse(columns, List.of()));
     key = requireNonNullElse(key, List.of());
     indexes = requireNonNullElse(indexes, List.of());
+    bound = requireNonNullElse(bound, "");
   }
 
   /**
@@ -148,7 +151,7 @@ public record RelationState(
 
   static RelationState invisible(int id) {
     return new RelationState(
-        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0);
+        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0, null);
   }
 
   boolean has(Flag flag) {

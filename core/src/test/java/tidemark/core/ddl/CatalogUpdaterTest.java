@@ -370,7 +370,8 @@ class CatalogUpdaterTest {
           List.of(column(1, TypeOid.INT4), column(2, valueType)),
           key,
           List.of(),
-          0);
+          0,
+          "");
     }
 
     private static ColumnState column(int number, int type) {

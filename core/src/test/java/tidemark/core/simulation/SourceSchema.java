@@ -132,6 +132,7 @@ final class SourceSchema implements SourceMessage.Codec {
         columns,
         List.of(new RelationState.KeyColumnState(1, "pg_catalog", "")),
         List.of(),
-        0);
+        0,
+        "");
   }
 }

@@ -36,6 +36,7 @@ class DefinitionsTest {
       CREATE TABLE loosened (id int PRIMARY KEY, v int NOT NULL, w int CONSTRAINT positive CHECK (w > 0));
       CREATE TABLE strict (id int PRIMARY KEY, v int NOT NULL CHECK (v > 0));
       CREATE TABLE days (day int PRIMARY KEY) PARTITION BY LIST (day); CREATE TABLE day_1 PARTITION OF days FOR VALUES IN (1);
+      CREATE TABLE months (month int PRIMARY KEY) PARTITION BY LIST (month); CREATE TABLE month_1 PARTITION OF months FOR VALUES IN (1);
       CREATE TABLE weeks (week int PRIMARY KEY) PARTITION BY LIST (week); CREATE TABLE week_1 PARTITION OF weeks FOR VALUES IN (1);
       INSERT INTO days VALUES (1); INSERT INTO weeks VALUES (1);
       DO $$ BEGIN FOR i IN 1..200 LOOP EXECUTE format('CREATE FUNCTION f%s() RETURNS void LANGUAGE plpgsql AS %L', i,
@@ -47,6 +48,8 @@ class DefinitionsTest {
       ALTER TABLE shared RENAME TO swapped; ALTER TABLE secret RENAME TO shared;
       ALTER TABLE loosened ALTER v DROP NOT NULL, DROP CONSTRAINT positive; INSERT INTO loosened VALUES (1, NULL, -1);
       CREATE TABLE day_2 PARTITION OF days FOR VALUES IN (2); INSERT INTO days VALUES (2);
+      CREATE TABLE later PARTITION OF months DEFAULT PARTITION BY LIST (month); CREATE TABLE month_2 PARTITION OF later DEFAULT;
+      INSERT INTO months VALUES (1), (2);
       ALTER TABLE weeks DETACH PARTITION week_1
       """;
 
@@ -88,7 +91,8 @@ class DefinitionsTest {
         assertThat(report.finalTime()).isNull();
         assertThat(report.text())
             .contains("were last seen on the source at", "clock has been ahead")
-            .contains("public.day_2, public.days, public.shared, public.swapped, public.week_1.");
+            .contains(
+                "public.day_2, public.later, public.month_2, public.months, public.shared, public.swapped, public.week_1.");
         assertThat(replica.value(PRIVILEGES))
             .isEqualTo(source.value(PRIVILEGES))
             .isEqualTo("f|f|f|t|f|t");
@@ -159,12 +163,13 @@ class DefinitionsTest {
         .containsExactly("positive");
     assertThat(promoted.rows("TABLE weeks")).isEmpty();
     assertThat(promoted.rows("TABLE week_1")).containsExactly("1");
-    // Without its new partition's bound, the parent would answer with less.
-    assertThat(refusal(promoted, "TABLE days")).isEqualTo("42P01");
-    assertThat(promoted.rows("TABLE day_1 UNION TABLE day_2")).hasSize(2);
+    assertThat(promoted.rows("TABLE days")).hasSize(2);
+    // Without its new partition's key, the parent would answer with less.
+    assertThat(refusal(promoted, "TABLE months")).isEqualTo("42P01");
+    assertThat(promoted.rows("TABLE month_1 UNION TABLE month_2")).hasSize(2);
     assertThat(report.leftOut().toString())
         .contains(
-            List.of("days", "NOT NULL on public.loosened", "constraint positive", "policy but"))
+            List.of("months", "NOT NULL on public.loosened", "constraint positive", "policy but"))
         .containsPattern("public.unfit, why=the table was closed.* cannot be replicated");
   }
 

@@ -8,6 +8,7 @@ import static tidemark.it.promotion.Promotions.whatIsLeftOut;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +75,47 @@ class LastRevokeTest {
               replication, "DROP TABLE again; CREATE TABLE again (id int PRIMARY KEY)");
 
       assertThat(whatIsLeftOut(report)).doesNotContain("table public.again");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void partitionsThatWereNotReadJoinTheirParentWithItsConstraints() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA
+                + """
+                ; CREATE TABLE postings (day date, id int, ref int NOT NULL CHECK (ref > 0), PRIMARY KEY (day, id), UNIQUE (day, ref))
+                  PARTITION BY RANGE (day);
+                CREATE INDEX ON postings (ref); ALTER TABLE postings OWNER TO pg_monitor;
+                CREATE TABLE first PARTITION OF postings FOR VALUES FROM ('2020-01-01') TO ('2020-01-02');
+                CREATE TABLE loaded (LIKE postings INCLUDING ALL)
+                """)) {
+      Database replica = replication.replica();
+      promoteAfterUnread(
+          replication,
+          """
+          CREATE TABLE second PARTITION OF postings FOR VALUES FROM ('2020-01-02') TO ('2020-01-03');
+          ALTER TABLE postings ATTACH PARTITION loaded FOR VALUES FROM ('2020-01-03') TO ('2020-01-04');
+          INSERT INTO postings SELECT date '2020-01-01' + n, 1, 1 FROM generate_series(0, 2) n
+          """);
+
+      assertThat(replica.rows("SELECT tableoid::regclass FROM postings ORDER BY day"))
+          .containsExactly("first", "second", "loaded");
+      for (String day : List.of("2020-01-02", "2020-01-03")) {
+        String insert = "INSERT INTO postings VALUES ('" + day + "', %s)";
+        assertThat(
+                Stream.of("1, 2", "2, 1", "2, 0", "2, NULL", "2, 2")
+                    .map(row -> refusal(replica, insert.formatted(row))))
+            .containsExactly("23505", "23505", "23514", "23502", "");
+      }
+      assertThat(refusal(replica, "INSERT INTO postings VALUES ('2020-01-04', 1, 1)"))
+          .isEqualTo("23514");
+      assertThat(promote(replication.cluster(), "--source-lost", "--accept-old-grants").leftOut())
+          .isEmpty();
+      assertThat(replica.rows("SELECT FROM pg_index WHERE NOT indisvalid")).isEmpty();
+      assertThat(replica.value("SELECT relowner::regrole FROM pg_class WHERE relname = 'second'"))
+          .isEqualTo("pg_monitor");
     }
   }
 

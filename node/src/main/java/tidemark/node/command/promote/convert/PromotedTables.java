@@ -39,9 +39,14 @@ public final class PromotedTables {
   private final Map<Integer, List<Relation>> children = new HashMap<>();
   private final Map<Integer, Set<Integer>> members = new HashMap<>();
   private final Set<String> mismatches = new TreeSet<>();
+  private final Set<Integer> newPartitions;
 
-  public PromotedTables(Catalog catalog, Definitions definitions) {
+  public PromotedTables(Catalog catalog, Definitions reading) {
     this.catalog = catalog;
+    NewPartitions completed = new NewPartitions(catalog, reading);
+    Definitions definitions = completed.definitions();
+    newPartitions = completed.added();
+    newPartitions.forEach(id -> mismatches.add(catalog.nameOf(id)));
     definitions.all(Relation.class).forEach(relation -> leftOut.put(relation.owner(), relation));
     Map<Integer, Relation> read = Map.copyOf(leftOut);
     catalog.parents().forEach(parent -> members.put(parent.id(), Set.copyOf(parent.members())));
@@ -233,6 +238,11 @@ public final class PromotedTables {
         .filter(parent -> !kept.containsKey(parent.id()))
         .map(Sql::name)
         .toList();
+  }
+
+  /** Whether the reading of the definitions did not have it as a partition of its parent. */
+  boolean isNewPartition(int id) {
+    return newPartitions.contains(id);
   }
 
   Optional<Relation> relation(int id) {

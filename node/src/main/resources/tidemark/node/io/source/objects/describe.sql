@@ -40,6 +40,12 @@ SELECT id,
         CASE WHEN c.relhassubclass THEN 'HAS_CHILDREN' END,
         CASE WHEN c.relreplident = 'f' THEN 'IDENTITY_FULL' END],
       NULL),
+    -- Only of built-in types that print no names: printing another may take a lock, or be outdated by a rename.
+    'bound', CASE
+      WHEN {in_trigger} AND described AND c.relkind = 'r' AND length(c.bound::text) < 100000
+          AND c.bound::text !~ ':consttype (\d\d\d\d\d+|24|220[2-6]|22(0[7-9]|1[01])|37(34|35|69|70)|40(89|90|96|97)|419[12]|1008) '
+          AND current_setting('standard_conforming_strings')::bool
+        THEN pg_get_expr(c.bound, 0) END,
     'columns', columns.list, 'key', indexes.key, 'indexes', indexes.others, 'writes', {writes}) AS state,
   {thorough}
     OR (
@@ -55,7 +61,7 @@ SELECT id,
 FROM unnest({among}) id
 LEFT JOIN LATERAL (
     SELECT c.xmin, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
-      {kind} AS kind, {published_as} AS published_as,
+      relpartbound AS bound, {kind} AS kind, {published_as} AS published_as,
       {key_version} AS key_version, {parents_version} AS parents_version,
       {thorough} AND {in_trigger} AND {is_superseded} AS superseded
     FROM pg_class c WHERE c.oid = id AND (NOT {thorough} OR NOT {in_trigger} OR {has_latest_name})

@@ -1,0 +1,14 @@
+# After a lost source, a promotion leaves out a partitioned table that was made in the last moments
+
+Open. Wrong answer.
+
+**How it showed.** A partitioned table is created, by itself or as a partition, and the source is lost before the definitions are read again. The promoted database denies it and the tables above it with 42P01, and has their partitions as plain tables.
+So it does for a new partition of a table whose key has a user's type. The report lists the parents. It also lists a table that was dropped in those moments as "not replicated".
+
+**Cause.** A partition key is only in the definitions, and so is a bound whose printing could take a lock or be outdated by a rename.
+
+**What was tried.** [The other bounds](promotion-leaves-out-the-parent-of-a-new-partition.md) now travel with the schema change. A key could too, but it can call users' functions, and only a reading of the definitions says whose rights those need.
+
+**How to avoid it.** Create the parent after the promotion, and attach the partitions. No row is lost.
+
+**Test.** `promotion_leaves_out_a_parent_with_a_new_level` in [it/known-issues](../../it/known-issues), expected to fail.
