@@ -70,10 +70,8 @@ final class NewPartitions {
             List.of(parent.owner()),
             bound));
     added.add(table.id());
-    for (Item item : read.items()) {
-      if (item.owner() != parent.owner()) {
-        continue;
-      } else if (item instanceof Index index) {
+    for (Item item : read.items().stream().filter(it -> it.owner() == parent.owner()).toList()) {
+      if (item instanceof Index index) {
         addIndex(table, name, index);
       } else if (known.isEmpty()) {
         ownerOf(item, table.id(), name, parent.name()).ifPresent(items::add);
