@@ -334,6 +334,7 @@ final class OldSource implements AutoCloseable {
    * up to a second late, or when it is idle or ends.
    */
   long rowsWritten() throws SQLException {
+    session.execute("SELECT pg_stat_force_next_flush()"); // A trigger may have logged our DDL.
     return session.number(
         """
         SELECT coalesce(sum(pg_stat_get_tuples_inserted(c.oid) + pg_stat_get_tuples_updated(c.oid) + pg_stat_get_tuples_deleted(c.oid)), 0)::int8
