@@ -9,7 +9,6 @@ Fixed. Harm to the source.
 **Fix.** The snapshot is given up once a statement waits for it, and for ten seconds no row has come and no reader has been at work on the source.
 The sync then resumes with the pieces that it has finished. The statement [still waits](index-build-waits-for-a-sync-that-is-reading.md) for a sync that is reading.
 
-**Cost.** Such a statement also restarts a sync that spends over ten seconds in one statement on the replica, as a resumed one may in removing
-the changed rows of a large table. That sync ends only once the index builds leave it that long.
+**Cost.** Such a statement also restarts a sync that spends over ten seconds in one statement on the replica. That sync ends only once the index builds leave it that long.
 
 **Test.** `SyncInterferenceTest.aSyncThatTheReplicaHoldsUpGivesWayToAnIndexBuild`.

@@ -1,15 +1,15 @@
-# Index builds on the source can keep a resumed sync from ending
+# Index builds on the source could keep a resumed sync from ending
 
-Open. Stall.
+Fixed. Stall.
 
 **How it showed.** A resumed sync was removing the rows that had changed since its first attempt. After ten seconds it gave way to a `REINDEX CONCURRENTLY`
 on the source, and had all of those rows to remove again.
 
-**Cause.** The removal is one statement for each table (`FinishedPieces.removeStale`). It reads nothing on the source, so
-[the snapshot's watchdog](index-build-waits-for-a-hung-sync.md) takes the sync for hung.
+**Cause.** The removal was one statement for each table (`FinishedPieces.removeStale`). It read nothing on the source, so
+[the snapshot's watchdog](index-build-waits-for-a-hung-sync.md) took the sync for hung.
 
-**What was tried.** Nothing was built. The removal could commit in steps.
+**Fix.** The removal goes through the table by `ctid`, in steps that are sized to take under a second, and commits each. A commit counts as progress.
 
-**How to avoid it.** Hold back repeated concurrent index builds until the sync has ended.
+**Cost.** An index build waits for the removal, [as it does while rows are read](index-build-waits-for-a-sync-that-is-reading.md). A table without changed rows is not scanned.
 
-**Test.** `index_build_undoes_a_resumed_syncs_removals` in `it/known-issues/waits.py`.
+**Test.** `ResumptionTest.theRowsThatHaveChangedAreRemovedInSteps`.

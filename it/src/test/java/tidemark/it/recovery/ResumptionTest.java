@@ -210,6 +210,37 @@ class ResumptionTest {
     }
   }
 
+  /** Only a commit shows that a sync does not hang, and it gives way to index builds if it does. */
+  @SideBySide
+  @Test
+  void theRowsThatHaveChangedAreRemovedInSteps() {
+    Database source = Servers.newDatabase();
+    source.execute(TABLES);
+    Database replica = Servers.newDatabase();
+    replica.execute(BLOCKER);
+    allow(replica, 0, 1);
+    try (Replication replication = Replication.between(source, replica)) {
+      awaitStopped(replica);
+      replication.run().kill();
+      source.execute("UPDATE b_keyed SET v = v + 1");
+      allow(replica, -100, 100);
+      replica.execute(
+          """
+          CREATE TABLE turnstile.removal (xid xid8 DEFAULT pg_current_xact_id());
+          CREATE FUNCTION turnstile.note() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN INSERT INTO turnstile.removal DEFAULT VALUES; RETURN OLD; END';
+          CREATE TRIGGER note BEFORE DELETE ON %s FOR EACH ROW EXECUTE FUNCTION turnstile.note()
+          """
+              .formatted(
+                  replica.value(
+                      "SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_b_keyed_\\d+$'")));
+      replication.run().restart();
+
+      replication.assertSame();
+      assertThat(replica.rows("SELECT DISTINCT xid FROM turnstile.removal")).hasSizeGreaterThan(1);
+    }
+  }
+
   private static void assertProgressIsShown(Replication replication) {
     eventually(
         () -> {

@@ -2,6 +2,7 @@ package tidemark.node.bootstrap.load;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +22,13 @@ import tidemark.node.io.replica.layout.TableLayout;
  */
 public final class FinishedPieces {
   private static final int PLACE_BITS = 24;
+
+  /** More than any page has. The steps of {@link #removeStale} count such places in pages. */
+  private static final long ROWS_PER_PAGE = 2048;
+
+  private static final long FIRST_STEP = 4;
+  private static final long LARGEST_STEP = 4096 * ROWS_PER_PAGE;
+  private static final long QUICK_STEP_NANOS = Duration.ofMillis(500).toNanos();
 
   /** Which piece of which table. */
   public record PieceId(Table table, int piece) {
@@ -104,17 +112,41 @@ public final class FinishedPieces {
         name.piece());
   }
 
-  /** Tags have no index, so this is one pass over the table for all its pieces. */
+  /**
+   * Tags have no index, so this is one pass over the table for all its pieces. It commits in steps
+   * of under a second: each shows that the sync does not hang, and outlasts this attempt.
+   */
   public void removeStale(Table table) throws SQLException {
+    String current = new TableLayout(table).current();
     String marked = "source_table = " + table.id() + " AND stale IS NOT NULL";
-    loader.execute(
-        """
-        SET LOCAL enable_nestloop = off; SET LOCAL enable_mergejoin = off; SET LOCAL work_mem = '64MB';
-        DELETE FROM %1$s WHERE _tm_from IN (SELECT unnest(stale) FROM tidemark_data.piece WHERE %2$s)
-          AND EXISTS (SELECT FROM tidemark_data.piece WHERE %2$s);
-        UPDATE tidemark_data.piece SET stale = NULL WHERE %2$s
-        """
-            .formatted(new TableLayout(table).current(), marked));
+    long pages =
+        loader.fenced(
+            session ->
+                session.number(
+                    "SELECT count(*) * pg_relation_size(?::regclass) / current_setting('block_size')::int8"
+                        + " FROM (SELECT FROM tidemark_data.piece WHERE %s LIMIT 1) any_piece"
+                            .formatted(marked),
+                    current));
+    for (long from = 0, step = FIRST_STEP; from < pages * ROWS_PER_PAGE; ) {
+      long started = System.nanoTime();
+      String range = "ctid >= %s AND ctid < %s".formatted(tid(from), tid(from + step));
+      loader.execute(
+          """
+          SET LOCAL enable_nestloop = off; SET LOCAL enable_mergejoin = off; SET LOCAL work_mem = '64MB';
+          DELETE FROM %1$s WHERE %2$s AND _tm_from IN (
+            SELECT unnest(stale) FROM tidemark_data.piece
+            WHERE %3$s AND piece = ANY (ARRAY(SELECT DISTINCT (-1 - _tm_from) >> %4$d FROM %1$s WHERE %2$s)))
+          """
+              .formatted(current, range, marked, PLACE_BITS));
+      from += step;
+      boolean quick = System.nanoTime() - started < QUICK_STEP_NANOS;
+      step = quick ? Math.min(LARGEST_STEP, 2 * step) : Math.max(FIRST_STEP, step / 2);
+    }
+    loader.execute("UPDATE tidemark_data.piece SET stale = NULL WHERE " + marked);
+  }
+
+  private static String tid(long position) {
+    return "'(%d,%d)'".formatted(position / ROWS_PER_PAGE, position % ROWS_PER_PAGE);
   }
 
   /** The next attempt will copy the table from its start. */
