@@ -35,15 +35,19 @@ def stop_words_change_on_the_source(rig):
     assert got == wanted or refused(got), f"the source has {wanted}, and the replica {got}"
 
 
-@expected_to_fail("key-with-its-own-equality-beside-a-virtual-column", fails_with="closed again by its resync")
+@expected_to_fail("key-with-a-users-operator-class-beside-a-virtual-column", fails_with="closed again by its resync")
 @case(source={"binaries": release("18")}, replica={"binaries": release("18")})
-def key_tells_apart_what_its_column_does_not(rig):
-    """The source's key tells a from A, and citext does not. With its virtual column, the table cannot be keyless."""
-    rig.follow("""CREATE EXTENSION citext; CREATE TABLE payees (name citext NOT NULL, v int, w int GENERATED ALWAYS AS (v + 1) VIRTUAL);
-                  CREATE UNIQUE INDEX payees_key ON payees (name text_pattern_ops); ALTER TABLE payees REPLICA IDENTITY USING INDEX payees_key""")
-    rig.source.sql("INSERT INTO payees VALUES ('a', 1), ('A', 2)")
+def users_operator_class_tells_numbers_apart(rig):
+    """The source's key tells 1.0 from 1.00. With its virtual column, the table cannot be keyless."""
+    rig.follow("""CREATE FUNCTION by_scale(a numeric, b numeric) RETURNS int IMMUTABLE RETURN btint4cmp(scale(a), scale(b));
+                  CREATE FUNCTION same_scale(a numeric, b numeric) RETURNS bool IMMUTABLE RETURN scale(a) = scale(b);
+                  CREATE OPERATOR === (LEFTARG = numeric, RIGHTARG = numeric, FUNCTION = same_scale);
+                  CREATE OPERATOR CLASS pg_catalog.scale_ops FOR TYPE numeric USING btree AS OPERATOR 3 ===, FUNCTION 1 by_scale;
+                  CREATE TABLE rates (rate numeric NOT NULL, v int, w int GENERATED ALWAYS AS (v + 1) VIRTUAL);
+                  CREATE UNIQUE INDEX rates_key ON rates (rate scale_ops); ALTER TABLE rates REPLICA IDENTITY USING INDEX rates_key""")
+    rig.source.sql("INSERT INTO rates VALUES (1.0, 1), (1.00, 2)")
     deadline = time.monotonic() + 120
-    while attempt(rig.replica, "SELECT count(*) FROM payees") != [(2,)]:
-        assert len(re.findall("closed public.payees .* duplicate key", rig.log())) < 2, "the table is closed again by its resync"
+    while attempt(rig.replica, "SELECT count(*) FROM rates") != [(2,)]:
+        assert len(re.findall("closed public.rates .* duplicate key", rig.log())) < 2, "the table is closed again by its resync"
         assert time.monotonic() < deadline, "the set-up has failed"
         time.sleep(0.1)

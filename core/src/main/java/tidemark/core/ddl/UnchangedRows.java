@@ -56,6 +56,7 @@ final class UnchangedRows {
   private static List<?> routing(Table table) {
     return List.of(
         table.key().stream().map(key -> table.columns().get(key.position()).number()).toList(),
+        table.key().stream().map(Table.KeyColumn::isBytewise).toList(),
         PartitionHash.basis(table));
   }
 

@@ -64,12 +64,20 @@ public record Table(
    *
    * @param position its index in {@link Table#columns}
    * @param operatorSchema where the {@code =} of its index lives; usually {@code pg_catalog}
-   * @param baseType for a domain, the type that this {@code =} takes; otherwise empty
+   * @param baseType for a domain, the type that this {@code =} takes; otherwise empty. See also
+   *     {@link #isBytewise}.
    */
   public record KeyColumn(int position, String operatorSchema, String baseType) {
     /** A column of a built-in type. */
     public static KeyColumn at(int position) {
       return new KeyColumn(position, "pg_catalog", "");
+    }
+
+    /**
+     * A string that the source's key may tell from another though its column takes them for equal.
+     */
+    public boolean isBytewise() {
+      return baseType.equals("text COLLATE \"C\"");
     }
   }
 

@@ -236,6 +236,47 @@ class GeneratedColumnsTest {
     }
   }
 
+  /**
+   * Such a table cannot be keyless, so the replica has to tell its keys apart as the source does.
+   */
+  @SideBySide
+  @Test
+  void besideAVirtualColumnAKeyMayTellApartWhatItsColumnDoesNot() {
+    try (Replication replication = between(Postgres.Version.V18, Postgres.Version.V18)) {
+      Database source = replication.source();
+      String rest =
+          "NOT NULL, n int NOT NULL DEFAULT 0, v int, w int GENERATED ALWAYS AS (v + 1) VIRTUAL";
+      source.execute(
+          "CREATE EXTENSION IF NOT EXISTS citext",
+          "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)",
+          "CREATE TABLE classed (name citext %s)".formatted(rest),
+          "CREATE UNIQUE INDEX classed_key ON classed (name text_pattern_ops, n)",
+          "CREATE TABLE collated (name text COLLATE caseless %s)".formatted(rest),
+          "CREATE UNIQUE INDEX collated_key ON collated (name COLLATE \"C\")");
+      List<String> tables = List.of("classed", "collated");
+      for (String table : tables) {
+        source.execute(
+            "ALTER TABLE %1$s REPLICA IDENTITY USING INDEX %1$s_key".formatted(table),
+            "INSERT INTO %s (name, v) VALUES ('a', 1), ('A', 2), ('b', 3), ('B', 4)"
+                .formatted(table));
+      }
+      replication.catchUp();
+      replication.awaitOpen();
+
+      for (String table : tables) {
+        source.execute(
+            "UPDATE %s SET v = 5 WHERE v = 2".formatted(table),
+            "DELETE FROM %s WHERE v = 3".formatted(table),
+            "UPDATE %s SET name = 'b' WHERE v = 4".formatted(table));
+        replication.catchUp();
+        assertThat(
+                replication.replica().rows("SELECT name || w FROM %s ORDER BY v".formatted(table)))
+            .containsExactly("a2", "b5", "A6");
+      }
+      assertThat(replication.run().log()).doesNotContain("duplicate key");
+    }
+  }
+
   private static Replication between(Postgres.Version from, Postgres.Version to) {
     Database source = Servers.newDatabase(from);
     source.execute(TYPES);

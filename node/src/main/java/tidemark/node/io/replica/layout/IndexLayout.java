@@ -31,15 +31,25 @@ public record IndexLayout(TableLayout layout) {
             ? ""
             : "; ALTER TABLE ONLY %s ALTER %s SET (n_distinct_inherited = -1)"
                 .formatted(layout.versions(), key);
-    return "CREATE UNIQUE INDEX key_%s ON %s (%s); CREATE INDEX key_%s ON %s (%s)%s"
-        .formatted(
-            newName(),
-            layout.current(),
-            key,
-            newName(),
-            layout.undo(),
-            hasRoom ? key + ", _tm_to, _tm_from" : key,
-            unique);
+    String undoKey = hasRoom ? key + ", _tm_to, _tm_from" : key;
+    if (table.key().stream().noneMatch(Table.KeyColumn::isBytewise)) {
+      return keyIndexes("UNIQUE ", key, undoKey) + unique;
+    }
+    // Writes find a row by its bytes, and readers by what the columns take for equal.
+    String bytes =
+        table.key().stream()
+            .map(
+                c ->
+                    c.isBytewise()
+                        ? "(" + layout.keyMatch().asIndexed(c) + ")"
+                        : layout.column(c.position()))
+            .collect(Collectors.joining(", "));
+    return keyIndexes("UNIQUE ", bytes, bytes) + "; " + keyIndexes("", key, undoKey) + unique;
+  }
+
+  private String keyIndexes(String kind, String current, String undo) {
+    return "CREATE %sINDEX key_%s ON %s (%s); CREATE INDEX key_%s ON %s (%s)"
+        .formatted(kind, newName(), layout.current(), current, newName(), layout.undo(), undo);
   }
 
   /** One of the source's indexes, on the current rows and on those in undo. */

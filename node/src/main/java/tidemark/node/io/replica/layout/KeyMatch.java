@@ -67,7 +67,7 @@ public record KeyMatch(Table table) {
         .formatted(asIndexed(key), Sql.name(key.operatorSchema()), operator);
   }
 
-  private String asIndexed(Table.KeyColumn key) {
+  String asIndexed(Table.KeyColumn key) {
     return Sql.name(table.columns().get(key.position()).name())
         + (key.baseType().isEmpty() ? "" : "::" + key.baseType());
   }

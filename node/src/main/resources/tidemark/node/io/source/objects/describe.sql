@@ -125,11 +125,12 @@ LEFT JOIN LATERAL (
                indkey[i],
                CASE
                  WHEN {thorough}
-                   AND indclass[i] >= 16384 THEN (
+                   AND indclass[i] >= 16384 AND NOT bytewise THEN (
                      SELECT (SELECT nspname FROM pg_namespace WHERE oid = opcnamespace) FROM pg_opclass
                      WHERE oid = indclass[i])
                  ELSE 'pg_catalog' END,
                CASE
+                 WHEN bytewise THEN 'text COLLATE "C"'
                  WHEN {thorough} THEN (
                    WITH RECURSIVE below(oid, depth) AS (
                      SELECT atttypid, 0 FROM pg_attribute WHERE attrelid = id AND attnum = indkey[i]
@@ -142,7 +143,14 @@ LEFT JOIN LATERAL (
                      SELECT depth, 0 AS attnum, '' AS attname, oid AS atttypid, -1 AS atttypmod, 0::oid AS attcollation
                      FROM below WHERE oid <> 0 ORDER BY depth DESC LIMIT 1) base)
                  ELSE '' END))
-           FROM generate_series(0, indnkeyatts - 1) i)) FILTER (WHERE is_key))[1] AS key,
+           FROM generate_series(0, indnkeyatts - 1) i,
+             -- An unreliable key that has to do may tell apart strings that are equal to their column.
+             LATERAL (
+               SELECT CASE
+                 WHEN {thorough} AND own_equality THEN (
+                   SELECT (SELECT typcategory = 'S' FROM pg_type WHERE oid = atttypid LIMIT 1) FROM pg_attribute
+                   WHERE attrelid = id AND attnum = indkey[i] LIMIT 1)
+                 ELSE false END) comparison(bytewise))) FILTER (WHERE is_key))[1] AS key,
       bool_and(16384 > ALL (indclass::oid[])) FILTER (WHERE is_key) AS common,
       array_remove(
         array_agg(
@@ -151,6 +159,7 @@ LEFT JOIN LATERAL (
         NULL) AS others
     FROM (
       SELECT indexrelid, indkey, indclass, indnkeyatts,
+        {thorough} AND indisreplident AND NOT indisprimary AND {has_own_equality} AS own_equality,
         indimmediate AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
           AND NOT ({thorough} AND {is_unreliable_key}) AS is_key
       FROM pg_index
