@@ -13,6 +13,6 @@ id, it looks for an installation that was made for the same replica and that not
 and the status name the slot and the `destroy` command. It does not drop that slot itself, since two replicas can have one
 address.
 
-**Cost.** A start with both lost needs an operator. A new znode, `/initial-sync`.
+**Cost.** A start with both lost needed an operator; [now it goes on and warns](replica-and-node-that-returned-empty-waited-for-an-operator.md). A new znode, `/initial-sync`.
 
-**Test.** `FreshStartTest.aSlotThatWasLeftForThisReplicaHasToGoFirst`, `aReplicaThatIsLostInItsFirstSyncLeavesNoSlotBehind`
+**Test.** `FreshStartTest.aSlotThatWasLeftForThisReplicaIsNamedUntilItIsGone`, `aReplicaThatIsLostInItsFirstSyncLeavesNoSlotBehind`

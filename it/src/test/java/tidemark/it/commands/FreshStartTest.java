@@ -6,6 +6,7 @@ import static tidemark.it.fixture.Replication.eventually;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.function.Supplier;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.OpenTransaction;
@@ -46,7 +47,7 @@ class FreshStartTest {
 
   @SideBySide
   @Test
-  void aSlotThatWasLeftForThisReplicaHasToGoFirst() throws IOException {
+  void aSlotThatWasLeftForThisReplicaIsNamedUntilItIsGone() throws IOException {
     Database source = source();
     try (Postgres server = Site.smallServer();
         Replication replication = Replication.between(source, server.createDatabase("copy"))) {
@@ -60,14 +61,21 @@ class FreshStartTest {
 
       replication.run().restart();
 
-      replication.assertStoppedBecause("the source still has slot " + slot, "tidemark destroy");
-      assertThat(source.rows(SLOTS)).containsExactly(slot);
+      replication.assertSame();
+      Supplier<String> warnings = () -> replication.cluster().status().path("warnings").toString();
+      eventually(
+          () ->
+              assertThat(warnings.get())
+                  .contains("the source still has slot " + slot, "tidemark destroy"));
+      assertThat(source.rows(SLOTS)).hasSize(2).contains(slot);
       finish(
           replication
               .cluster()
               .command("destroy", "--yes", "--source=" + source.uri(), "--slot=" + slot),
           0);
-      replication.assertSame();
+      eventually(() -> assertThat(warnings.get()).doesNotContain(slot));
+      replication.assertSameAfter(
+          "CREATE TABLE later (k int PRIMARY KEY); INSERT INTO later VALUES (1)");
       assertThat(source.rows(SLOTS)).hasSize(1).doesNotContain(slot);
     }
   }

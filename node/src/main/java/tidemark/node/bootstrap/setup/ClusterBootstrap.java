@@ -179,9 +179,6 @@ public final class ClusterBootstrap {
     previous.ifPresent(setup -> new EmptiedHeads(config, source, setup).watch(scope));
     Optional<Installation.Stored> earlier =
         earlierAttempt(scope, installation).or(() -> remembered.map(BegunSync::stored));
-    if (earlier.isEmpty()) {
-      source.checkNoneAbandoned(scope);
-    }
     String id = earlier.map(Installation.Stored::id).orElseGet(ClusterBootstrap::newId);
     int attempt =
         1

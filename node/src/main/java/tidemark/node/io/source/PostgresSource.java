@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
-import tidemark.core.ProblemException;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
@@ -90,19 +89,6 @@ final class PostgresSource implements Source {
     return SourceObjects.hasSlotHistory(database.open(scope, "check"), slot, snapshot);
   }
 
-  /** It is not dropped unasked: two replicas can have one address, such as "localhost". */
-  @Override
-  public void checkNoneAbandoned(Scope scope) throws SQLException {
-    List<Problem> abandoned =
-        SourceObjects.find(database.open(scope, "check")).stream()
-            .filter(found -> found.isFor(replica) && !found.inUse())
-            .map(found -> SlotProblems.abandoned(found.name(), database.uri(), replica))
-            .toList();
-    if (!abandoned.isEmpty()) {
-      throw new ProblemException(abandoned);
-    }
-  }
-
   @Override
   public Snapshot snapshot(Scope scope, String replicator, int attempt) throws SQLException {
     Session session = database.open(scope, "setup");
@@ -174,7 +160,10 @@ final class PostgresSource implements Source {
   @Override
   public WalPositionProbe positionProbe(Scope scope, String replicator) throws SQLException {
     return new PostgresWalPositionProbe(
-        database.open(scope, "gauge").withNetworkTimeout(NETWORK_TIMEOUT), replicator);
+        database.open(scope, "gauge").withNetworkTimeout(NETWORK_TIMEOUT),
+        replicator,
+        database.uri(),
+        replica);
   }
 
   @Override

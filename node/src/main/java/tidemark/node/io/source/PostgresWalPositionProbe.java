@@ -2,11 +2,14 @@ package tidemark.node.io.source;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.source.objects.SourceObjects;
 
 /** Reads the WAL position of a PostgreSQL source. */
 final class PostgresWalPositionProbe implements WalPositionProbe {
@@ -22,10 +25,18 @@ final class PostgresWalPositionProbe implements WalPositionProbe {
       "SELECT pg_current_xact_id() WHERE pg_current_wal_insert_lsn() - pg_current_wal_flush_lsn() > 40";
 
   private final Session session;
+  private final String replicator;
+  private final DatabaseUri source;
+  private final DatabaseUri replica;
   private final String slots;
   private final FlushedWal flushes = new FlushedWal();
 
-  PostgresWalPositionProbe(Session session, String replicator) throws SQLException {
+  PostgresWalPositionProbe(
+      Session session, String replicator, DatabaseUri source, DatabaseUri replica)
+      throws SQLException {
+    this.replicator = replicator;
+    this.source = source;
+    this.replica = replica;
     this.session = session;
     // Even an empty transaction waits for a standby if it has logged a hint bit or pruned a page.
     session.execute("SET synchronous_commit = local");
@@ -40,6 +51,15 @@ final class PostgresWalPositionProbe implements WalPositionProbe {
       session.call(FLUSH_TAIL);
     }
     return reading;
+  }
+
+  @Override
+  public List<Problem> abandonedSlots() throws SQLException {
+    return SourceObjects.find(session).stream()
+        .filter(found -> !replicator.isEmpty() && !found.replicator().equals(replicator))
+        .filter(found -> found.isFor(replica) && !found.inUse())
+        .map(found -> SlotProblems.abandoned(found.name(), source, replica))
+        .toList();
   }
 
   private Reading reading(ResultSet row, Optional<Problem> walsenderWait) throws SQLException {

@@ -72,8 +72,8 @@ public final class SlotProblems {
   static Problem abandoned(String slot, DatabaseUri source, DatabaseUri replica) {
     return new Problem(
         "the source still has slot %s, which was made for %s".formatted(slot, replica),
-        "That replica is empty now, and the slot would retain the source's WAL for ever.",
-        "Run \"tidemark destroy --source %s --slot %s --keep-grants\"; Tidemark then goes on by itself. If the slot is another machine's, name this replica by an address of its own."
+        "That replica has been filled anew, and nothing reads the slot, so it retains all of the source's WAL.",
+        "Run \"tidemark destroy --source %s --slot %s --keep-grants\". If the slot is another machine's, name this replica by an address of its own."
             .formatted(source, slot));
   }
 

@@ -226,9 +226,6 @@ public interface Source {
    */
   boolean hasHistory(Scope scope, String slot, Lsn snapshot) throws SQLException;
 
-  /** Fails if an earlier replicator for the same replica has left a slot, which nothing reads. */
-  default void checkNoneAbandoned(Scope scope) throws SQLException {}
-
   /** Makes a slot for this attempt at the initial sync, and removes those of earlier ones. */
   Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException, SQLException;
 

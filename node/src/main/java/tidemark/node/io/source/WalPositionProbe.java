@@ -2,6 +2,7 @@ package tidemark.node.io.source;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
@@ -25,4 +26,12 @@ public interface WalPositionProbe {
       Optional<Problem> walsenderWait) {}
 
   Reading read() throws IOException, SQLException;
+
+  /**
+   * The slots that other replicators have left for the same replica, and that nothing reads. None
+   * is dropped unasked: two replicas can have one address, such as "localhost".
+   */
+  default List<Problem> abandonedSlots() throws SQLException {
+    return List.of();
+  }
 }

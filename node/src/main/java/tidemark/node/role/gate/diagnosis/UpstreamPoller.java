@@ -9,6 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Problem;
 import tidemark.core.controller.ClusterSnapshot;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
@@ -34,6 +37,7 @@ import tidemark.node.status.Status;
  * them.
  */
 public final class UpstreamPoller {
+  private static final Logger LOG = LoggerFactory.getLogger(UpstreamPoller.class);
   private static final long NOTES_MILLIS = 500;
   private static final long SOURCE_POLL_MILLIS = 1000;
   private static final long NODE_POLL_MILLIS = 1000;
@@ -54,6 +58,7 @@ public final class UpstreamPoller {
   private volatile CaptureWarnings.Messages notes = CaptureWarnings.Messages.BLANK;
   private volatile Optional<SourceReading> sourceReading = Optional.empty();
   private volatile Optional<Exception> refusal = Optional.empty();
+  private volatile List<String> abandonedSlots = List.of();
   private volatile Catalog captured = Catalog.EMPTY;
   private volatile Optional<NodeHealth> nodeHealth = Optional.empty();
 
@@ -116,6 +121,12 @@ public final class UpstreamPoller {
         long asked = System.nanoTime();
         sourceReading = Optional.of(new SourceReading(asked, positionProbe.read()));
         refusal = Optional.empty();
+        if (readings == 1 || !abandonedSlots.isEmpty()) {
+          List<String> now =
+              positionProbe.abandonedSlots().stream().map(Problem::toString).toList();
+          now.stream().filter(each -> !abandonedSlots.contains(each)).forEach(LOG::warn);
+          abandonedSlots = now;
+        }
         if (readings == READINGS_OF_A_SESSION || !ours.equals(replicator)) {
           return;
         }
@@ -157,6 +168,7 @@ public final class UpstreamPoller {
 
   List<String> warnings() {
     List<String> warnings = new ArrayList<>(notes.warnings());
+    warnings.addAll(abandonedSlots);
     long called = nodeHealth.map(NodeHealth::atNanos).orElse(begunNanos);
     if (!config.isAlone() && isStale(called)) {
       warnings.add("ZooKeeper has not answered the gate for " + since(called));
