@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import tidemark.core.handover.HandoverPolicy.Candidate;
 import tidemark.core.log.Lsn;
 
 class HandoverPolicyTest {
@@ -38,6 +40,47 @@ class HandoverPolicyTest {
     policy.gaveUp("a doubt", new Lsn(500), new Lsn(100), 0);
     assertThat(policy.shouldTakeOver(new Lsn(499), ready)).isFalse();
     assertThat(policy.shouldTakeOver(new Lsn(500), ready)).isTrue();
+  }
+
+  @Test
+  void aCandidateJoinsWithoutAGapAndOnlyOnceCaptureNeedNotWaitForIt() {
+    Lsn delivered = new Lsn(500);
+    Lsn behind = new Lsn(499);
+    Lsn beyond = new Lsn(501);
+
+    assertThat(policy.shouldTakeOver(delivered, new Candidate(delivered, delivered, false)))
+        .isTrue();
+    assertThat(policy.shouldTakeOver(delivered, new Candidate(beyond, Lsn.MAX, true))).isFalse();
+    assertThat(policy.shouldTakeOver(delivered, new Candidate(behind, behind, false))).isFalse();
+    assertThat(policy.shouldTakeOver(delivered, new Candidate(behind, behind, true))).isTrue();
+  }
+
+  /** Each doubt lies somewhere in the WAL that the physical decoder has read, or in none of it. */
+  @Test
+  void underRandomDoubtsTheWalsenderGetsFurtherEachTimeAndThePhysicalDecoderReturns() {
+    Random random = new Random(0);
+    long now = 0;
+    long delivered = 0;
+    for (int run = 1; run <= 2000; run++) {
+      HandoverPolicy.NextTry next = policy.walsenderStarted(now).orElseThrow();
+      assertThat(next.pause()).isBetween(Duration.ZERO, HandoverPolicy.LONGEST_PAUSE);
+      now += next.pause().toNanos();
+      Candidate ready = new Candidate(new Lsn(delivered), Lsn.MAX, false);
+      long before = delivered;
+      while (!policy.shouldTakeOver(new Lsn(delivered), ready)) {
+        delivered++;
+      }
+      assertThat(delivered).isEqualTo(next.notBefore().bits());
+      assertThat(delivered).isGreaterThanOrEqualTo(run == 1 ? 0 : before + 1);
+
+      policy.tookOver(new Lsn(delivered), now);
+      delivered += random.nextInt(3) * 10;
+      now += random.nextLong(HandoverPolicy.STABLE_RUN.toNanos() * 5 / 4);
+      long doubt = random.nextBoolean() ? 0 : delivered + random.nextInt(50);
+      policy.gaveUp("a doubt", new Lsn(doubt), new Lsn(delivered), now);
+      assertThat(policy.shouldTakeOver(new Lsn(Math.max(delivered, doubt - 1)), ready)).isFalse();
+      assertThat(policy.status().fallbacks()).isEqualTo(run);
+    }
   }
 
   @Test
