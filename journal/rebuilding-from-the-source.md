@@ -20,7 +20,7 @@ those end at or below X, and their parts are skipped. The generator imitates thi
 **Rows that move between shards.** A shard that skips to X never hands over the rows whose key changed before X, and another shard may be waiting for one of them.
 Rebuilding the waiting shard at a later LSN would only reverse the problem, and under load that would repeat for ever. So when a channel has waited some seconds for
 such a row from below another shard's floor, and no peer is ahead, one copy of *every* shard is loaded from a single snapshot. That is expensive, but it happens only after a
-key update across shards, with an unchanged TOAST value, during the outage.
+key update across shards, with an unchanged TOAST value, during the outage. [Later](bugs/shards-rebuild-each-other-in-turn.md), trimmed frames came to count too.
 
 ## What went wrong
 At first the head went on publishing the lowest LSN of its shards while one of them could show nothing below X. No answer was wrong,

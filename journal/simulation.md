@@ -32,6 +32,9 @@ There are two kinds of run, because the pipeline's bugs need dense faults and th
 A third kind, `RESTORES`, was added later. It has the sites of `CLUSTER`. Its queues are lost, or go back to an image together with all other disks but the
 source's, and its sites begin or cease to wait for closed tables.
 
+`REBUILDS` has two or three shards, loads that take up to 16 s, and a source that writes for 48 or 96 s. Shards are lost, also during a resync, moved rows are
+dropped, and loads hang.
+
 The seed also chooses 1 to 6 channels, 1 to 3 candidates for the gate and for capture, the sizes of buffers and batches, the in-step skew, whether a
 site waits for closed tables, and which kinds of fault occur.
 
@@ -59,6 +62,7 @@ The invariants assume a reader who asks every server at every instant.
 | `NoNeededFrameTrimmed` | No frame is trimmed before every copy has it durably, unless that copy stood still for the give-up time, waited for a moved row, or lost its disk |
 | `AnswersAfterRestart` | A site that has what it published answers within 5 s of being up, whatever its backlog, if the gate or the copies have not restarted too |
 | `AnswersWhenCutOff` | So does a site with one server or one head that has lost the gate |
+| `RebuildsEnd` | Unless another disk is lost, no shard is filled from the source apart from the others twice before its site answers again |
 | `CatchesUp` | After the faults every copy catches up, every table and site opens, and the queues and staging tables are empty |
 
 `Rare` lists the situations that the runs must reach, or the suite fails.

@@ -38,23 +38,6 @@ def many_changes_behind_a_frozen_read_stop_the_site(rig):
     assert rig.caught_up(5), "the site stands still"
 
 
-@expected_to_fail("copy-whose-disk-hangs-in-a-rebuild-stops-the-site", fails_with="the site stands still")
-@case(Cluster, **TWO_COPIES, config='channels = 4\nqueue.cap = "2MB"\napply.give-up = "2s"')
-def copy_whose_disk_hangs_in_a_rebuild_stops_the_site(rig):
-    """An event trigger that sleeps stands for the disk. The spare copy answers every ping."""
-    rig.b.sql("""CREATE FUNCTION pg_catalog.hang() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(3600); END';
-                 CREATE EVENT TRIGGER hang ON ddl_command_start WHEN TAG IN ('CREATE SCHEMA') EXECUTE FUNCTION pg_catalog.hang()""")
-    rig.source.sql("CREATE TABLE notes (id serial PRIMARY KEY, note text)")
-    rig.start()
-    assert rig.caught_up(150), "the set-up has failed"
-    hanging = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND application_name <> 'tidemark probe'"
-    assert eventually(lambda: rig.b.sql(hanging), 150), "the set-up has failed"
-    for _ in range(30):
-        rig.source.sql("""INSERT INTO notes (note) SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 30000) i
-                          GROUP BY i % 1000""")
-    assert rig.caught_up(15), "the site stands still"
-
-
 @expected_to_fail("locked-table-of-a-user-holds-up-a-head", fails_with="the site stands still")
 @case(shards=1, config='channels = 4\napply.evict-after = "500ms"')
 def locked_table_of_a_user_holds_up_a_head(rig):

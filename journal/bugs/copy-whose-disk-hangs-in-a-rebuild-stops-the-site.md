@@ -1,16 +1,16 @@
-# A spare copy whose disk hangs during its rebuild stops the site
+# A spare copy whose disk hung during its rebuild stopped the site
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** The copy's server answers, but the rebuild's statement never ends. The queues reach their cap, and the healthy copy stands still too.
+**How it showed.** The copy's server answered, but the rebuild's statement never ended. The queues reached their cap, and the healthy copy stood still too.
 
-**Cause.** A copy that is being built is never given up at the cap, and [the watch on its server](frozen-copy-in-a-rebuild-stops-the-site.md) asks for nothing that needs the disk.
+**Cause.** A copy that was being built was never given up at the cap, and [the watch on its server](frozen-copy-in-a-rebuild-stops-the-site.md) asks for nothing that needs the disk.
 
-**What was tried.** Nothing was built. A ping that writes would wait behind a healthy load on a slow disk, and end it each time. The plan: at the cap, give up
-a rebuild that has made no progress while another copy serves its shard.
+**Fix.** `LoadWatch` reads the progress that PostgreSQL reports for the rebuild's sessions. If they are in a statement and nothing has changed for `apply.give-up`,
+and at least 10 s, it tells the controller. That ends the rebuild if the queues are at their cap, and another copy of the shard or another site could go on.
+A rebuild that is slow, that sorts, or that holds up nobody is left alone.
 
-A pool of superusers on a head can stop a site too, since [the limit on readers](readers-take-the-connections-of-a-copy.md) does not bind them.
+**Cost.** One more connection to a server that is being rebuilt. The next try comes after twice `apply.give-up`, and at least 30 s. While the disk hangs, each try
+can hold the site for what is left of `apply.give-up` once the queues are full.
 
-**How to avoid it.** Stop that server. Do not read a head as a superuser.
-
-**Test.** `copy_whose_disk_hangs_in_a_rebuild_stops_the_site` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `OneMachineTest.aSpareCopyWhoseRebuildHangsDoesNotKeepTheQueuesAtTheirCap`.

@@ -1,18 +1,25 @@
-# Shards rebuild each other in turn, if keys of large rows are updated
+# Shards rebuilt each other in turn, if keys of large rows were updated
 
-Open. Stop.
+Fixed. Stop.
 
 **How it showed.** In the promise check, both copies of one of two shards returned with old disks. Readers were refused for nearly five minutes. Four times
 in a row, one shard was rebuilt from the source, and the other then lacked a moved row and was rebuilt by itself. A table that nobody had altered was
 closed again and again ("missing from its former channel") and resynced, at both sites. The site caught up after such a closure. No read was wrong.
 
-**Cause.** By the log and the code. A shard that is filled from the source owes the others the rows that key updates have moved before its snapshot, so
-`RecoveryPolicy.wholeSite` fills all shards from one snapshot. But it waits while any copy of another shard is being built, as the second copy is just
-then. Meanwhile the copy that waits holds no frames. Once they are trimmed, its lack counts as `FRAMES` and no longer as `HANDOVER`, so it is filled alone,
-and now it is the one that owes rows. After ten seconds of that wait, [its channel also closes the table](wait-for-a-moved-row-has-no-end.md).
+**Cause.** A shard that is filled from the source owes the others the rows that key updates have moved before its snapshot, so
+`RecoveryPolicy.wholeSite` fills all shards from one snapshot. But it waited while any copy of another shard was being built, as the second copy is just
+then. Meanwhile the copy that waited held no frames. Once they were trimmed, its lack counted as `FRAMES` and no longer as `HANDOVER`, so it was filled alone,
+and now it was the one that owed rows. After ten seconds of that wait, [its channel also closed the table](wait-for-a-moved-row-has-no-end.md).
 
-**What was tried.** Nothing yet. A copy that has missed a moved row could keep that lack, and the rebuild of the whole site could end the build of a second copy.
+**Fix.** While a copy of a site has a floor that the site has not published, a shard that still has rows goes to the source only together with all others.
+So no shard is filled alone twice in a row. Floors are stored on the copies, and the rule needs nothing that a gate or an apply node remembers.
+The rebuild of all shards no longer waits for another build, and ends one that reads from a copy that it takes. A channel leaves a row from below its
+sender's floor to the gate for a minute, counted from when it first sees that (`MovedRowWait`), and only then closes the table.
 
-**How to avoid it.** It takes the loss of every copy of a shard, and updates of keys that move rows with large values between shards. Hold such updates back until the site has caught up.
+To fill all shards whenever one is lost would be simpler, but reads the whole source, and most sites never move such a row.
 
-**Test.** `shard_that_lacks_a_moved_row_is_not_rebuilt_with_the_other` in [it/known-issues](../../it/known-issues), expected to fail. It shows that wait and the closed table, not the turns that follow.
+**Cost.** All shards are also filled when no row has moved, if a second one needs the source before the site has caught up with the first. The same holds
+if a shard's frames are trimmed and a new gate has not yet learned the head's LSN.
+
+**Test.** `RecoveryPolicyTest.aShardGoesToTheSourceAloneOnlyIfItsSiteHasPublishedWhatWasFilledLast` and the three after it,
+`OneMachineTest.aShardThatLacksAMovedRowIsRebuiltWithTheOtherWhileASpareCopyIsBuilt`, `AwaitedRowTest`, and `RebuildsEnd` in the simulation's `REBUILDS`.

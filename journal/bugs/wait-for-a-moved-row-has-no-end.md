@@ -13,4 +13,4 @@ A sender that is only slow, or does not answer, closes nothing.
 
 **Cost.** The ids of handovers in frames have changed, and the replica has the new table `awaited_row`.
 
-**Test.** `EndlessWaitsTest.aMovedRowThatIsLostClosesItsTableUntilItIsResynced`, `AwaitedRowTest`. The simulation closes no table on a copy, and so does not have this.
+**Test.** `EndlessWaitsTest.aMovedRowThatIsLostClosesItsTableUntilItIsResynced`, `AwaitedRowTest`. The simulation's `REBUILDS` lose such rows too.

@@ -2,7 +2,6 @@ package tidemark.core.apply;
 
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongFunction;
 import tidemark.core.Problem;
@@ -14,35 +13,51 @@ public record AwaitedRow(int table, long handover, Lsn commit) {
   /**
    * The old key's channel on one copy, at one instant.
    *
-   * @param awaits the moved row that it has long been waiting for itself
+   * @param floor the copy has no state from before this LSN
+   * @param awaits the moved row that it has long been waiting for itself. At a barrier, those that
+   *     the other channels of its copy wait for, since it waits for them.
    */
-  public record Sender(boolean hasSaved, Lsn applied, OptionalLong awaits) {}
+  public record Sender(boolean hasSaved, Lsn applied, Lsn floor, List<Long> awaits) {}
+
+  /** What the senders show of the row. */
+  public enum Outlook {
+    MAY_COME,
+    /** The sender's shard has skipped it or removed it. The gate sees that too, and rebuilds. */
+    BELOW_FLOOR,
+    LOST
+  }
 
   /**
-   * Whether the row will never come: its sender is past the commit, or waits in a circle that leads
-   * back to this row. The source's updates have an order, so such a circle has lost a row.
+   * The row will never come if its sender is past the commit, or waits in a circle that leads back
+   * to this row. The source's changes have an order, so such a circle has lost a row.
    *
    * @param senders for a handover, its sender on each copy that answers
    */
-  public boolean isLost(LongFunction<List<Sender>> senders) {
+  public Outlook outlook(LongFunction<List<Sender>> senders) {
     List<Sender> copies = senders.apply(handover);
-    return isMissing(copies)
-        && copies.stream()
-            .allMatch(
-                each ->
-                    each.applied().covers(commit) || waitsForThis(each, senders, new HashSet<>()));
+    boolean lost =
+        isMissing(copies)
+            && copies.stream()
+                .allMatch(
+                    each ->
+                        each.applied().covers(commit)
+                            || waitsForThis(each, senders, new HashSet<>()));
+    if (!lost) {
+      return Outlook.MAY_COME;
+    }
+    return copies.stream().anyMatch(each -> each.floor().covers(commit))
+        ? Outlook.BELOW_FLOOR
+        : Outlook.LOST;
   }
 
   private boolean waitsForThis(Sender sender, LongFunction<List<Sender>> senders, Set<Long> seen) {
-    if (sender.awaits().isEmpty() || !seen.add(sender.awaits().getAsLong())) {
-      return false;
-    }
-    long next = sender.awaits().getAsLong();
-    if (next == handover) {
-      return true;
-    }
-    List<Sender> copies = senders.apply(next);
-    return isMissing(copies) && copies.stream().anyMatch(each -> waitsForThis(each, senders, seen));
+    return sender.awaits().contains(handover)
+        || sender.awaits().stream()
+            .filter(seen::add)
+            .map(senders::apply)
+            .filter(AwaitedRow::isMissing)
+            .flatMap(List::stream)
+            .anyMatch(each -> waitsForThis(each, senders, seen));
   }
 
   private static boolean isMissing(List<Sender> copies) {

@@ -107,6 +107,15 @@ public final class Controller {
     return cluster.watermarks().gate();
   }
 
+  public boolean areQueuesFull() {
+    return cluster.watermarks().areQueuesFull();
+  }
+
+  /** Whoever carries out the copy's rebuild asks this now and then, and fails with the answer. */
+  public Optional<String> whyRebuildMustEnd(String copy) {
+    return builders.get(copy).whyMustEnd();
+  }
+
   public QueueEnd queueEnd(int channel) {
     return cluster.watermarks().end(channel);
   }

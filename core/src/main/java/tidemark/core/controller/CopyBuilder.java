@@ -35,6 +35,11 @@ final class CopyBuilder {
   /** More than heartbeats add to the queues while capture makes no progress. */
   private static final long HEARTBEAT_BYTES = 128 << 10;
 
+  /**
+   * Each try at a rebuild that hangs may stop the others for a time, so they get longer between.
+   */
+  private static final long SHORTEST_REST_NANOS = Duration.ofSeconds(30).toNanos();
+
   private static final String GAVE_WAY = "the rebuild has given way to a schema change on its peer";
 
   /**
@@ -65,6 +70,11 @@ final class CopyBuilder {
   /** The copies that this builder's rebuild has taken; empty if none is under way. */
   private List<CopyState> rebuilding = List.of();
 
+  /** The copy that this rebuild reads, unless it reads the source. */
+  private Optional<CopyState> peer = Optional.empty();
+
+  private boolean abandoned;
+
   /** Capture's last progress, while that rebuild waits for capture. */
   private Optional<Captured> captured = Optional.empty();
 
@@ -76,7 +86,9 @@ final class CopyBuilder {
   }
 
   void review(Step step) {
-    if (busy || step.since(lookedNanos) < (copy.isEmpty() ? EMPTY_NANOS : STUCK_NANOS)) {
+    if (busy
+        || copy.isResting(step.now())
+        || step.since(lookedNanos) < (copy.isEmpty() ? EMPTY_NANOS : STUCK_NANOS)) {
       return;
     }
     // If only one channel lacks frames, the others go on taking theirs, so only the LSN counts.
@@ -95,16 +107,37 @@ final class CopyBuilder {
   }
 
   void handle(RebuildEvent event, Step step) {
-    Invariant.check(busy, "%s belongs to no action", event);
+    Invariant.check(busy || event instanceof RebuildEvent.Hangs, "%s belongs to no action", event);
     if (event instanceof RebuildEvent.StartChosen start) {
       rebuilding.forEach(each -> pin(each, start.gate(), start.offsets()::get));
       step.retentionChanged();
     } else if (event instanceof RebuildEvent.AwaitsCapture waiting) {
       step.add(new RebuildAction.CaptureState(copy.name(), awaitCapture(waiting.lsn(), step)));
+    } else if (event instanceof RebuildEvent.Hangs) {
+      abandonIfInTheWay(step);
     } else {
       busy = false;
       answered(event, step);
       looked(step);
+    }
+  }
+
+  /** A peer at the same site is rebuilt with all shards, so its present rows are of no use. */
+  Optional<String> whyMustEnd() {
+    if (abandoned) {
+      return Optional.of("the server has made no progress, and the queues have reached their cap");
+    }
+    return peer.filter(it -> it.isBeingRebuilt() && it.site().equals(copy.site()))
+        .map(it -> "the peer " + it.name() + " is being rebuilt itself");
+  }
+
+  private void abandonIfInTheWay(Step step) {
+    RecoveryPolicy policy = step.recoveryPolicy(cluster);
+    if (cluster.watermarks().areQueuesFull()
+        && rebuilding.stream().anyMatch(each -> policy.holdsUpOthers(policy.copy(each.name())))) {
+      abandoned = true;
+      long rest = Math.max(SHORTEST_REST_NANOS, 2 * cluster.spec().giveUp().toNanos());
+      rebuilding.forEach(each -> each.abandonRebuild(step.now() + rest));
     }
   }
 
@@ -145,16 +178,16 @@ final class CopyBuilder {
   }
 
   private void rebuild(Step step) {
-    Optional<RecoveryPolicy.Rebuild> plan = plan(step);
+    RecoveryPolicy policy = step.recoveryPolicy(cluster);
+    Optional<RecoveryPolicy.Rebuild> plan =
+        timesGivenWay < MAX_TIMES_GIVEN_WAY
+            ? plan(step)
+            : policy.planWithoutPeer(policy.copy(copy.name()));
     if (plan.isEmpty()) {
       return;
     }
     WatermarkTracker watermarks = cluster.watermarks();
-    Optional<CopyState> peer =
-        plan.get()
-            .peer()
-            .filter(unused -> !avoidsPeer(step))
-            .map(report -> cluster.copy(report.name()));
+    peer = plan.get().peer().map(report -> cluster.copy(report.name()));
     if (peer.isEmpty() && watermarks.gate().equals(TimedLsn.ZERO)) {
       copy.rebuildFailed("capture has not yet said where the queues end");
       return;
@@ -186,6 +219,8 @@ final class CopyBuilder {
   private void end(Optional<String> whyFailed, Step step) {
     rebuilding.forEach(each -> each.endRebuild(whyFailed, step.now()));
     rebuilding = List.of();
+    peer = Optional.empty();
+    abandoned = false;
     captured = Optional.empty();
   }
 
@@ -235,16 +270,6 @@ final class CopyBuilder {
         new QueueCursors(
             offsets.stream().map(QueueOffset::frames).toList(),
             offsets.stream().map(QueueOffset::bytes).toList()));
-  }
-
-  /**
-   * A copy that lacks a moved row stays with its peer: from the source, its whole site would be
-   * rebuilt.
-   */
-  private boolean avoidsPeer(Step step) {
-    RecoveryPolicy policy = step.recoveryPolicy(cluster);
-    return timesGivenWay >= MAX_TIMES_GIVEN_WAY
-        && !policy.lack(policy.copy(copy.name())).equals(Optional.of(RecoveryPolicy.Lack.HANDOVER));
   }
 
   private boolean hasPeer(Step step) {

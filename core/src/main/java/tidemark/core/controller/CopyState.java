@@ -46,6 +46,7 @@ final class CopyState {
 
   private String rebuildFailure = "";
   private long awayNanos;
+  private long restsUntilNanos;
   private boolean empty;
 
   /**
@@ -102,6 +103,7 @@ final class CopyState {
     publisher = new Publisher(channels.size());
     watchdog = new ProgressWatchdog(channels.size(), nowNanos);
     awayNanos = nowNanos;
+    restsUntilNanos = nowNanos;
   }
 
   ClusterSpec.Copy spec() {
@@ -344,6 +346,17 @@ final class CopyState {
     watchdog.recordProgress(nowNanos);
   }
 
+  /** Its rebuild hangs at the cap. Once that has ended, the queues keep nothing for it. */
+  void abandonRebuild(long untilNanos) {
+    watchdog.abandon();
+    restsUntilNanos = untilNanos;
+  }
+
+  /** Whether it is too early to try again after {@link #abandonRebuild}. */
+  boolean isResting(long nowNanos) {
+    return nowNanos - restsUntilNanos < 0;
+  }
+
   /** Keeps the queues, and the source's WAL, from here on. */
   void pinRetention(TimedLsn lsn, QueueCursors start) {
     Invariant.check(beingRebuilt, "%s pins the queues at %s without a rebuild", name(), lsn);
@@ -354,7 +367,9 @@ final class CopyState {
   void endRebuild(Optional<String> whyFailed, long nowNanos) {
     beingRebuilt = false;
     problems.clear();
-    watchdog.recordProgress(nowNanos);
+    if (whyFailed.isEmpty() || !watchdog.isAbandoned()) {
+      watchdog.recordProgress(nowNanos);
+    }
     rebuildFailure = "";
     whyFailed.ifPresent(
         reason -> {
@@ -368,7 +383,8 @@ final class CopyState {
   }
 
   /** What {@link tidemark.core.gate.RecoveryPolicy} needs to know. */
-  CopyReport report(Lsn siteFloor, Duration giveUp, boolean promoted, long nowNanos) {
+  CopyReport report(
+      Lsn published, Lsn siteFloor, Duration giveUp, boolean promoted, long nowNanos) {
     boolean awaitsRow =
         hasProblems()
             && problems.values().stream()
@@ -384,6 +400,7 @@ final class CopyState {
                 awaitsRow
                     && problems.keySet().stream()
                         .anyMatch(c -> !resolved(c).lsn().covers(siteFloor));
+            case FLOOR_UNPUBLISHED -> !published.covers(floor);
             case RECENTLY_AWAY ->
                 phase == CopyPhase.AWAY && nowNanos - awayNanos < PEER_TIMEOUT_NANOS;
             case STALLED -> watchdog.isStalledFor(giveUp, nowNanos);

@@ -31,6 +31,12 @@ public sealed interface RebuildEvent extends Event {
    */
   record AwaitsCapture(String copy, Lsn lsn) implements RebuildEvent {}
 
+  /**
+   * A server that is being filled has got nowhere with its statements for {@code apply.give-up}.
+   * Repeated while that lasts. See {@link Controller#whyRebuildMustEnd}.
+   */
+  record Hangs(String copy) implements RebuildEvent {}
+
   record Finished(String copy) implements RebuildEvent {}
 
   /** A rebuild from a peer was ended because it held up a schema change there. */

@@ -372,11 +372,12 @@ final class SiteState {
   }
 
   List<CopyReport> reports(long nowNanos) {
+    Lsn published = highestPublished.lsn();
     // Rows moved by key updates below this LSN may be unavailable: a shard that was filled from a
     // snapshot never stored them, and the others may have removed them.
-    Lsn floor = copies.stream().map(CopyState::floor).reduce(consistent.lsn(), Lsn::max);
+    Lsn floor = copies.stream().map(CopyState::floor).reduce(published, Lsn::max);
     return copies.stream()
-        .map(copy -> copy.report(floor, cluster.giveUp(), promoted, nowNanos))
+        .map(copy -> copy.report(published, floor, cluster.giveUp(), promoted, nowNanos))
         .toList();
   }
 

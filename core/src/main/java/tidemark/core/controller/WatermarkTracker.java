@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tidemark.core.Invariant;
+import tidemark.core.capture.Capture;
 import tidemark.core.gate.Gate;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
@@ -144,6 +145,12 @@ final class WatermarkTracker {
     if (pause.filter(it -> it.at().lsn().equals(at)).isPresent()) {
       confirmedPause = at;
     }
+  }
+
+  boolean areQueuesFull() {
+    return reports.values().stream()
+        .anyMatch(
+            last -> last.report().throttle().equals(Optional.of(Capture.Throttle.QUEUES_FULL)));
   }
 
   /** All that has ever been written to the queues. */

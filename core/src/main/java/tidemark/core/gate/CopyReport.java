@@ -29,6 +29,8 @@ public record CopyReport(
     AWAITS_ROW,
     /** That row is from below the site's floor, so a shard has skipped it or removed it. */
     AWAITS_ROW_BELOW_FLOOR,
+    /** Its floor is above all that the gate knows its site to have published. */
+    FLOOR_UNPUBLISHED,
     /** It has been away so briefly that it is worth waiting for, to spare the source. */
     RECENTLY_AWAY,
     /** It has made no progress for {@code apply.give-up}. */

@@ -9,6 +9,7 @@ import static tidemark.core.gate.CopyReport.Symptom.ABANDONED;
 import static tidemark.core.gate.CopyReport.Symptom.AWAITS_ROW;
 import static tidemark.core.gate.CopyReport.Symptom.AWAITS_ROW_BELOW_FLOOR;
 import static tidemark.core.gate.CopyReport.Symptom.EMPTY;
+import static tidemark.core.gate.CopyReport.Symptom.FLOOR_UNPUBLISHED;
 import static tidemark.core.gate.CopyReport.Symptom.FRAMES_TRIMMED;
 import static tidemark.core.gate.CopyReport.Symptom.PROMOTED;
 import static tidemark.core.gate.CopyReport.Symptom.RECENTLY_AWAY;
@@ -40,6 +41,12 @@ import tidemark.core.routing.Shard;
  *       be rebuilt, at any site. That shard may be waiting for this rebuild, to have a peer.
  *   <li>At the cap, a stalled copy gives way to a rebuild, as it does to a copy that follows.
  * </ol>
+ *
+ * <p>Rebuilds can also cause each other. A shard that is filled from the source owes the others the
+ * rows that key updates have moved before its snapshot, and one of those that is then filled alone
+ * owes rows in its turn. So until a site has published what was filled last, a shard that still has
+ * rows goes to the source only together with all others. That follows from the copies' floors, and
+ * so holds under a new gate, and after the frames that showed the missing row have been trimmed.
  */
 public final class RecoveryPolicy {
   /** Why the queues cannot bring a copy up to date. */
@@ -109,9 +116,11 @@ public final class RecoveryPolicy {
    * last of its shard, because it holds up another site or a rebuild of its own shard.
    */
   public boolean shouldAbandonAtCap(CopyReport copy) {
-    if (copy.phase() == BUILDING || !copy.has(STALLED)) {
-      return false;
-    }
+    return copy.phase() != BUILDING && copy.has(STALLED) && holdsUpOthers(copy);
+  }
+
+  /** Whether another copy of its shard, or another site, could go on without it. */
+  public boolean holdsUpOthers(CopyReport copy) {
     return !copy.consistent().covers(furthest(siblings(copy)))
         || bySite.keySet().stream()
             .filter(site -> !site.equals(copy.site()))
@@ -143,20 +152,47 @@ public final class RecoveryPolicy {
     } else if (byShard.get(copy.shard()).stream().anyMatch(RecoveryPolicy::maySoonBePeer)) {
       return Optional.empty();
     }
-    return (handover ? wholeSite(copy) : Optional.of(withOtherLostShards(copy)))
+    return fromSource(copy);
+  }
+
+  /** The same, for a copy whose peer has proved of no use. */
+  public Optional<Rebuild> planWithoutPeer(CopyReport copy) {
+    Optional<Rebuild> usual = plan(copy);
+    Optional<CopyReport> peer = usual.flatMap(Rebuild::peer);
+    if (peer.isEmpty()) {
+      return usual;
+    }
+    // A peer at the same site goes on handing over the shard's rows.
+    return peer.get().site().equals(copy.site())
+        ? Optional.of(new Rebuild(List.of(copy), Optional.empty()))
+        : fromSource(copy).or(() -> usual);
+  }
+
+  private Optional<Rebuild> fromSource(CopyReport copy) {
+    List<CopyReport> lost = withOtherLostShards(copy);
+    boolean inTurn =
+        lost.stream().flatMap(it -> siblings(it).stream()).anyMatch(this::mayBeOwedRows);
+    return (inTurn ? wholeSite(copy) : Optional.of(lost))
         .map(together -> new Rebuild(together, Optional.empty()));
   }
 
-  /**
-   * A shard that is filled at a later LSN than the others owes them the rows that it would have
-   * handed over up to there. So once such a row is missed, every shard must start from one LSN.
-   */
+  /** Whether the rebuild of another shard may be why this copy cannot go on. */
+  private boolean mayBeOwedRows(CopyReport copy) {
+    Optional<Lack> lack = lack(copy);
+    return lack.equals(Optional.of(Lack.HANDOVER))
+        || (lack.equals(Optional.of(Lack.FRAMES))
+            && copies.stream()
+                .anyMatch(
+                    other -> other.site().equals(copy.site()) && other.has(FLOOR_UNPUBLISHED)));
+  }
+
+  /** One copy of every shard. Empty while a shard has none that is free and answers. */
   private Optional<List<CopyReport>> wholeSite(CopyReport copy) {
     List<CopyReport> together = new ArrayList<>(List.of(copy));
     for (List<CopyReport> shard : otherShards(copy)) {
       Optional<CopyReport> answering =
           shard.stream().filter(other -> isEmpty(other) || other.phase() == FOLLOWING).findFirst();
-      if (answering.isEmpty() || shard.stream().anyMatch(other -> other.phase() == BUILDING)) {
+      if (answering.isEmpty()) {
         return Optional.empty();
       }
       together.add(answering.get());

@@ -2,9 +2,10 @@ package tidemark.core.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.apply.AwaitedRow.Sender;
 import tidemark.core.log.Change;
@@ -12,9 +13,10 @@ import tidemark.core.log.Lsn;
 import tidemark.core.routing.RoutingPlan;
 
 class AwaitedRowTest {
-  private static final Sender BEHIND = new Sender(false, new Lsn(5), OptionalLong.empty());
-  private static final Sender PAST = new Sender(false, new Lsn(10), OptionalLong.empty());
-  private static final Sender SAVED = new Sender(true, new Lsn(10), OptionalLong.empty());
+  private static final Sender BEHIND = new Sender(false, new Lsn(5), Lsn.ZERO, List.of());
+  private static final Sender PAST = new Sender(false, new Lsn(10), Lsn.ZERO, List.of());
+  private static final Sender SAVED = new Sender(true, new Lsn(10), Lsn.ZERO, List.of());
+  private static final AwaitedRow ROW = new AwaitedRow(7, 1, new Lsn(10));
 
   @Test
   void aRowIsLostOnceItsSenderIsPastTheCommitOnEveryCopyThatAnswers() {
@@ -29,8 +31,27 @@ class AwaitedRowTest {
     assertThat(isLost(Map.of(1L, awaiting(2), 2L, awaiting(3), 3L, awaiting(1)))).isTrue();
     assertThat(isLost(Map.of(1L, awaiting(2), 2L, awaiting(3), 3L, awaiting(2)))).isFalse();
     assertThat(isLost(Map.of(1L, awaiting(2), 2L, List.of(PAST)))).isFalse();
-    Sender savedMeanwhile = new Sender(true, new Lsn(5), OptionalLong.of(1));
+    Sender savedMeanwhile = new Sender(true, new Lsn(5), Lsn.ZERO, List.of(1L));
     assertThat(isLost(Map.of(1L, awaiting(2), 2L, List.of(savedMeanwhile)))).isFalse();
+  }
+
+  @Test
+  void aSenderAtABarrierWaitsForSeveralRows() {
+    assertThat(isLost(Map.of(1L, awaiting(2, 3), 2L, List.of(BEHIND), 3L, awaiting(1)))).isTrue();
+    assertThat(isLost(Map.of(1L, awaiting(2, 3), 2L, List.of(BEHIND), 3L, awaiting(2)))).isFalse();
+  }
+
+  @Test
+  void aRowThatARebuildHasSkippedIsLeftToTheGateHoweverLongThatRebuildTook() {
+    Sender rebuilt = new Sender(false, new Lsn(20), new Lsn(20), List.of());
+    AwaitedRow.Outlook skipped = ROW.outlook(unused -> List.of(rebuilt));
+    long hour = Duration.ofHours(1).toNanos();
+    MovedRowWait wait = new MovedRowWait(0);
+
+    assertThat(wait.givesUp(ROW.outlook(unused -> List.of()), hour - 1)).isFalse();
+    assertThat(wait.givesUp(skipped, hour)).isFalse();
+    assertThat(wait.givesUp(skipped, hour + Duration.ofSeconds(59).toNanos())).isFalse();
+    assertThat(wait.givesUp(skipped, hour + Duration.ofSeconds(60).toNanos())).isTrue();
   }
 
   @Test
@@ -40,11 +61,12 @@ class AwaitedRowTest {
     assertThat(Change.senderOf(Change.handover(Lsn.MAX, last))).isEqualTo(last);
   }
 
-  private static List<Sender> awaiting(long handover) {
-    return List.of(new Sender(false, new Lsn(5), OptionalLong.of(handover)));
+  private static List<Sender> awaiting(long... handovers) {
+    return List.of(
+        new Sender(false, new Lsn(5), Lsn.ZERO, LongStream.of(handovers).boxed().toList()));
   }
 
   private static boolean isLost(Map<Long, List<Sender>> senders) {
-    return new AwaitedRow(7, 1, new Lsn(10)).isLost(senders::get);
+    return ROW.outlook(senders::get) == AwaitedRow.Outlook.LOST;
   }
 }

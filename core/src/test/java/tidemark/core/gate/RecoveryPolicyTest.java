@@ -5,12 +5,16 @@ import static tidemark.core.gate.CopyPhase.AWAY;
 import static tidemark.core.gate.CopyPhase.BUILDING;
 import static tidemark.core.gate.CopyPhase.FOLLOWING;
 import static tidemark.core.gate.CopyReport.Symptom.AWAITS_ROW;
+import static tidemark.core.gate.CopyReport.Symptom.AWAITS_ROW_BELOW_FLOOR;
 import static tidemark.core.gate.CopyReport.Symptom.EMPTY;
+import static tidemark.core.gate.CopyReport.Symptom.FLOOR_UNPUBLISHED;
+import static tidemark.core.gate.CopyReport.Symptom.FRAMES_TRIMMED;
 import static tidemark.core.gate.CopyReport.Symptom.RECENTLY_AWAY;
 import static tidemark.core.gate.CopyReport.Symptom.STALLED;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,56 @@ class RecoveryPolicyTest {
       assertThat(policy.holdsQueues(waiting)).isTrue();
       assertThat(policy.plan(waiting)).isEmpty();
     }
+  }
+
+  @Test
+  void aShardGoesToTheSourceAloneOnlyIfItsSiteHasPublishedWhatWasFilledLast() {
+    CopyReport trimmed = copy("main", 0, FOLLOWING, 100, FRAMES_TRIMMED);
+    CopyReport emptySibling = copy("main", 0, AWAY, 0, EMPTY);
+    CopyReport published = copy("main", 1, FOLLOWING, 200);
+    CopyReport justFilled = copy("main", 1, FOLLOWING, 200, FLOOR_UNPUBLISHED);
+
+    assertThat(fromSource(trimmed, published)).containsExactly(trimmed);
+    assertThat(fromSource(emptySibling, justFilled)).containsExactly(emptySibling);
+    assertThat(fromSource(trimmed, justFilled)).containsExactly(trimmed, justFilled);
+    assertThat(fromSource(emptySibling, trimmed, justFilled))
+        .containsExactly(emptySibling, justFilled);
+  }
+
+  @Test
+  void aShardThatWasJustFilledIsNotFilledAgainWhileAnotherIs() {
+    CopyReport trimmed = copy("main", 0, FOLLOWING, 100, FRAMES_TRIMMED, FLOOR_UNPUBLISHED);
+
+    assertThat(new RecoveryPolicy(List.of(trimmed, copy("main", 1, BUILDING, 200))).plan(trimmed))
+        .isEmpty();
+  }
+
+  @Test
+  void theRebuildOfAllShardsDoesNotWaitForASpareCopy() {
+    CopyReport waiting = copy("main", 0, FOLLOWING, 100, AWAITS_ROW, AWAITS_ROW_BELOW_FLOOR);
+    CopyReport filled = copy("main", 1, FOLLOWING, 200, FLOOR_UNPUBLISHED);
+
+    assertThat(fromSource(waiting, copy("main", 1, BUILDING, 200), filled))
+        .containsExactly(waiting, filled);
+  }
+
+  @Test
+  void aCopyThatAvoidsItsPeerAtAnotherSiteTakesNoTurnEither() {
+    CopyReport trimmed = copy("main", 0, FOLLOWING, 100, FRAMES_TRIMMED);
+    CopyReport justFilled = copy("main", 1, FOLLOWING, 200, FLOOR_UNPUBLISHED);
+    RecoveryPolicy policy =
+        new RecoveryPolicy(List.of(trimmed, justFilled, copy("other", 0, FOLLOWING, 200)));
+
+    assertThat(policy.planWithoutPeer(trimmed))
+        .contains(new RecoveryPolicy.Rebuild(List.of(trimmed, justFilled), Optional.empty()));
+  }
+
+  /** The copies that are filled when the first asks. */
+  private static List<CopyReport> fromSource(CopyReport... copies) {
+    RecoveryPolicy.Rebuild rebuild =
+        new RecoveryPolicy(List.of(copies)).plan(copies[0]).orElseThrow();
+    assertThat(rebuild.peer()).isEmpty();
+    return rebuild.copies();
   }
 
   @Test

@@ -6,9 +6,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import tidemark.core.ProblemException;
+import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.ChannelProgress;
+import tidemark.core.apply.MovedRowWait;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.Worker;
 import tidemark.core.controller.AssignmentLimit;
@@ -17,6 +19,7 @@ import tidemark.core.controller.ChannelProblem;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.gate.ApplyLimit;
 import tidemark.core.gate.MaxSkew;
+import tidemark.core.log.Change;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -30,7 +33,6 @@ import tidemark.core.schema.ClosureReason;
 final class ApplyAssignment extends Node {
   private static final int ANSWER_TIMEOUT_MILLIS = 30;
   private static final int WATCH_MILLIS = 200;
-  private static final int LONG_WAIT_MILLIS = 2000;
 
   /** A worker and the progress row that it has claimed. */
   private final class Channel {
@@ -38,7 +40,7 @@ final class ApplyAssignment extends Node {
     final Worker worker;
     CopyServer.ProgressRow row;
     Optional<Long> answerDue = Optional.empty();
-    Optional<Long> waitingSince = Optional.empty();
+    Optional<MovedRowWait> rowWait = Optional.empty();
     boolean lacksFrames;
 
     Channel(int id) {
@@ -240,7 +242,7 @@ final class ApplyAssignment extends Node {
   private Optional<ChannelProblem.Kind> problem(Channel own) {
     if (own.lacksFrames || (copy.isStalled(own.id) && own.worker.hasWork(limitOf(own)))) {
       return Optional.of(ChannelProblem.Kind.OTHER);
-    } else if (own.waitingSince.filter(at -> world.now() - at > LONG_WAIT_MILLIS).isPresent()) {
+    } else if (own.rowWait.filter(wait -> wait.isLong(nanos())).isPresent()) {
       cluster.trimming().awaitedRow(copy);
       return Optional.of(ChannelProblem.Kind.AWAITS_HANDOVER);
     }
@@ -273,9 +275,40 @@ final class ApplyAssignment extends Node {
       channels.values().removeAll(sharing);
       return;
     }
-    if (!isInVain(sharing, batches)) {
+    boolean inVain = isInVain(sharing, batches);
+    if (sharing.stream().anyMatch(this::givesUpRow)) {
+      channels.values().removeAll(sharing);
+    } else if (!inVain) {
       send(sharing, batches);
     }
+  }
+
+  /** As {@code ApplySession.inquire}. Returns whether it has closed the awaited row's table. */
+  private boolean givesUpRow(Channel own) {
+    Optional<AwaitedRow> row = own.worker.awaited();
+    if (row.isEmpty()
+        || !copy.holds(own.id, own.row)
+        || own.rowWait.filter(wait -> wait.takeInquiry(nanos())).isEmpty()) {
+      return false;
+    }
+    AwaitedRow.Outlook outlook = row.get().outlook(this::senders);
+    copy.stage().await(own.id, own.row.commits(), row.get().handover());
+    boolean givesUp = own.rowWait.orElseThrow().givesUp(outlook, nanos());
+    if (givesUp) {
+      world.reach(Rare.MOVED_ROW_GIVEN_UP);
+      quarantine(row.get().failure());
+    }
+    return givesUp;
+  }
+
+  private List<AwaitedRow.Sender> senders(long handover) {
+    int channel = Change.senderOf(handover);
+    return (copy.shard.holds(channel) ? List.of(copy) : copy.site.copies)
+        .stream()
+            .filter(each -> each.shard.holds(channel) && each.isBuilt())
+            .filter(each -> each.answers(cluster.network(), host))
+            .map(each -> each.sender(handover))
+            .toList();
   }
 
   /** Only a row that another shard has dropped may close a table. The gate then has it resynced. */
@@ -284,6 +317,10 @@ final class ApplyAssignment extends Node {
       throw failure;
     }
     metLostRow = false;
+    quarantine(lost);
+  }
+
+  private void quarantine(TableFailureException lost) {
     copy.stage().quarantine(lost.table(), lost.commit());
     cluster
         .workload()
@@ -306,8 +343,10 @@ final class ApplyAssignment extends Node {
               && !own.worker.isAtBarrier()
               && !own.worker.needsFrames()
               && own.worker.hasWork(limitOf(own));
-      own.waitingSince =
-          awaitsRow ? own.waitingSince.or(() -> Optional.of(world.now())) : Optional.empty();
+      own.rowWait =
+          awaitsRow
+              ? own.rowWait.or(() -> Optional.of(new MovedRowWait(nanos())))
+              : Optional.empty();
       all &= same;
       if (!copy.holds(own.id, own.row)) {
         return false; // Its commit will tell it so.

@@ -46,6 +46,7 @@ final class Cluster {
   private final Map<Host, ApplyNode> applyNodes = new HashMap<>();
   private final List<GateClient> gateClients = new ArrayList<>();
   private final NoNeededFrameTrimmed trimming = new NoNeededFrameTrimmed();
+  private final RebuildsEnd rebuildsEnd = new RebuildsEnd();
 
   private RecoveredGate recoveredGate;
   private Queues queues;
@@ -415,6 +416,10 @@ final class Cluster {
 
   RecoveredGate recoveredGate() {
     return recoveredGate;
+  }
+
+  RebuildsEnd rebuildsEnd() {
+    return rebuildsEnd;
   }
 
   NoNeededFrameTrimmed trimming() {

@@ -2,6 +2,7 @@ package tidemark.core.simulation;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -43,7 +44,12 @@ final class CopyRebuild {
     if (action instanceof RebuildAction.CaptureState state) {
       onCaptureState.accept(state.outcome());
     } else {
-      if (action instanceof RebuildAction.FromSource) {
+      if (action instanceof RebuildAction.FromSource step) {
+        Lsn published =
+            gate.controller.snapshot(gate.nanos()).sites().get(copy.site.number).consistent().lsn();
+        cluster
+            .trimming()
+            .filledTogether(step.copies().stream().map(cluster::copy).toList(), published);
         cluster.source().snapshotFollows(gate.controller.gate().lsn());
       }
       work = new Node(gate);
@@ -67,9 +73,11 @@ final class CopyRebuild {
     } else if (action instanceof RebuildAction.CreatePlaceholders) {
       connect(copy).call(() -> new RebuildEvent.PlaceholdersCreated(name), gate::post);
     } else if (action instanceof RebuildAction.FromPeer step) {
+      work.after(POLL_MILLIS, this::supervise);
       fromPeer(cluster.copy(step.peer()));
     } else if (action instanceof RebuildAction.FromSource step) {
       targets = step.copies().stream().map(cluster::copy).toList();
+      work.after(POLL_MILLIS, this::supervise);
       offsets.clear();
       chooseStart();
       awaitCapture(new Lsn(cluster.history().end()), this::chooseStart, this::takeSnapshot);
@@ -86,8 +94,8 @@ final class CopyRebuild {
             empty(
                 copy,
                 (connection, attempt) ->
-                    work.after(
-                        loadMillis(),
+                    afterLoad(
+                        copy,
                         () ->
                             holder.execute(
                                 () -> {},
@@ -98,7 +106,7 @@ final class CopyRebuild {
 
   /** A schema change on the peer can end its snapshot. Here that is left to chance. */
   private void finishOrGiveWay(Connection target, Runnable fill) {
-    if (gate.world.percent(GIVE_WAY_PERCENT)) {
+    if (!isSlow() && gate.world.percent(GIVE_WAY_PERCENT)) {
       gate.world.reach(Rare.REBUILD_GAVE_WAY);
       work.kill();
       gate.post(new RebuildEvent.GaveWay(name));
@@ -177,13 +185,16 @@ final class CopyRebuild {
       empty(
           target,
           (connection, attempt) ->
-              work.after(
-                  loadMillis(),
+              afterLoad(
+                  target,
                   () ->
                       connection.execute(
                           () -> target.fillFromSource(attempt, snapshot, floor, catalog, positions),
                           () -> {
                             if (--left[0] == 0) {
+                              if (isSlow()) {
+                                cluster.rebuildsEnd().filled(targets, floor);
+                              }
                               finish(kind);
                             }
                           })));
@@ -203,8 +214,38 @@ final class CopyRebuild {
         this::fail);
   }
 
-  private int loadMillis() {
-    return gate.world.between(1, gate.world.oneOf(20, 300, 2000));
+  /** Then no peer gives way, so a copy goes to the source only if its shard is lost. */
+  private boolean isSlow() {
+    return cluster.scenario().kind() == Scenario.Kind.REBUILDS;
+  }
+
+  private void afterLoad(CopyServer target, Runnable then) {
+    long began = gate.world.now();
+    int millis = gate.world.between(1, gate.world.oneOf(20, 300, 2000)) * (isSlow() ? 8 : 1);
+    work.after(millis, () -> afterHang(target, began, then));
+  }
+
+  /** As {@code LoadWatch}. */
+  private void afterHang(CopyServer target, long began, Runnable then) {
+    if (!target.doLoadsHang()) {
+      then.run();
+      return;
+    } else if (gate.world.now() - began > cluster.scenario().giveUp().toMillis()) {
+      gate.post(new RebuildEvent.Hangs(name));
+    }
+    work.after(POLL_MILLIS, () -> afterHang(target, began, then));
+  }
+
+  /** As {@code RebuildRunner.supervise}. */
+  private void supervise() {
+    Optional<String> why = gate.controller.whyRebuildMustEnd(name);
+    if (why.isEmpty()) {
+      work.after(POLL_MILLIS, this::supervise);
+    } else {
+      gate.world.reach(
+          why.get().contains("peer") ? Rare.REBUILD_LOST_ITS_PEER : Rare.HUNG_REBUILD_ENDED);
+      fail();
+    }
   }
 
   private Connection connect(CopyServer server) {

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.controller.QueueCursors;
+import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
@@ -76,6 +78,7 @@ final class CopyServer extends Server {
 
   private Lsn proposed = Lsn.ZERO;
   private long proposedAt;
+  private long loadsHangUntil;
   private int replacements;
   private long revision;
 
@@ -371,6 +374,29 @@ final class CopyServer extends Server {
   /** The channel waits for a lock on this copy. */
   void stall(int channel, int millis) {
     stalledUntil.merge(channel, world.now() + millis, Math::max);
+  }
+
+  /** Its disk hangs, but only a rebuild notices. */
+  void hangLoads(int millis) {
+    loadsHangUntil = world.now() + millis;
+  }
+
+  boolean doLoadsHang() {
+    return loadsHangUntil > world.now();
+  }
+
+  /** {@code sender.sql}. */
+  AwaitedRow.Sender sender(long handover) {
+    int channel = Change.senderOf(handover);
+    boolean atBarrier = stage.isAtBarrier(channel);
+    List<Long> awaits =
+        (atBarrier ? channels : List.of(channel))
+            .stream()
+                .flatMap(each -> stage.awaitedBy(each, progress.get(each).commits()).stream())
+                .toList();
+    world.reachIf(atBarrier && awaits.contains(handover), Rare.SENDER_WAITED_AT_BARRIER);
+    return new AwaitedRow.Sender(
+        stage.handedOver(handover).isPresent(), progress(channel).applied().lsn(), floor(), awaits);
   }
 
   boolean isStalled(int channel) {

@@ -28,6 +28,11 @@ final class Faults {
       kinds.add(world.oneOf(restores()));
       all.stream().filter(kind -> world.percent(5)).forEach(kinds::add);
       meanGapMillis = 2000;
+    } else if (cluster.scenario().kind() == Scenario.Kind.REBUILDS) {
+      kinds.add(this::loseShard);
+      kinds.add(this::loseMovedRows);
+      rebuildFaults().stream().filter(kind -> world.percent(40)).forEach(kinds::add);
+      meanGapMillis = world.oneOf(5000, 20_000);
     } else if (isCluster && world.percent(20)) {
       kinds.add(world.oneOf(sequences())); // Other faults would mostly spoil it.
       meanGapMillis = 4000;
@@ -87,6 +92,14 @@ final class Faults {
         this::restoreAllDisks,
         this::hearOnlyADeposedCapture,
         this::switchWaitingThenRestore);
+  }
+
+  private List<Runnable> rebuildFaults() {
+    return List.of(
+        this::loseShardDuringResync,
+        this::hangInRebuild,
+        this::resign,
+        () -> restartOrFreeze(world.oneOf(cluster.applyHosts())));
   }
 
   void start() {
@@ -157,6 +170,7 @@ final class Faults {
     trace(empty ? "empties the disk of" : "restores an old disk of", server, down);
     world.reach(empty ? Rare.DISK_EMPTIED : Rare.OLD_DISK_RESTORED);
     cluster.trimming().diskReplaced(server);
+    cluster.rebuildsEnd().diskReplaced();
     if (server instanceof CopyServer copy && empty) {
       copy.restartWithEmptyDisk(down);
     } else if (server instanceof CopyServer copy) {
@@ -264,6 +278,27 @@ final class Faults {
     cluster.copies().stream()
         .filter(copy -> copy.shard.equals(one.shard))
         .forEach(copy -> replaceDisk(copy, empty));
+  }
+
+  private void loseShardDuringResync() {
+    cluster.workload().requestResync(world.between(1, Scenario.TABLES));
+    cluster.delayResyncs(world.between(0, 12_000));
+    loseShard();
+  }
+
+  /** As a trigger would that someone has put on the copies. */
+  private void loseMovedRows() {
+    Site site = world.oneOf(cluster.sites());
+    trace("drops the moved rows of", site, 1000);
+    site.copies.forEach(copy -> copy.stage().dropHandovers(1000));
+    cluster.workload().changeThenTruncate();
+  }
+
+  private void hangInRebuild() {
+    CopyServer copy = world.oneOf(cluster.copies());
+    trace("hangs the loads of", copy, 30_000);
+    copy.hangLoads(30_000);
+    replaceDisk(copy, true);
   }
 
   private void stall() {

@@ -64,10 +64,12 @@ record Scenario(
     /** The same, but the queues are lost or go back in time, and sites begin or cease to wait. */
     RESTORES,
     /** As {@link #PIPELINE}, with DDL in savepoints that may be rolled back. */
-    SAVEPOINTS;
+    SAVEPOINTS,
+    /** A few losses of shards and moved rows, with slow rebuilds, under load that outlasts them. */
+    REBUILDS;
 
     boolean isCluster() {
-      return this == CLUSTER || this == RESTORES;
+      return this == CLUSTER || this == RESTORES || this == REBUILDS;
     }
   }
 
@@ -77,13 +79,17 @@ record Scenario(
   static Scenario draw(World world, Kind kind) {
     boolean cluster = kind.isCluster();
     boolean restores = kind == Kind.RESTORES;
-    int shards = cluster ? world.oneOf(1, 2, 2) : 1;
-    int channels = cluster ? shards * world.between(1, 4 / shards) : world.between(1, 6);
+    boolean rebuilds = kind == Kind.REBUILDS;
+    int shards = cluster ? world.oneOf(rebuilds ? 3 : 1, 2, 2) : 1;
+    int channels =
+        cluster
+            ? shards * world.between(rebuilds ? 2 : 1, rebuilds ? 2 : 4 / shards)
+            : world.between(1, 6);
     List<SiteLayout> sites = new ArrayList<>();
-    for (int left = cluster ? world.oneOf(1, 1, 2) : 1; left > 0; left--) {
+    for (int left = cluster ? world.oneOf(1, rebuilds ? 2 : 1, 2) : 1; left > 0; left--) {
       boolean waits = world.percent(restores ? 50 : 20);
       sites.add(
-          cluster && world.percent(sites.isEmpty() ? 85 : 50)
+          cluster && ((rebuilds && sites.isEmpty()) || world.percent(sites.isEmpty() ? 85 : 50))
               ? new SiteLayout(shards, world.oneOf(1, 2, 2), world.oneOf(1, 1, 2, 2, 2), waits)
               : new SiteLayout(1, 1, 0, waits));
     }
@@ -114,16 +120,16 @@ record Scenario(
         world.percent(cluster ? 70 : 20),
         capture,
         world.percent(30),
-        kind == Kind.CLUSTER || world.percent(restores ? 40 : 60),
+        kind == Kind.CLUSTER || rebuilds || world.percent(restores ? 40 : 60),
         world.oneOf(skews),
         world.oneOf(1, 200, 4000, PLENTY),
         drawGiveUp(world, kind),
         Duration.ofMillis(world.oneOf(600, 10_000)),
         cluster ? world.oneOf(0, 0, 2) : world.oneOf(0, 2, 20),
         cluster ? world.oneOf(0, 0, 1) : 3,
-        world.oneOf(40, 120, 300),
+        rebuilds ? 600 : world.oneOf(40, 120, 300),
         world.oneOf(0, restores ? 6 : 0, 2, 6),
-        cluster ? world.oneOf(8000, 16_000) : world.oneOf(500, 1500),
+        cluster ? world.oneOf(8000, 16_000) * (rebuilds ? 6 : 1) : world.oneOf(500, 1500),
         !cluster && world.percent(2));
   }
 
@@ -135,7 +141,7 @@ record Scenario(
     return switch (kind) {
       case PIPELINE, SAVEPOINTS -> NEVER;
       case CLUSTER -> world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER;
-      case RESTORES -> Duration.ofSeconds(world.oneOf(1, 3, 20));
+      case RESTORES, REBUILDS -> Duration.ofSeconds(world.oneOf(1, 3, 20));
     };
   }
 

@@ -48,6 +48,7 @@ final class Simulation {
             new ReadsNeverGoBack(),
             new ClosedTables(),
             cluster.trimming(),
+            cluster.rebuildsEnd(),
             new AnswersAfterRestart(),
             new AnswersWhenCutOff(),
             catchesUp);

@@ -27,6 +27,7 @@ class SimulationTest {
       case CLUSTER -> 2000;
       case RESTORES -> 600;
       case SAVEPOINTS -> 1000;
+      case REBUILDS -> 150;
     };
   }
 
@@ -65,7 +66,7 @@ class SimulationTest {
   @EnumSource
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void aSeedRunsTheSameWayEveryTime(Scenario.Kind kind) {
-    for (long seed = 0; seed < 50; seed++) {
+    for (long seed = 0; seed < Math.min(50, defaultSeeds(kind) / 10); seed++) {
       assertThat(runOrFail(kind, seed)).isEqualTo(runOrFail(kind, seed));
     }
   }

@@ -26,6 +26,8 @@ final class StageTables implements StagedChanges {
 
   private record Handed(Tuple row, Lsn commit) {}
 
+  private record Awaited(long commits, long handover) {}
+
   private record Quarantine(int table, Lsn since, Lsn until) {}
 
   private final World world;
@@ -35,6 +37,7 @@ final class StageTables implements StagedChanges {
   private final Map<Long, Handed> handovers;
 
   private final Map<Integer, Arrive> arrivals;
+  private final Map<Integer, Awaited> awaited;
 
   /** The tables that this copy has closed by itself, or once had. */
   private final Map<Long, Quarantine> quarantines;
@@ -48,6 +51,8 @@ final class StageTables implements StagedChanges {
   /** How many channels must have come to a barrier. */
   private final int quorum;
 
+  private long dropsHandoversUntil;
+
   StageTables(World world, Disk disk, Rows rows, SourceSchema schema, int quorum) {
     this.quorum = quorum;
     this.world = world;
@@ -57,6 +62,7 @@ final class StageTables implements StagedChanges {
     chunks = disk.createTable();
     handovers = disk.createTable();
     arrivals = disk.createTable();
+    awaited = disk.createTable();
     quarantines = disk.createTable();
     ended = disk.createTable();
     catalogs = disk.createTable();
@@ -101,6 +107,27 @@ final class StageTables implements StagedChanges {
     return complete ? BarrierState.COMPLETE : BarrierState.GATHERING;
   }
 
+  boolean isAtBarrier(int channel) {
+    return arrivals.containsKey(channel)
+        && !ended.getOrDefault(EVERYONE, List.of()).contains(arrivals.get(channel).barrier());
+  }
+
+  /** {@code tidemark_data.awaited_row}. */
+  void await(int channel, long commits, long handover) {
+    disk.begin();
+    disk.put(awaited, channel, new Awaited(commits, handover));
+  }
+
+  Optional<Long> awaitedBy(int channel, long commits) {
+    return Optional.ofNullable(awaited.get(channel))
+        .filter(row -> row.commits() == commits)
+        .map(Awaited::handover);
+  }
+
+  void dropHandovers(int millis) {
+    dropsHandoversUntil = world.now() + millis;
+  }
+
   void make(Step step) {
     if (step instanceof Put put) {
       ChunkId id = new ChunkId(put.channel(), put.chunk().stream(), put.number());
@@ -128,7 +155,7 @@ final class StageTables implements StagedChanges {
       applySchemaChange(schemaChangeStep);
     } else if (step instanceof LoseHandover lost) {
       disk.put(handovers, lost.handover(), new Handed(Tuple.of(List.of()), lost.commit()));
-    } else if (step instanceof HandOver over) {
+    } else if (step instanceof HandOver over && world.now() >= dropsHandoversUntil) {
       RowId row = RowId.of(over.table().id(), over.key());
       DurableOnce.require(!handovers.containsKey(over.handover()), row, "is handed over twice");
       Handed handed = new Handed(row.with(rows.stored(row).values()), over.commit());

@@ -36,6 +36,7 @@ final class Workload {
   private int nextXid;
   private int records;
   private int writes;
+  private int handovers;
   private int hugeValuesLeft;
 
   Workload(World world, Scenario scenario, Sabotage sabotage) {
@@ -88,6 +89,23 @@ final class Workload {
     send(session, message);
     commit(session);
     return new Lsn(history.end());
+  }
+
+  /** As {@code tidemark resync} does, whoever is writing to the table. */
+  void requestResync(int table) {
+    history.closes(table);
+    announce(new SchemaChange.Close(List.of(table), ClosureReason.Cause.REQUESTED, ""));
+  }
+
+  /** One transaction, in which a row that moves is followed by a barrier. */
+  void changeThenTruncate() {
+    List.copyOf(sessions).forEach(this::commit);
+    Session session = new Session(nextXid++);
+    for (int i = 0, before = handovers; i < 100 && handovers == before; i++) {
+      change(session);
+    }
+    truncate(session);
+    commit(session);
   }
 
   /** As creating a replication slot does, once the transactions that were open have ended. */
@@ -172,8 +190,7 @@ final class Workload {
   private void alter(Session session) {
     int table = world.between(1, Scenario.TABLES);
     if (world.percent(25)) {
-      history.closes(table); // As "tidemark resync" does, whoever is writing to the table.
-      announce(new SchemaChange.Close(List.of(table), ClosureReason.Cause.REQUESTED, ""));
+      requestResync(table);
     } else if (lock(table, session)) {
       if (world.percent(50)) {
         send(session, schema.rename(table));
@@ -213,6 +230,7 @@ final class Workload {
     Values values = kept ? new Values(sent.small(), old.large()) : sent;
     RowId other = new RowId(row.table(), world.between(1, keys));
     boolean moves = !isLocked(other, session) && read(other, session).isEmpty();
+    handovers += moves && kept ? 1 : 0;
     RowId target = moves ? other : row;
     session.write(row, Optional.empty());
     session.write(target, Optional.of(values));

@@ -47,6 +47,32 @@ class EndlessWaitsTest {
     }
   }
 
+  /** The sender waits at the schema change for the channel that waits for its row. */
+  @SideBySide
+  @Test
+  void soDoesOneThatIsLostBeforeASchemaChangeOfItsTransaction() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE docs (id int PRIMARY KEY, body text); ALTER TABLE docs ALTER body SET STORAGE EXTERNAL",
+        "INSERT INTO docs VALUES (1, repeat('x', 2500))");
+    try (Replication replication =
+        Replication.between(
+            source,
+            Servers.newDatabase(),
+            cluster -> cluster.channels(2).plan(Map.of("public.docs", "0-1")))) {
+      replication.catchUp();
+      replication.replica().execute(FORGET_MOVED_ROWS);
+
+      source.execute(
+          "UPDATE docs SET id = 3; ALTER TABLE docs ADD note text; INSERT INTO docs SELECT generate_series(11, 30)");
+
+      replication.catchUp();
+      replication.awaitOpen();
+      replication.assertSame();
+      assertThat(replication.run().log()).contains("missing from its former channel");
+    }
+  }
+
   @SideBySide
   @Test
   void aSchemaChangeEndsAVacuumThatPreventsWraparound() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.recovery.Rebuilds.lose;
 
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -57,6 +58,69 @@ class OneMachineTest {
         } finally {
           frozen.postgres().resume();
         }
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSpareCopyWhoseRebuildHangsDoesNotKeepTheQueuesAtTheirCap() {
+    try (Site site = Site.start(new Site.Layout(1, 2, 1, false), Site::smallServer)) {
+      Site.Server hung = site.copies().get(1);
+      hung.database().execute(HOLD_DDL);
+      try (Replication replication =
+          replicate(site, each -> each.set("apply.give-up", "2s").set("queue.cap", "1MB"))) {
+        replication.assertSameAfter("CREATE TABLE notes (k serial PRIMARY KEY, v text)");
+        awaitHeld(hung);
+
+        for (int i = 0; i < 6; i++) {
+          replication
+              .source()
+              .execute(
+                  "INSERT INTO notes (v) SELECT repeat('x', 5000) FROM generate_series(1, 100)");
+        }
+
+        replication.assertSame();
+        assertThat(replication.run().log()).contains("the server has made no progress");
+      }
+    }
+  }
+
+  /** A lock keeps shard 0 from the key update until shard 1 has been rebuilt past it. */
+  @SideBySide
+  @Test
+  void aShardThatLacksAMovedRowIsRebuiltWithTheOtherWhileASpareCopyIsBuilt() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE docs (k int PRIMARY KEY, n int, v text); ALTER TABLE docs ALTER v SET STORAGE EXTERNAL",
+        "INSERT INTO docs SELECT k, 0, repeat('x', 2500) FROM generate_series(1, 50) k");
+    try (Site site = Site.start(new Site.Layout(2, 2, 1, false), Site::smallServer)) {
+      site.copiesOf(0).get(1).postgres().halt();
+      Site.Server spare = site.copiesOf(1).get(1);
+      spare.database().execute(HOLD_DDL);
+      try (Replication replication = Replication.between(source, site, each -> each)) {
+        replication.catchUp();
+        awaitHeld(spare);
+        site.copiesOf(1).forEach(copy -> copy.postgres().halt());
+        Database behind = site.copiesOf(0).get(0).database();
+        String lock = "BEGIN; LOCK %s IN SHARE MODE".formatted(Copies.currentTable(behind, "docs"));
+        try (OpenTransaction holder = OpenTransaction.on(behind, lock)) {
+          source.execute("UPDATE docs SET n = 1", "UPDATE docs SET k = -k");
+          int seen = replication.run().log().length();
+          lose(site.copiesOf(1).subList(0, 1));
+          eventually(
+              () ->
+                  assertThat(replication.run().log().substring(seen))
+                      .contains("copy main/1/0 is built"));
+          spare.postgres().restart();
+          awaitHeld(spare);
+          holder.execute("COMMIT");
+        }
+
+        replication.assertSame();
+        assertThat(replication.run().log())
+            .contains("building [main/0/0, main/1/0] from the source")
+            .doesNotContain("missing from its former channel");
       }
     }
   }

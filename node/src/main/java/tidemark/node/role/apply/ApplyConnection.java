@@ -118,7 +118,8 @@ final class ApplyConnection {
       } else if ((!hasRead || channel.worker().awaited().isPresent()) && !batch.isFull()) {
         channel.awaitOthers();
         Optional<AwaitedRow> overdue = channel.overdueRow();
-        if (overdue.isPresent() && session.isLost(overdue.get(), channel.position())) {
+        if (overdue.isPresent()
+            && channel.givesUpRow(session.inquire(overdue.get(), channel.position()))) {
           throw overdue.get().failure();
         }
       }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.ChannelProgress;
+import tidemark.core.apply.MovedRowWait;
 import tidemark.core.apply.Worker;
 import tidemark.core.controller.ChannelProblem;
 import tidemark.core.gate.ApplyLimit;
@@ -20,14 +21,6 @@ import tidemark.node.io.replica.LockHolders;
  */
 final class AssignedChannel {
   private static final long HANDOVER_BACKOFF_NANOS = Duration.ofMillis(1).toNanos();
-
-  /** After this long a wait for a moved row, the gate is told, since the row may never come. */
-  private static final long LONG_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
-
-  /** After this long, the gate has had its chance to rebuild the copy, and the sender is asked. */
-  private static final long OVERDUE_NANOS = Duration.ofSeconds(10).toNanos();
-
-  private static final long INQUIRY_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
    * The longest wait at a barrier, in multiples of {@link #HANDOVER_BACKOFF_NANOS}. A schema change
@@ -75,8 +68,7 @@ final class AssignedChannel {
   private int commitsUntilFullSize;
   long backOffUntilNanos = System.nanoTime();
   private int backoffs;
-  private long waitsSinceNanos;
-  private long inquiryDueNanos;
+  private MovedRowWait rowWait = new MovedRowWait(System.nanoTime());
 
   /** The size of its worker's frames after its last turn. */
   long heldBytes;
@@ -155,8 +147,7 @@ final class AssignedChannel {
    */
   void awaitOthers() {
     if (backoffs++ == 0) {
-      waitsSinceNanos = System.nanoTime();
-      inquiryDueNanos = waitsSinceNanos + OVERDUE_NANOS;
+      rowWait = new MovedRowWait(System.nanoTime());
     }
     if (worker().isAtBarrier()) {
       backOffUntilNanos =
@@ -165,7 +156,7 @@ final class AssignedChannel {
       return;
     }
     backOffUntilNanos = System.nanoTime() + HANDOVER_BACKOFF_NANOS;
-    if (System.nanoTime() - waitsSinceNanos >= LONG_WAIT_NANOS) {
+    if (rowWait.isLong(System.nanoTime())) {
       setProblem(
           ChannelProblem.Kind.AWAITS_HANDOVER,
           "the channel is waiting for a row that moves from another channel");
@@ -174,11 +165,11 @@ final class AssignedChannel {
 
   /** Follows {@link #awaitOthers}: now and then, the moved row that it has long waited for. */
   Optional<AwaitedRow> overdueRow() {
-    if (System.nanoTime() - inquiryDueNanos < 0) {
-      return Optional.empty();
-    }
-    inquiryDueNanos = System.nanoTime() + INQUIRY_INTERVAL_NANOS;
-    return worker().awaited();
+    return rowWait.takeInquiry(System.nanoTime()) ? worker().awaited() : Optional.empty();
+  }
+
+  boolean givesUpRow(AwaitedRow.Outlook outlook) {
+    return rowWait.givesUp(outlook, System.nanoTime());
   }
 
   /** Whether its last turn ended in {@link #awaitOthers}. */

@@ -215,12 +215,12 @@ public final class ApplySession implements StagedChanges {
   }
 
   /**
-   * Tells the other channels that this one waits for the row, and returns whether it waits in vain.
-   * To a worker that has been replaced any row may seem lost, so that is ruled out last.
+   * Tells the other channels that this one waits for the row, and returns what the senders show. To
+   * a worker that has been replaced any row may seem lost, so that is ruled out last.
    */
-  public boolean isLost(AwaitedRow row, ChannelPosition position) throws SQLException {
-    boolean lost =
-        row.isLost(
+  public AwaitedRow.Outlook inquire(AwaitedRow row, ChannelPosition position) throws SQLException {
+    AwaitedRow.Outlook outlook =
+        row.outlook(
             handover ->
                 unchecked(() -> MovedRowFetcher.sender(session, handover))
                     .map(List::of)
@@ -228,7 +228,7 @@ public final class ApplySession implements StagedChanges {
     if (!session.queryBoolean(AWAIT, row.handover(), position.channel(), position.commits())) {
       throw new SQLException("another worker has taken over the channel", "TM001");
     }
-    return lost;
+    return outlook;
   }
 
   public int backendPid() throws SQLException {

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
@@ -16,6 +15,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.layout.HandoverTable;
 
@@ -30,10 +30,7 @@ public final class MovedRowFetcher implements AutoCloseable {
       Map.of("socketTimeout", "5", "loginTimeout", "2");
   private static final long AVOID_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private static final String SENDER =
-      "SELECT EXISTS (SELECT FROM tidemark_data.handover WHERE handover = ?), applied_lsn, a.handover"
-          + " FROM tidemark_data.channel LEFT JOIN tidemark_data.awaited_row a USING (channel, commits)"
-          + " WHERE channel = ?";
+  private static final String SENDER = Sql.load(MovedRowFetcher.class, "sender.sql");
 
   private final List<Copy> others;
   private final Scope scope = new Scope();
@@ -79,7 +76,8 @@ public final class MovedRowFetcher implements AutoCloseable {
             new AwaitedRow.Sender(
                 row.getBoolean(1),
                 new Lsn(row.getLong(2)),
-                row.getObject(3) == null ? OptionalLong.empty() : OptionalLong.of(row.getLong(3))),
+                new Lsn(row.getLong(3)),
+                List.of((Long[]) row.getArray(4).getArray())),
         handover,
         Change.senderOf(handover));
   }

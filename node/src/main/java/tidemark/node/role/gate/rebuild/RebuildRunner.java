@@ -1,9 +1,11 @@
 package tidemark.node.role.gate.rebuild;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import tidemark.core.controller.RebuildAction;
 import tidemark.core.controller.RebuildEvent;
@@ -21,6 +23,8 @@ import tidemark.node.role.gate.term.LeaderTerm;
 public final class RebuildRunner {
   /** A server that is being loaded can be slow to take a connection. */
   private static final Duration SHORTEST_SILENCE = Duration.ofSeconds(10);
+
+  private static final long POLL_MILLIS = 100;
 
   private final LeaderTerm term;
   private final ControllerDriver controller;
@@ -73,6 +77,7 @@ public final class RebuildRunner {
     } else if (action instanceof RebuildAction.FromPeer fromPeer) {
       Copy peer = term.config().copy(fromPeer.peer());
       watch(scope, List.of(copy, peer));
+      supervise(scope, List.of(copy));
       if (!rebuild.fromPeer(
           scope, copy, peer, progress.track(scope, List.of(copy.name()), "a peer"))) {
         return new RebuildEvent.GaveWay(copy.name());
@@ -81,6 +86,7 @@ public final class RebuildRunner {
       List<String> names = ((RebuildAction.FromSource) action).copies();
       List<Copy> copies = names.stream().map(term.config()::copy).toList();
       watch(scope, copies);
+      supervise(scope, copies);
       rebuild.fromSource(
           scope,
           copies,
@@ -92,7 +98,26 @@ public final class RebuildRunner {
 
   /** The queues are kept for a rebuild, so one that hangs would stop every copy at their cap. */
   private void watch(Scope scope, List<Copy> copies) {
-    Duration limit = Collections.max(List.of(term.config().apply().giveUp(), SHORTEST_SILENCE));
-    copies.forEach(each -> ServerWatch.start(scope, Database.replica(each.uri()), limit));
+    copies.forEach(each -> ServerWatch.start(scope, Database.replica(each.uri()), patience()));
+  }
+
+  /** A server whose disk hangs still answers. The controller decides whether to wait for it. */
+  private void supervise(Scope scope, List<Copy> targets) {
+    LoadWatch.start(
+        scope, targets, patience(), () -> controller.post(new RebuildEvent.Hangs(copy.name())));
+    scope.spawn(
+        "supervising the build",
+        () -> {
+          for (; ; Thread.sleep(POLL_MILLIS)) {
+            Optional<String> why = controller.ask(state -> state.whyRebuildMustEnd(copy.name()));
+            if (why.isPresent()) {
+              throw new IOException(why.get());
+            }
+          }
+        });
+  }
+
+  private Duration patience() {
+    return Collections.max(List.of(term.config().apply().giveUp(), SHORTEST_SILENCE));
   }
 }

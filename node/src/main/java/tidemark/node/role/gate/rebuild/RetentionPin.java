@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import tidemark.core.capture.Capture;
 import tidemark.core.controller.Controller;
 import tidemark.core.controller.RebuildAction;
 import tidemark.core.controller.RebuildEvent;
@@ -51,9 +49,7 @@ final class RetentionPin implements CopyRebuild.Queues {
 
   @Override
   public boolean areFull() {
-    return controller.snapshot().watermarks().reports().stream()
-        .anyMatch(
-            last -> last.report().throttle().equals(Optional.of(Capture.Throttle.QUEUES_FULL)));
+    return controller.ask(Controller::areQueuesFull);
   }
 
   @Override
