@@ -401,8 +401,7 @@ final class CopyState {
                     && problems.keySet().stream()
                         .anyMatch(c -> !resolved(c).lsn().covers(siteFloor));
             case FLOOR_UNPUBLISHED -> !published.covers(floor);
-            case RECENTLY_AWAY ->
-                phase == CopyPhase.AWAY && nowNanos - awayNanos < PEER_TIMEOUT_NANOS;
+            case RECENTLY_AWAY -> isRecentlyAway(nowNanos);
             case STALLED -> watchdog.isStalledFor(giveUp, nowNanos);
             case ABANDONED -> watchdog.isAbandoned();
             case PROMOTED -> promoted;
@@ -448,6 +447,16 @@ final class CopyState {
         .filter(channels::contains)
         .min(Comparator.comparing(channel -> resolved(channel).lsn()))
         .orElse(channels.get(publisher.laggard()));
+  }
+
+  /** Whether it has rows and the frames that follow them, and answers or may soon. */
+  boolean mayApplyMore(long nowNanos) {
+    return (phase == CopyPhase.FOLLOWING || (isRecentlyAway(nowNanos) && !empty))
+        && !needsTrimmedFrames();
+  }
+
+  private boolean isRecentlyAway(long nowNanos) {
+    return phase == CopyPhase.AWAY && nowNanos - awayNanos < PEER_TIMEOUT_NANOS;
   }
 
   private TimedLsn resolved(int channel) {

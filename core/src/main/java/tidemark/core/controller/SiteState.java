@@ -373,12 +373,30 @@ final class SiteState {
 
   List<CopyReport> reports(long nowNanos) {
     Lsn published = highestPublished.lsn();
-    // Rows moved by key updates below this LSN may be unavailable: a shard that was filled from a
-    // snapshot never stored them, and the others may have removed them.
-    Lsn floor = copies.stream().map(CopyState::floor).reduce(published, Lsn::max);
-    return copies.stream()
-        .map(copy -> copy.report(published, floor, cluster.giveUp(), promoted, nowNanos))
-        .toList();
+    List<Lsn> skipped = byShard.stream().map(shard -> skippedBy(shard, nowNanos)).toList();
+    List<CopyReport> reports = new ArrayList<>();
+    for (CopyState copy : copies) {
+      // Rows that key updates have moved below this LSN may be gone: another shard has skipped
+      // them, or they have been removed.
+      Lsn floor = published;
+      for (int shard = 0; shard < skipped.size(); shard++) {
+        floor = shard == copy.shard().number() ? floor : floor.max(skipped.get(shard));
+      }
+      reports.add(copy.report(published, floor, cluster.giveUp(), promoted, nowNanos));
+    }
+    return reports;
+  }
+
+  /**
+   * Up to here, no copy of the shard will hand over a row that it has not. A floor alone does not
+   * show that: another copy may have none, and one that is still below its floor may only be slow.
+   */
+  private static Lsn skippedBy(List<CopyState> shard, long nowNanos) {
+    return shard.stream()
+        .filter(copy -> copy.mayApplyMore(nowNanos))
+        .map(copy -> copy.floor().min(copy.consistent().lsn()))
+        .reduce(Lsn::min)
+        .orElseGet(() -> shard.stream().map(CopyState::floor).reduce(Lsn.ZERO, Lsn::max));
   }
 
   ClusterSnapshot.Site snapshot(

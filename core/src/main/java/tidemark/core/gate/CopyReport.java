@@ -27,7 +27,7 @@ public record CopyReport(
     FRAMES_TRIMMED,
     /** It has waited for seconds for a row from another channel, and has no other trouble. */
     AWAITS_ROW,
-    /** That row is from below the site's floor, so a shard has skipped it or removed it. */
+    /** That row is from below another shard's floor, or below what the site has published. */
     AWAITS_ROW_BELOW_FLOOR,
     /** Its floor is above all that the gate knows its site to have published. */
     FLOOR_UNPUBLISHED,

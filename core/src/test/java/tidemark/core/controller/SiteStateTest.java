@@ -3,12 +3,16 @@ package tidemark.core.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.core.controller.Specs.at;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
 import tidemark.core.ddl.SchemaChange;
+import tidemark.core.gate.CopyReport.Symptom;
 import tidemark.core.gate.MaxSkew;
 import tidemark.core.log.Lsn;
+import tidemark.core.publish.ResolvedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 
@@ -57,6 +61,41 @@ class SiteStateTest {
     assertThat(site.publishable(at(700)).lsn()).isEqualTo(new Lsn(199));
   }
 
+  @Test
+  void aRowIsBelowTheFloorOnlyIfNoCopyOfTheOtherShardCanStillHandItOver() {
+    ClusterSpec.Site spec = Specs.sharded(1, 2, 2);
+    SiteState site = new SiteState(Specs.cluster(spec, 2, 1, MaxSkew.UNLIMITED), spec, 0);
+    CopyState slow = site.copiesOf(0).get(0);
+    CopyState spare = site.copiesOf(0).get(1);
+    CopyState waiting = site.copiesOf(1).get(0);
+    connect(slow, 50);
+    connect(spare, 900, 900);
+    connect(waiting, 99);
+    waiting.progressReported(
+        new Assignment(waiting.name(), 1, List.of(1), 1),
+        new AssignmentProgress(
+            waiting.name(),
+            1,
+            1,
+            List.of(new ResolvedLsn(at(99), new Lsn(99))),
+            List.of(new ChannelProblem(1, ChannelProblem.Kind.AWAITS_HANDOVER, ""))));
+    long later = Duration.ofMinutes(1).toNanos();
+    LongPredicate isGone = now -> site.reports(now).get(2).has(Symptom.AWAITS_ROW_BELOW_FLOOR);
+    assertThat(isGone.test(later)).isFalse();
+
+    slow.failed("no answer", 0);
+    assertThat(isGone.test(0)).isFalse();
+    assertThat(isGone.test(later)).isTrue();
+
+    connect(spare, 50, 900);
+    assertThat(isGone.test(later)).as("it has yet to get there").isFalse();
+
+    connect(spare, 900, 900);
+    connect(slow, 50);
+    slow.trimmedBelow(List.of(1L));
+    assertThat(isGone.test(later)).isTrue();
+  }
+
   /** A catalog from {@code lsn} on, in which a table has been closed since {@code closing}. */
   private static CatalogVersion closed(long closing, long lsn) {
     Catalog catalog =
@@ -71,7 +110,11 @@ class SiteStateTest {
   }
 
   private static void connect(CopyState copy, long lsn) {
+    connect(copy, lsn, 0);
+  }
+
+  private static void connect(CopyState copy, long lsn, long floor) {
     copy.connected(
-        new CopyEvent.Connected(copy.name(), at(lsn), CURSORS, Lsn.ZERO, false, Lsn.ZERO), 0);
+        new CopyEvent.Connected(copy.name(), at(lsn), CURSORS, new Lsn(floor), false, Lsn.ZERO), 0);
   }
 }

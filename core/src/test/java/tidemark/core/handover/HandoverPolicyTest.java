@@ -74,7 +74,7 @@ class HandoverPolicyTest {
       assertThat(delivered).isGreaterThanOrEqualTo(run == 1 ? 0 : before + 1);
 
       policy.tookOver(new Lsn(delivered), now);
-      delivered += random.nextInt(3) * 10;
+      delivered += random.nextInt(3) * 10L;
       now += random.nextLong(HandoverPolicy.STABLE_RUN.toNanos() * 5 / 4);
       long doubt = random.nextBoolean() ? 0 : delivered + random.nextInt(50);
       policy.gaveUp("a doubt", new Lsn(doubt), new Lsn(delivered), now);
