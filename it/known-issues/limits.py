@@ -113,21 +113,3 @@ def large_transaction_is_decoded_again_after_a_failover(rig):
     for _ in range(8):  # The walsender reports its statistics with a delay.
         again = decoded() - before
         assert again < 25, f"the source decoded {again} MB again"
-
-
-@expected_to_fail("apply-sessions-grow-with-every-schema-change", fails_with="has grown by")
-@case(config="channels = 1\napply.connections = 1")
-def apply_session_grows_with_every_schema_change(rig):
-    """One table gains and loses a column, and is written in between. It ends as it began, but the replica's backend does not."""
-    def megabytes_after(rounds):
-        for _ in range(rounds):
-            for change in ("ADD x int", "DROP x"):
-                rig.source.sql(f"ALTER TABLE t {change}")
-                rig.source.sql("INSERT INTO t (id) VALUES (1); UPDATE t SET v = 1; UPDATE t SET v = 2 WHERE id = 0; DELETE FROM t WHERE id = 1")
-        assert rig.caught_up(200), "the set-up has failed"
-        pids = rig.replica.sql("SELECT pid FROM pg_stat_activity WHERE application_name ~ '^tidemark apply'")
-        return sum(int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) for pid, in pids) >> 10
-
-    rig.follow("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (0, 0)")
-    before, after = megabytes_after(10), megabytes_after(60)
-    assert after - before < 4, f"the apply session has grown by {after - before} MB"

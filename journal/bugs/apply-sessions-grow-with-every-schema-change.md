@@ -1,15 +1,20 @@
-# Apply sessions grow with every schema change, until the replica cannot keep up
+# Apply sessions grew with every schema change, until the replica could not keep up
 
-Open. Stop.
+Fixed. Stop.
 
 **How it showed.** In the promise check, after 12 minutes of DDL, each apply backend on a copy had 225 MB of its own, in 32,252 memory contexts. It spent four fifths of its
 time in `PlanCacheRelCallback` and `PlanCacheObjectCallback`. A copy stayed two minutes behind at 80 transactions a second.
 
-**Cause.** A schema change replaces its table's PL/pgSQL functions, and a backend never frees the plans of one that was dropped. `DISCARD PLANS` only marks them.
-Every invalidation walks all saved plans, so each change costs more than the last. An `ApplySession` lasts as long as its node has those channels.
+**Cause.** A schema change replaces its table's PL/pgSQL functions, and a backend never frees one that was dropped, nor its plans. `DISCARD PLANS` only marks them.
+Every invalidation walks all saved plans, so each change costs more than the last. An `ApplySession` lasted as long as its node had those channels.
 
-**What was tried.** Nothing yet. A session could be replaced between two batches, after some number of schema changes.
+Every long-lived session on the source, a head and its shards was then measured over 640 schema changes. Three more grew. The collector kept each function that it had
+replaced after a `DROP COLUMN`, since checking a body compiles it. It, the publisher and the index builder also prepared a new statement for each catalog, up to the driver's 256.
 
-**How to avoid it.** Restart the apply nodes after some hundreds of schema changes.
+**Fix.** Between two batches, an apply session moves to a new backend once 20 tables have changed, or as many as it writes if those are more (`StalePlans`).
+The old connection must still answer after the new one is open, so no restart of the server goes unnoticed. The collector does not check bodies, and catalogs are read with parameters.
 
-**Test.** `apply_session_grows_with_every_schema_change` in [it/known-issues](../../it/known-issues), expected to fail.
+**Cost.** A new connection, and planning its tables again, for each such number of changes. A node has one more connection to a copy for that moment.
+If the server refuses it, the node opens all its connections again.
+
+**Test.** `LongSessionsTest`, `StalePlansTest`

@@ -91,6 +91,16 @@ public final class Scope implements AutoCloseable {
     return resource;
   }
 
+  /** Closes one of its resources now, and forgets it. */
+  public void release(AutoCloseable resource) {
+    synchronized (this) {
+      if (closed || !resources.remove(resource)) {
+        return;
+      }
+    }
+    closeQuietly(resource);
+  }
+
   /** Owns a connection by aborting it, since closing would wait for a statement that hangs. */
   public Connection ownConnection(Connection connection) {
     own(() -> connection.abort(Runnable::run));

@@ -49,6 +49,7 @@ final class ApplyConnection {
 
   void run(ChannelScheduler scheduler) throws Exception {
     while (true) {
+      session.renewIfDue();
       ChannelScheduler.WorkUnit work = scheduler.take();
       Optional<CommitPipeline.InFlightBatch> inFlight = Optional.empty();
       try {

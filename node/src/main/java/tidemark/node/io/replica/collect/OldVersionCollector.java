@@ -88,6 +88,9 @@ public final class OldVersionCollector {
         SET_LOCK_TIMEOUT
             + "; SET synchronous_commit = off;"
             + " SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0");
+    // It replaces tables' functions and never calls them. A backend would keep each that it
+    // checked.
+    session.execute("SET check_function_bodies = off");
     catalogVersions = new CatalogVersions(session);
     compaction = new Compaction(session, compactWithin);
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -52,9 +53,13 @@ final class CatalogStore {
     this.session = session;
   }
 
-  /** The entry of the first row that {@code choice}, a WHERE or ORDER BY clause, gives. */
-  Optional<CatalogVersions.Entry> first(String choice) throws SQLException {
+  /**
+   * The entry of the first row that {@code choice}, a WHERE or ORDER BY clause, gives. Numbers
+   * belong in its parameters, since the server keeps a plan for each text.
+   */
+  Optional<CatalogVersions.Entry> first(String choice, Object... parameters) throws SQLException {
     Map<Long, Content> known = Map.copyOf(KNOWN.asMap());
+    long[] stamps = known.keySet().stream().mapToLong(Long::longValue).toArray();
     List<Row> chain =
         session.list(
             Sql.template(CatalogStore.class, "catalog-chain.sql", Map.of("choice", choice)),
@@ -64,7 +69,7 @@ final class CatalogStore {
                     new Lsn(row.getLong(2)),
                     new Columns(
                         row.getLong(3), row.getString(4), row.getString(5), row.getString(6))),
-            (Object) known.keySet().stream().mapToLong(Long::longValue).toArray());
+            Lists.asList(stamps, parameters).toArray());
     if (chain.isEmpty()) {
       return Optional.empty();
     }

@@ -83,13 +83,13 @@ public final class CatalogVersions {
 
   /** Nothing, at little cost, if there is none with a higher number. */
   public Optional<Entry> latestAfter(long number) throws SQLException {
-    return store.first("WHERE number > " + number + " ORDER BY number DESC");
+    return store.first("WHERE number > ? ORDER BY number DESC", number);
   }
 
   /** The catalog in force at an LSN; the oldest that is left, if it lies before them all. */
   public Entry at(Lsn lsn) throws SQLException {
     return store
-        .first("ORDER BY CASE WHEN lsn <= " + lsn.bits() + " THEN -number ELSE number END")
+        .first("ORDER BY CASE WHEN lsn <= ? THEN -number ELSE number END", lsn.bits())
         .orElseThrow();
   }
 
@@ -134,7 +134,7 @@ public final class CatalogVersions {
     for (String number :
         session.texts(
             "SELECT number FROM tidemark_data.catalog WHERE " + condition + " ORDER BY number")) {
-      store.first("WHERE number = " + number).ifPresent(entries::add);
+      store.first("WHERE number = ?", Long.parseLong(number)).ifPresent(entries::add);
     }
     return entries;
   }

@@ -10,11 +10,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import tidemark.core.Problem;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.StagedChanges;
+import tidemark.core.apply.StalePlans;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Tuple;
 import tidemark.core.quarantine.TableFailureException;
@@ -44,13 +46,19 @@ public final class ApplySession implements StagedChanges {
           + " ON CONFLICT (channel) DO UPDATE SET commits = excluded.commits, handover = excluded.handover"
           + " RETURNING true";
 
+  /** One session at a time has two connections. */
+  private static final Semaphore RENEWING = new Semaphore(1);
+
+  private final Scope scope;
   private final Replica replica;
-  private final Session session;
   private final MovedRowFetcher movedRows;
   private final long epoch;
   private final SchemaChangeBarriers barriers;
   private final BatchLimit limit;
   private final LargeItemPermit largeItem;
+  private Scope connection;
+  private volatile Session session;
+  private StalePlans stalePlans;
   private long plannedFor;
 
   /** Caches the state of barriers, so that all channels of a batch see the same. */
@@ -75,10 +83,40 @@ public final class ApplySession implements StagedChanges {
     this.largeItem = largeItem;
     this.replica = replica;
     this.epoch = epoch;
-    session = replica.openForKeys(scope, "apply " + epoch);
-    session.execute("SET synchronous_commit = off; SET lock_timeout = '" + SHORT_WAIT + "'");
+    this.scope = scope;
+    connect();
     limit = BatchLimit.ofLocks(LockBudget.locksOfBatch(session, connections));
     session.withNetworkTimeout(Duration.ZERO);
+  }
+
+  private void connect() throws SQLException, CopyNotBuiltException {
+    connection = scope.own(new Scope());
+    stalePlans = new StalePlans();
+    plannedFor = Long.MIN_VALUE;
+    session = replica.openForKeys(connection, "apply " + epoch);
+    session.execute("SET synchronous_commit = off; SET lock_timeout = '" + SHORT_WAIT + "'");
+  }
+
+  /**
+   * Between batches, moves to a new backend if this one has too many {@link StalePlans}. The old
+   * one must outlive the new one's start: a restart of the server may have taken back commits, and
+   * must not go unnoticed.
+   */
+  public void renewIfDue() throws SQLException, CopyNotBuiltException {
+    if (!stalePlans.areTooMany() || !RENEWING.tryAcquire()) {
+      return;
+    }
+    try {
+      Scope oldConnection = connection;
+      Session old = session.withNetworkTimeout(Replica.NETWORK_TIMEOUT);
+      connect();
+      session.withNetworkTimeout(Duration.ZERO);
+      old.ping();
+      old.connection().close();
+      scope.release(oldConnection);
+    } finally {
+      RENEWING.release();
+    }
   }
 
   /**
@@ -131,7 +169,9 @@ public final class ApplySession implements StagedChanges {
       // PostgreSQL does not notice that a type in a prepared statement has been made anew.
       plannedFor = barriers.current().number();
       session.execute("DISCARD PLANS");
+      stalePlans.catalogChanged(barriers.current().tables());
     }
+    stalePlans.written(batch.firstCommits().keySet());
 
     String timeout = longLockWait ? LONG_WAIT : SHORT_WAIT;
     try {

@@ -1,0 +1,36 @@
+package tidemark.core.apply;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import tidemark.core.schema.Table;
+
+/**
+ * Decides when an apply session is replaced. A schema change drops its tables' functions. A backend
+ * that has made or called them keeps them and their plans until it ends: up to 0.7 MB a table,
+ * which every invalidation walks.
+ */
+public final class StalePlans {
+  private static final int TOLERATED_TABLES = 20;
+
+  private final Set<Integer> written = new HashSet<>();
+  private Map<Integer, Table> tables = Map.of();
+  private long stale;
+
+  public void written(Set<Integer> ids) {
+    written.addAll(ids);
+  }
+
+  /** A change that shows in no table may still have replaced functions, so each counts. */
+  public void catalogChanged(Map<Integer, Table> now) {
+    long changed = tables.values().stream().filter(old -> !old.equals(now.get(old.id()))).count();
+    stale += Math.max(1, changed);
+    tables = now;
+    written.retainAll(now.keySet());
+  }
+
+  /** A new session has to plan its tables again, so that pays only once as many are stale. */
+  public boolean areTooMany() {
+    return stale >= Math.max(TOLERATED_TABLES, written.size());
+  }
+}
