@@ -1,5 +1,6 @@
 package tidemark.node.embedded.zookeeper;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,10 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.PrivateFolder;
@@ -19,6 +23,8 @@ import tidemark.node.base.task.Scope;
 
 /** The coordination role: a ZooKeeper server in this process. */
 public final class EmbeddedZooKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
+  private static final String CHECKSUM_ERROR = "CRC check failed";
   private static final long WATCH_MILLIS = 100;
   private static final long PURGE_MILLIS = 30_000;
 
@@ -77,7 +83,7 @@ public final class EmbeddedZooKeeper {
           Running server;
           if (quorum.size() > 1) {
             Files.writeString(files.resolveSibling("myid"), quorum.indexOf(self) + 1 + "\n");
-            server = GuardedQuorumPeer.start(run, parse(settings), RecoveringQuorumPeer::new);
+            server = startMember(run, parse(settings), files);
           } else {
             server = StandaloneServer.start(run, parse(settings));
           }
@@ -91,6 +97,25 @@ public final class EmbeddedZooKeeper {
         });
     started.await();
     return serving::get;
+  }
+
+  /**
+   * After a restart of all, the others wait for every member's vote. One whose log fails its
+   * checksum can never give it, unless it starts again as with an empty disk.
+   */
+  private static Running startMember(Scope run, QuorumPeerConfig settings, Path files)
+      throws Exception {
+    Files.createDirectories(files);
+    try {
+      return GuardedQuorumPeer.start(run, settings, RecoveringQuorumPeer::new);
+    } catch (ExecutionException e) {
+      if (String.valueOf(Throwables.getRootCause(e).getMessage()).startsWith(CHECKSUM_ERROR)) {
+        Path aside = files.resolveSibling("damaged-" + System.currentTimeMillis());
+        Files.move(files, aside);
+        LOG.warn("coordination: this node's log is damaged; its files were moved to {}", aside);
+      }
+      throw e;
+    }
   }
 
   private static QuorumPeerConfig parse(Properties settings)
