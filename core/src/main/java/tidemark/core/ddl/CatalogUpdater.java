@@ -192,7 +192,22 @@ final class CatalogUpdater {
     } else if (draft.closed.containsKey(id) && !before.hasShapeOf(after)) {
       draft.truncate(id); // The rows of a resync that is under way have the old columns.
     }
+    if (!ddl.isFromTrigger()) {
+      closeIfMoved(state, known, before);
+    }
     checkUsable(state);
+  }
+
+  /** The description may be from before a move that no trigger reported, and would undo it. */
+  private void closeIfMoved(RelationState state, TrackedRelation known, Table before) {
+    if (state.storage().parentsVersion() != known.storage().parentsVersion()) {
+      union(known.parents(), state.parents()).stream()
+          .filter(draft.tracked::containsKey)
+          .forEach(parent -> draft.requireResync(parent, Cause.UNSEEN_DDL));
+    }
+    if (state.schemaId() != known.schemaId() || !state.name().equals(before.name())) {
+      draft.requireResync(state.id(), Cause.UNSEEN_DDL);
+    }
   }
 
   private Optional<Cause> whyRowsAreLost(

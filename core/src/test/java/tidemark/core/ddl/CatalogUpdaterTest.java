@@ -191,6 +191,22 @@ class CatalogUpdaterTest {
     assertThat(catalog.closed().get(LEAF).cause()).isEqualTo(Cause.CONCURRENT_DDL);
   }
 
+  /**
+   * No transaction is known for such a move, so the description's snapshot does not show its age.
+   */
+  @Test
+  void aComparisonThatUndoesAnUnreportedMoveClosesWhatItConcerns() {
+    start(new Relation(ROOT).partitioned(), new Relation(LEAF));
+    Relation attached = new Relation(LEAF).under(ROOT);
+    attached.storage = attached.storage.withParentsVersion(5);
+
+    apply(Origin.COMPARISON, now(), attached);
+    assertThat(catalog.closed().keySet()).containsExactly(ROOT);
+
+    apply(Origin.COMPARISON, now(), attached.named("former"));
+    assertThat(catalog.isClosed(LEAF)).isTrue();
+  }
+
   @Test
   void aComparisonDoesNotBringADroppedTableBack() {
     start(new Relation(LEAF));

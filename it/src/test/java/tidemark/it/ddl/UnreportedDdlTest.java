@@ -12,12 +12,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.source.SchemaProbe;
+import tidemark.node.io.source.Source;
 
 /** DDL that no trigger reports gives the source's answer or 40001, from its own LSN on. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -60,6 +67,24 @@ class UnreportedDdlTest {
     createLedger(schema);
     source.execute(unreported(schema, ddl + "; INSERT INTO holds VALUES (1)"));
     assertNeverWrong(both(schema));
+  }
+
+  /** The comparison of the schemas can read a description just before such a transaction. */
+  @Test
+  void anOlderDescriptionDoesNotUndoIt() throws SQLException {
+    createLedger("undone");
+    try (Scope scope = new Scope()) {
+      Config config = replication.cluster().config();
+      Setup setup = Setup.on(Installation.open(scope, config.replica(), "check")).orElseThrow();
+      SchemaProbe probe = Source.of(config).schemaProbe(scope, setup.slot()).orElseThrow();
+      int day1 = Integer.parseInt(source.value("SELECT 'undone.day1'::regclass::oid"));
+      SchemaChange.Ddl older = probe.describe(List.of(day1), List.of());
+      source.execute(unreported("undone", "ALTER TABLE postings DETACH PARTITION day1"));
+      assertNeverWrong(both("undone"));
+
+      probe.announce(older);
+      assertNeverWrong(both("undone"));
+    }
   }
 
   @Test
