@@ -43,7 +43,7 @@ is exactly the case that this design guards against, so the restriction stays.
 
 ## What cannot be detected
 - Two bad disks at once, or a second one before the first has caught up. An empty disk counts as bad. Capture finds that from the slot or
-  the first copy's cursors, and [makes the queues again](bugs/two-bad-disks-lose-acknowledged-frames.md), unless a copy lagged so far that the source has released the WAL.
+  the copies' cursors, and [makes the queues again](bugs/two-bad-disks-lose-acknowledged-frames.md). If the source has released that WAL, it [copies all tables again](bugs/two-bad-disks-lose-frames-behind-a-stalled-site.md).
 - A disk that changes under a running process, or a virtual machine restored with its memory: the checks run only when a process starts.
 - An old disk on the only ZooKeeper server. A replication factor of three needs three ZooKeeper servers.
 - With a replication factor of one and the bookie on a node of its own: lost frames that a surviving apply node has already read, but commits only after the

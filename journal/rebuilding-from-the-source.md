@@ -62,7 +62,7 @@ The model is written by hand, and leaves out large transactions, closed tables a
 ## Limits
 **One case is not rebuilt automatically:** a replica that is behind the slot while the queues are gone too. A clone of another
 Tidemark's replica looks the same, and so does a cluster that was started on the wrong data directories. In those cases a new initial sync would drop a slot that is in use.
-So capture stops, and tells the operator to restore the directories or to run `destroy`. [Later](bugs/old-replica-and-empty-node-needed-an-operator.md), queues that are not replicated became an exception.
+So capture stops, and tells the operator to restore the directories or to run `destroy`. [Later](bugs/old-replica-and-empty-node-needed-an-operator.md), queues that are not replicated became an exception, and so did [WAL that capture itself has released](bugs/two-bad-disks-lose-frames-behind-a-stalled-site.md).
 
 The options were reasoned about, not measured.
 

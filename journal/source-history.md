@@ -41,11 +41,8 @@ messages that it reads, and capture continues with the same stream (`WalRereader
 - **A restore in the middle of a connection that survives it.** A server set back with its memory sends bytes that we have already
   acknowledged, and so as a rule cannot go on with our TCP stream. If less was lost than fits in its send window, TCP may splice the two
   histories. The protocol has no checksum over the stream, so that is noticed only if the splice breaks a message, or TLS.
-- **Three failures at once:** Tidemark's data directory is gone, the source is restored along with its clock, and its new WAL has a commit that ends at
-  exactly the LSN of the copies' last commit. That commit also needs the same time to the microsecond, or the lost one was out of order, and
-  [less WAL was lost than the source's limit on reading lies ahead](bugs/short-restore-with-the-same-commit-times-goes-unnoticed.md).
 
-`tidemark verify` finds both.
+`tidemark verify` finds that. A new commit with the LSN and time of a lost one [is noticed](bugs/short-restore-with-the-same-commit-times-goes-unnoticed.md).
 
 ## Shutting down
 A walsender delays the server's shutdown until its client has received all the WAL. A throttled capture does not read, yet it reports that it is alive,

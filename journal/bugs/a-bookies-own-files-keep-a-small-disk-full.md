@@ -1,17 +1,13 @@
-# A bookie's own files keep a small disk full
+# A bookie's own files kept a small disk full
 
-Open. Stop.
+Fixed. Stop.
 
-**How it showed.** With 60 MB of room above `queue.reserve`, the replica stands still for good, although every frame has been applied. Nothing is
-lost, and the status names the disk.
+**How it showed.** With 60 MB of room above `queue.reserve`, the replica stood still for good, although every frame had been applied.
 
-**Cause.** A bookie with empty queues keeps up to 250 MB: its journal, its last entry log, and what RocksDB sets aside for its logs. Nothing refuses a
-disk that is too small for that.
+**Cause.** A bookie with empty queues kept up to 250 MB: its journal, its last entry log, and what RocksDB sets aside for its logs.
 
-**What was tried.** A queue that holds back the gate [now writes in the reserve](frames-above-the-gate-keep-the-disk-full.md). On such a disk the
-queued rows were then applied, but the disk stayed full. Smaller files were not tried.
+**Fix.** A journal file and an entry log take a sixteenth of the room that the bookie has when it starts, and 64 MB at most. RocksDB sets aside 1 MB for the index of ledgers, not 70.
 
-**How to avoid it.** Leave at least 300 MB of room above `queue.reserve`. Once it has happened, free some space, or lower the reserve and restart the
-node.
+**Cost.** With less than 1 GB of room, files are switched more often. If another program takes the room later, the files get smaller only with a restart.
 
-**Test.** `bookie_has_little_room_above_its_reserve` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `QueueWriterTest.aBookieWithLittleRoomWritesSmallFiles`, `QueueWriterTest.aBookieWithOneFrameTakesLittleRoom`.

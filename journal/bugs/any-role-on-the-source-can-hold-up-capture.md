@@ -7,7 +7,7 @@ A role kept a read of [the note](../../docs/source.md#notes-on-the-source) `read
 
 **Cause.** `CREATE RULE` asks for its lock before it checks the owner, and capture's `setval` queues behind it. The notes [have to be readable](notes-made-an-owners-dump-fail.md).
 
-**What was tried.** Nothing was built. It is the price of the fix above.
+**What was tried.** The wait [now harms nobody else, and names the processes](a-locked-note-held-up-index-builds.md). The stall is the price of readable notes: Tidemark may not end the session, and going on without a note would let a restore pass.
 
 **How to avoid it.** Cancel the statement: it has a lock that is not granted in `pg_locks`.
 

@@ -11,6 +11,6 @@ had a barrier that the others lacked.
 that is recorded for its LSN. So a larger heap still reopens a table, and a smaller one is still allowed. If a row from the time of a larger heap does
 not fit, capture stops before it, and names the heap that it needs. Refusing every smaller heap would have made a larger one permanent.
 
-**Cost.** That stop, in place of a closed table. One more znode; it is [lost with ZooKeeper's data](record-of-the-heaps-is-lost-with-the-data-directory.md).
+**Cost.** That stop, in place of a closed table. One more znode; the first copy [has a duplicate](record-of-the-heaps-is-lost-with-the-data-directory.md).
 
 **Test.** `OversizedMessageTest.aRowIsJudgedByTheHeapThatCaptureHadWhenItWasWritten`, `RowLimitsTest`

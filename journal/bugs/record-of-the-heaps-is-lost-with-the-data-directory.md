@@ -1,16 +1,15 @@
-# Another heap and new queues, both inside a commit with a wide row, stop the replica
+# Another heap and new queues, both inside a commit with a wide row, stopped the replica
 
-Open. Stop.
+Fixed. Stop.
 
 **How it showed.** One channel had applied a commit with a row of 6 MB, and the other had not. The data directory was removed, and the node started
 with a heap that is too small for that row. The replica stood still, and the status did not say why.
 
-**Cause.** The [record of the heaps](captures-with-different-heaps-judge-a-row-differently.md) is in ZooKeeper, and is lost with it. The new capture
-closes the table with a barrier, which the channel that has the commit never reaches.
+**Cause.** The [record of the heaps](captures-with-different-heaps-judge-a-row-differently.md) was only in ZooKeeper, and was lost with it. The new capture
+closed the table with a barrier, which the channel that had the commit never reached.
 
-**What was tried.** That record, which covers a restart and a failover. To cover new queues too, it would have to be kept on the source or on every
-copy, which was not built.
+**Fix.** Each capture attempt also saves the record on the first copy, and new queues take it from there (`StoredRowLimits`). Capture then stops before that row, and names the heap that it needs.
 
-**How to avoid it.** After removing a data directory, or restoring one, let the replica catch up before you change the heap.
+**Cost.** One more table on a copy, and one more login for each capture attempt.
 
-**Test.** `heap_and_data_directory_change_inside_a_commit` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `OversizedMessageTest.aRowIsJudgedByTheHeapThatCaptureHadWhenItWasWritten`.

@@ -10,7 +10,7 @@ rebuilt copy were skipped, and a slot that was advanced by hand hid any restore.
 
 **Fix.** Capture passes on nothing beyond a limit that it has first written to the source ([notes on the source](../../docs/source.md#notes-on-the-source), `ReadLimit`). A restored source has
 an old limit, whatever its clock and slot say. The limit lies a few seconds of WAL ahead. Within that, a new commit is now judged by the time that capture would have given it, which is
-always later than the replica's last. [A little remains](short-restore-with-the-same-commit-times-goes-unnoticed.md).
+always later than the replica's last. [The rest was closed later](short-restore-with-the-same-commit-times-goes-unnoticed.md).
 
 **Cost.** Capture commits a `setval` on the source about every two seconds under load, and waits for one when the WAL suddenly grows faster. It stops if it cannot write.
 A restored source is refused even if only WAL without commits was lost. The installed SQL has four sequences and a function more.

@@ -1,17 +1,17 @@
-# A very short restore of the source can go unnoticed if its commits have the same LSNs and times
+# A very short restore of the source went unnoticed if its commits had the same LSNs and times
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**How it showed.** The source is restored to an image that lacks only the last few seconds of WAL, or 64 kB if it is idle. Its new WAL has a commit that ends where the
-lost one did, and the clock gives it the same microsecond, or lies before the previous commit both times. The replica follows, with rows that the source no longer has.
-By reading, so it does if a TCP connection survives a restore, or if the data directory is lost and the last commit that was read changed no row of the replica.
+**How it showed.** The source was restored to an image that lacked only the last few seconds of WAL, or 64 kB if it was idle. Its new WAL had a commit that ended where the
+lost one did, and the clock gave it the same microsecond. The replica followed, with rows that the source no longer had.
 
-**Cause.** The source's limit on reading lies that far ahead of capture. Within it, commits are known only by their LSNs and times.
+**Cause.** The source's limit on reading lies that far ahead of capture. Within it, commits were known only by their LSNs and times.
 
-**What was tried.** [The limit](restored-source-with-an-early-clock-commits-below-the-consistent-lsn.md) and [exact times](restore-with-a-commit-at-the-same-lsn-goes-unnoticed.md)
-were built, and leave this. A limit with no margin would be exact, but puts a synchronous commit on the source before every flush of frames. A digest of each commit's rows would have to travel
-with every watermark, and be the same however the commit was decoded. Neither was built.
+**Fix.** A second [note](../../docs/source.md#notes-on-the-source), `commit_limit`, has no margin: it is an LSN that the WAL had reached before the note was written. Capture holds each commit
+for a look at the catalogs anyway, and now raises the note first (`CatalogWatch`). An image that lacks a commit which was passed on therefore has a note below it, and a new connection
+compares the two (`PostgresWal`). WAL without commits needs no such note, so an idle source is not written to. A digest of the rows was not needed.
 
-**How to avoid it.** Run `tidemark verify` after any restore of the source, and connect to it with TLS.
+**Cost.** One synchronous, local commit on the source for each look that passes commits on: never more than one for each of the users' commits, and at most about 300 a second. Each takes a
+transaction id. The lag grows by that commit's flush and three round trips.
 
-**Test.** `short_restore_with_the_same_commit_times_goes_unnoticed` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `SourceRestoreTest.aRestoreStopsItThoughAnotherCommitHasTheSameLsnAndTime`.

@@ -1,15 +1,16 @@
-# Two bad disks at once lose the frames of a site that lags far behind
+# Two bad disks at once lost the frames of a site that lagged far behind
 
-Open. Lost data.
+Fixed. Lost data.
 
-**How it showed.** A site lags by more WAL than [the source keeps for it](two-bad-disks-lose-acknowledged-frames.md). Two of three queue nodes then return empty,
-and the third was down when the frames were written. The site stands still until `resync --all`. Nothing that was published is lost, and the source still has the rows.
+**How it showed.** A site lagged by more WAL than [the source keeps for it](two-bad-disks-lose-acknowledged-frames.md). Two of three queue nodes then returned empty,
+and the third was down when the frames were written. The site stood still until `resync --all`, although the source still had the rows.
 
-**Cause.** Every copy of those frames is gone, and so is their WAL.
+**Cause.** Every copy of those frames was gone, and so was their WAL. Capture could not tell that from a slot that someone else has moved, which is left to the operator.
 
-**Why no fix is possible.** The changes must be on the source or in the queues. To keep them on the source without a bound is what `queue.copies = 1` and
-`[existing]` do: one stalled site then fills the source's disk, or costs all sites their slot. Replicated queues exist to prevent that, so any bound leaves this case.
+**Fix.** Before capture gives up WAL that a copy has yet to apply, it writes that LSN to the [note](../../docs/source.md#notes-on-the-source) `released`. If the slot is then found beyond
+the queues and within that note, all tables are copied again, as by `resync --all`: only once the source has passed its checks, with the published state kept until the new one is whole, and
+not during a pause. The same holds if all data directories are removed.
 
-**How to avoid it.** Replace one disk at a time, and wait for "this node has caught up". `resync --all` recovers.
+**Cost.** Readers get 40001 during that sync. One more `setval` for every 128 MB of WAL behind a stalled copy.
 
-**Test.** `two_bad_disks_lose_frames_behind_a_stalled_site` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `TwoBadDisksTest.tablesAreCopiedAgainIfTheSourceHasReleasedTheLostFrames`.

@@ -1,5 +1,6 @@
 package tidemark.core.apply;
 
+import tidemark.core.log.Frame;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 
@@ -30,6 +31,21 @@ public record ChannelProgress(TimedLsn applied, long ordinal, TimedLsn resolved,
   public record Cursor(QueueOffset frame, int item, long passed, long attempt) {
     public static Cursor start(QueueOffset queueStart) {
       return new Cursor(queueStart, 0, 0, 0);
+    }
+
+    /**
+     * Whether the frame here can be one of this attempt. A queue that has lost frames is written
+     * again, maybe to the same offset, with other items and streams than the channel has taken.
+     */
+    public boolean admits(long frameAttempt, boolean isItsFirst) {
+      return attempt == 0 || attempt == frameAttempt || (isItsFirst && item == 0 && passed == 0);
+    }
+
+    /** Whether a worker can go on from here with this frame. */
+    public boolean leadsTo(Frame next) {
+      // A worker passes over the beginning of a body that its attempt never finished.
+      boolean abandoned = next.continues() && next.attempt() < attempt;
+      return next.start().equals(frame) && (abandoned || admits(next.attempt(), next.first()));
     }
   }
 }

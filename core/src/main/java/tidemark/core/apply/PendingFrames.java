@@ -16,7 +16,8 @@ import tidemark.core.log.QueueOffset;
 /** The frames that a worker has read and not finished, as a sequence of items. */
 final class PendingFrames {
   /** A frame's body, or the joined bodies of frames that continue one another. */
-  private record Body(QueueOffset start, QueueOffset end, long attempt, ByteReader items) {}
+  private record Body(
+      QueueOffset start, QueueOffset end, long attempt, boolean first, ByteReader items) {}
 
   private final int channel;
   private final Deque<Body> bodies = new ArrayDeque<>();
@@ -52,7 +53,8 @@ final class PendingFrames {
     heldBytes += next.sizeBytes();
     if (!next.continues()) {
       ByteReader items = new ByteReader("a frame of channel " + channel, joined());
-      bodies.add(new Body(unfinished.get(0).start(), next.end(), next.attempt(), items));
+      Frame begin = unfinished.get(0);
+      bodies.add(new Body(begin.start(), next.end(), next.attempt(), begin.first(), items));
       unfinished.clear();
     }
   }
@@ -69,6 +71,11 @@ final class PendingFrames {
   /** The attempt of the frame at the cursor, if that has been read. */
   OptionalLong attempt() {
     return bodies.isEmpty() ? OptionalLong.empty() : OptionalLong.of(bodies.getFirst().attempt());
+  }
+
+  /** Whether the frame at the cursor is its attempt's first. */
+  boolean beginsAttempt() {
+    return bodies.getFirst().first();
   }
 
   /** The next item of the frame at the cursor; none if that frame is finished. */

@@ -171,9 +171,11 @@ public final class Worker {
       // Each step finishes one item or one frame.
     }
     resolve(applyLimit);
-    ChannelProgress.Cursor cursor =
-        new ChannelProgress.Cursor(pendingFrames.frame(), pendingFrames.item(), passed, attempt);
-    return new ChannelProgress(applied, ordinal, resolved, cursor);
+    return new ChannelProgress(applied, ordinal, resolved, cursor());
+  }
+
+  private ChannelProgress.Cursor cursor() {
+    return new ChannelProgress.Cursor(pendingFrames.frame(), pendingFrames.item(), passed, attempt);
   }
 
   /**
@@ -227,8 +229,15 @@ public final class Worker {
   }
 
   private boolean step(Batch batch, StagedChanges staged) {
-    if (pendingFrames.attempt().orElseThrow() != attempt) {
-      attempt = pendingFrames.attempt().orElseThrow();
+    long writer = pendingFrames.attempt().orElseThrow();
+    if (writer != attempt) {
+      if (!cursor().admits(writer, pendingFrames.beginsAttempt())) {
+        throw Frame.brokenChain(
+            channel,
+            "The channel has taken frames up to %s that were written again."
+                .formatted(pendingFrames.frame()));
+      }
+      attempt = writer;
       changeStage(batch, new StagedChanges.Clear(channel));
     }
     Optional<FrameItem> next = pendingFrames.peek();

@@ -21,6 +21,7 @@ final class FrameSender {
   private ByteWriter open = new ByteWriter(0);
   private QueueOffset sent;
   private QueueOffset durable;
+  private boolean hasBegun;
 
   FrameSender(int queue, long attempt, QueueOffset recovered) {
     this.queue = queue;
@@ -61,7 +62,9 @@ final class FrameSender {
       int to = Math.min(open.size(), from + Frame.MAX_BODY_BYTES);
       boolean continues = to < open.size();
       TimedLsn watermark = continues ? sent.watermark() : sent.watermark().max(read);
-      Frame frame = new Frame(queue, attempt, sent, watermark, continues, open.slice(from, to));
+      Frame frame =
+          new Frame(queue, attempt, !hasBegun, sent, watermark, continues, open.slice(from, to));
+      hasBegun = true;
       sent = frame.end();
       queues.accept(frame);
       from = to;

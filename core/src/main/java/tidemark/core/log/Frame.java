@@ -9,6 +9,7 @@ import tidemark.core.ProblemException;
  * @param queue the channel's number; the manifests' queues come after the last channel
  * @param attempt the fencing token of the capture attempt that wrote it; a new attempt voids all
  *     uncommitted streams
+ * @param first whether it is that attempt's first frame in this queue
  * @param start where the previous frame ended, with its watermark; this chains the frames
  * @param continues whether the body goes on in the next frame, as it must for a value larger than a
  *     frame
@@ -16,12 +17,15 @@ import tidemark.core.ProblemException;
 public record Frame(
     int queue,
     long attempt,
+    boolean first,
     QueueOffset start,
     TimedLsn watermark,
     boolean continues,
     byte[] body) {
   public static final int MAX_BODY_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 70;
+  private static final int CONTINUES = 1;
+  private static final int FIRST = 2;
 
   public int sizeBytes() {
     return OVERHEAD_BYTES + body.length;
@@ -36,18 +40,25 @@ public record Frame(
    */
   public void checkFollows(int expectedQueue, QueueOffset expected) {
     if (queue != expectedQueue || !start.equals(expected)) {
-      throw new ProblemException(
-          "the frames of channel %d do not form a chain".formatted(expectedQueue),
+      throw brokenChain(
+          expectedQueue,
           "Expected a frame at %s, but found one of channel %d at %s."
-              .formatted(expected, queue, start),
-          "A queue or the replica has come back with an old disk. Nothing was skipped.");
+              .formatted(expected, queue, start));
     }
+  }
+
+  public static ProblemException brokenChain(int queue, String detail) {
+    return new ProblemException(
+        "the frames of channel %d do not form a chain".formatted(queue),
+        detail,
+        "A queue or the replica has come back with an old disk. Nothing was skipped.");
   }
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter(sizeBytes());
+    int flags = (continues ? CONTINUES : 0) | (first ? FIRST : 0);
     start.writeTo(
-        out.int8(VersionedFormat.FRAME.written()).flag(continues).int32(queue).int64(attempt));
+        out.int8(VersionedFormat.FRAME.written()).int8(flags).int32(queue).int64(attempt));
     watermark.writeTo(out);
     return out.int32(body.length).bytes(body, 0, body.length).withChecksum();
   }
@@ -55,14 +66,15 @@ public record Frame(
   public static Frame decode(byte[] bytes) {
     ByteReader in = new ByteReader("a frame", bytes);
     in.version(VersionedFormat.FRAME);
-    boolean continues = in.flag();
+    int flags = in.int8();
     Frame frame =
         new Frame(
             in.int32(),
             in.int64(),
+            (flags & FIRST) != 0,
             QueueOffset.read(in),
             TimedLsn.read(in),
-            continues,
+            (flags & CONTINUES) != 0,
             in.bytes(in.int32()));
     in.expectChecksum();
     return frame;

@@ -69,14 +69,14 @@ class ReplayTest {
     Change replay = XidSnapshot.parse("90:90:").asReplay(TABLE, TOKEN);
     new FrameItem.Part(commit, 200, FrameItem.NO_STREAM, List.of(replay)).writeTo(body);
     ApplyLimit all = new ApplyLimit(commit, TimedLsn.MAX, DurableWatermark.UNKNOWN);
-    worker.receive(new Frame(0, 0, worker.received(), commit, false, body.toArray()));
+    worker.receive(new Frame(0, 0, false, worker.received(), commit, false, body.toArray()));
     ChannelProgress half = worker.fill(new Batch(COPYING, COPYING.tablesById()), all, stage, 1);
     stage.chunks.remove(0);
 
     ChannelProgress.Cursor start = ChannelProgress.Cursor.start(QueueOffset.start(half.applied()));
     Worker next =
         new Worker(0, new ChannelProgress(half.applied(), half.ordinal(), half.resolved(), start));
-    next.receive(new Frame(0, 0, next.received(), commit, false, body.toArray()));
+    next.receive(new Frame(0, 0, false, next.received(), commit, false, body.toArray()));
     Batch rest = new Batch(COPYING, COPYING.tablesById());
     next.fill(rest, all, stage, 1 << 20);
 
@@ -101,7 +101,7 @@ class ReplayTest {
     ApplyLimit all = new ApplyLimit(commit, TimedLsn.MAX, DurableWatermark.UNKNOWN);
     ChannelProgress.Cursor start = ChannelProgress.Cursor.start(QueueOffset.start(before));
     Worker next = new Worker(0, new ChannelProgress(before, 2, before, start));
-    next.receive(new Frame(0, 0, next.received(), commit, false, body.toArray()));
+    next.receive(new Frame(0, 0, false, next.received(), commit, false, body.toArray()));
 
     Batch first = new Batch(COPYING, COPYING.tablesById());
     next.fill(first, all, stage, 1 << 20);
@@ -145,7 +145,7 @@ class ReplayTest {
     TimedLsn commit = at(++lastCommit);
     ByteWriter body = new ByteWriter(0);
     new FrameItem.Part(commit, xid, FrameItem.NO_STREAM, List.of(change)).writeTo(body);
-    worker.receive(new Frame(0, 0, worker.received(), commit, false, body.toArray()));
+    worker.receive(new Frame(0, 0, false, worker.received(), commit, false, body.toArray()));
     QueueOffset end = worker.received();
     ApplyLimit all =
         new ApplyLimit(

@@ -143,10 +143,47 @@ class WorkerTest {
 
   @Test
   void aGapInTheChainStopsTheChannel() {
-    Frame afterAGap = new Frame(0, 1, new QueueOffset(1, 70, at(10)), at(20), false, new byte[0]);
+    Frame afterAGap =
+        new Frame(0, 1, false, new QueueOffset(1, 70, at(10)), at(20), false, new byte[0]);
 
     assertThatThrownBy(() -> worker.receive(afterAGap))
         .isInstanceOf(ProblemException.class)
+        .hasMessageContaining("do not form a chain");
+  }
+
+  @Test
+  void aFrameThatWasWrittenAgainIsNotTakenUpHalfWay() {
+    QueueOffset start = worker.received();
+    Frame again = new Frame(0, 2, true, start, at(10), false, rollbacks());
+
+    assertRefused(new ChannelProgress.Cursor(start, 1, 0, 1), again);
+    assertRefused(new ChannelProgress.Cursor(start, 0, 5, 1), again);
+    assertThat(new ChannelProgress.Cursor(start, 0, 0, 1).leadsTo(again)).isTrue();
+  }
+
+  /** The attempt's earlier frames may have chunks that the worker has never staged. */
+  @Test
+  void anAttemptIsNotJoinedAfterItsFirstFrame() {
+    QueueOffset second = new QueueOffset(1, 100, at(5));
+
+    assertRefused(
+        new ChannelProgress.Cursor(second, 0, 0, 1),
+        new Frame(0, 2, false, second, at(10), false, rollbacks()));
+  }
+
+  private static byte[] rollbacks() {
+    ByteWriter body = new ByteWriter(0);
+    new FrameItem.Rollback(1, 2).writeTo(body);
+    new FrameItem.Rollback(2, 2).writeTo(body);
+    return body.toArray();
+  }
+
+  private void assertRefused(ChannelProgress.Cursor cursor, Frame frame) {
+    Worker resumed = new Worker(0, new ChannelProgress(at(5), cursor.passed(), at(5), cursor));
+    resumed.receive(Frame.decode(frame.encode()));
+
+    assertThat(cursor.leadsTo(frame)).isFalse();
+    assertThatThrownBy(() -> resumed.fill(batch, ApplyLimit.NONE, NOTHING_STAGED, BATCH_BYTES))
         .hasMessageContaining("do not form a chain");
   }
 
@@ -191,7 +228,7 @@ class WorkerTest {
     }
     new FrameItem.Rollback(2, 9).writeTo(body);
     new FrameItem.Rollback(2, 8).writeTo(body);
-    worker.receive(new Frame(0, 1, worker.received(), at(10), false, body.toArray()));
+    worker.receive(new Frame(0, 1, false, worker.received(), at(10), false, body.toArray()));
 
     fill(10);
 
@@ -275,7 +312,7 @@ class WorkerTest {
     ByteWriter body = new ByteWriter(0);
     new FrameItem.Part(at(commit), (int) commit, FrameItem.NO_STREAM, List.of(changes))
         .writeTo(body);
-    worker.receive(new Frame(0, 1, worker.received(), at(commit), false, body.toArray()));
+    worker.receive(new Frame(0, 1, false, worker.received(), at(commit), false, body.toArray()));
   }
 
   private ChannelProgress fill(long gate) {

@@ -82,7 +82,7 @@ class ChannelWatermarksTest {
 
   private void frame(int channel, long watermark) {
     watermarks.durable(
-        new Frame(channel, 1, QueueOffset.start(at(0)), at(watermark), false, new byte[0]));
+        new Frame(channel, 1, false, QueueOffset.start(at(0)), at(watermark), false, new byte[0]));
   }
 
   private void manifest(long from, long to, int... named) {
@@ -91,6 +91,6 @@ class ChannelWatermarksTest {
     ByteWriter body = new ByteWriter(0);
     new FrameItem.Manifest(channels).writeTo(body);
     watermarks.durable(
-        new Frame(MANIFESTS, 1, QueueOffset.start(at(from)), at(to), false, body.toArray()));
+        new Frame(MANIFESTS, 1, false, QueueOffset.start(at(from)), at(to), false, body.toArray()));
   }
 }

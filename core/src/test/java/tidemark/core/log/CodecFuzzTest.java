@@ -27,7 +27,7 @@ class CodecFuzzTest {
           new FrameItem.Rollback(4, 300),
           new FrameItem.Manifest(BitSet.valueOf(new long[] {5, 1})));
   private static final Frame FRAME =
-      new Frame(3, 9, new QueueOffset(5, 700, at(100)), at(200), true, encode(ITEMS));
+      new Frame(3, 9, false, new QueueOffset(5, 700, at(100)), at(200), true, encode(ITEMS));
 
   @Test
   void aFrameAndItsItemsComeBackAsTheyWere() {

@@ -1,6 +1,7 @@
 package tidemark.it.disks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static tidemark.it.fixture.Replication.eventually;
 
 import java.time.Duration;
@@ -36,10 +37,7 @@ class TwoBadDisksTest {
       try (ReplicaLock unused = ReplicaLock.onTable(replication.replica(), "t")) {
         replication.source().execute("INSERT INTO t VALUES (1)");
         Lsn written = replication.sourceLsn();
-        eventually(
-            () ->
-                assertThat(Lsn.parse(cluster.status().path("gate_lsn").asText("0/0")))
-                    .isGreaterThanOrEqualTo(written));
+        eventually(() -> assertThat(gate(cluster)).isGreaterThanOrEqualTo(written));
         assertThat(Wait.until(Duration.ofSeconds(3), () -> released(replication).covers(written)))
             .as("the WAL is released")
             .isFalse();
@@ -92,6 +90,105 @@ class TwoBadDisksTest {
       restartWithTwoEmptyDisks(cluster);
       replication.assertSameAfter("INSERT INTO t VALUES (3)");
     }
+  }
+
+  /** The first site is away meanwhile, so neither the slot nor its cursors show anything. */
+  @SideBySide
+  @Test
+  void queuesThatEndBeforeAnotherSitesCursorsAreReplaced() {
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer();
+        Site other = Site.start("other", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = start(sourceServer, server, it -> it.site(other))) {
+      LocalCluster cluster = replication.cluster();
+      Database ahead = other.servers().get(0).database();
+      awaitRows(replication, ahead);
+      server.stop();
+      cluster.node("queue3").kill();
+      for (int from = 100; from < 1000; from += 100) {
+        replication
+            .source()
+            .execute("INSERT INTO t SELECT generate_series(%d, %d)".formatted(from, from + 99));
+        awaitRows(replication, ahead);
+      }
+      cluster.nodes().forEach(ChildProcess::kill);
+      server.restart();
+      restartWithTwoEmptyDisks(cluster);
+      replication.source().execute("INSERT INTO t VALUES (3)");
+      awaitRows(replication, ahead);
+      awaitRows(replication, replication.replica());
+    }
+  }
+
+  @SideBySide
+  @Test
+  void tablesAreCopiedAgainIfTheSourceHasReleasedTheLostFrames() {
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer();
+        Replication replication = start(sourceServer, server)) {
+      LocalCluster cluster = replication.cluster();
+      Database source = replication.source();
+      cluster.node("queue3").kill();
+      server.stop();
+      source.execute("INSERT INTO t VALUES (1)");
+      Lsn written = replication.sourceLsn();
+      // A quarter of this is kept for the replica.
+      source.execute(
+          "ALTER SYSTEM SET max_slot_wal_keep_size = '200MB'", "SELECT pg_reload_conf()");
+      for (int segment = 0; segment < 7; segment++) {
+        source.execute("SELECT pg_logical_emit_message(true, '', '')", "SELECT pg_switch_wal()");
+        Lsn end = replication.sourceLsn();
+        eventually(() -> assertThat(gate(cluster)).isGreaterThanOrEqualTo(end));
+      }
+      eventually(() -> assertThat(released(replication)).isGreaterThanOrEqualTo(written));
+      cluster.nodes().forEach(ChildProcess::kill);
+      server.restart();
+      restartWithTwoEmptyDisks(cluster);
+      source.execute("INSERT INTO t VALUES (2)");
+      awaitRows(replication, replication.replica());
+    }
+  }
+
+  /** ZooKeeper loses nothing, and lists closed ledgers that no bookie has. */
+  @SideBySide
+  @Test
+  void queuesWhoseLedgersAreOnNoBookieAreReplaced() {
+    ClusterShape shape = ClusterShape.parse("coordination,3xqueue,capture+gate+apply");
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer();
+        Replication replication = start(sourceServer, server, it -> it.shape(shape))) {
+      LocalCluster cluster = replication.cluster();
+      cluster.node("queue3").kill();
+      server.stop();
+      for (int key = 1; key <= 2; key++) {
+        cluster.node("capture1").kill(); // Its successor closes the ledgers.
+        cluster.node("capture1").restart();
+        replication.source().execute("INSERT INTO t VALUES (" + key + ")");
+        Lsn written = replication.sourceLsn();
+        eventually(() -> assertThat(gate(cluster)).isGreaterThanOrEqualTo(written));
+      }
+      cluster.nodes().forEach(ChildProcess::kill);
+      server.restart();
+      restartWithTwoEmptyDisks(cluster);
+      awaitRows(replication, replication.replica());
+    }
+  }
+
+  private static void awaitRows(Replication replication, Database copy) {
+    String query = "SELECT count(*) || ' ' || coalesce(sum(k), 0) FROM t";
+    String expected = replication.source().value(query);
+    await()
+        .atMost(Replication.TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(
+            () ->
+                assertThat(copy.value(query))
+                    .as(replication.cluster()::logTails)
+                    .isEqualTo(expected));
+  }
+
+  private static Lsn gate(LocalCluster cluster) {
+    return Lsn.parse(cluster.status().path("gate_lsn").asText("0/0"));
   }
 
   private static Replication start(Postgres sourceServer, Postgres server) {

@@ -9,12 +9,15 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.bootstrap.setup.SchemaHistory;
@@ -132,8 +135,10 @@ class OversizedMessageTest {
   }
 
   /** Some channels may have the commit from the earlier attempt, with or without a barrier. */
-  @Test
-  void aRowIsJudgedByTheHeapThatCaptureHadWhenItWasWritten(@TempDir Path folder) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRowIsJudgedByTheHeapThatCaptureHadWhenItWasWritten(
+      boolean losesQueues, @TempDir Path folder) throws Exception {
     Path heap = Files.writeString(folder.resolve("heap"), "-Xmx400m");
     try (Postgres server = Postgres.start(Map.of("fsync", "off"))) {
       Database source = server.createDatabase("source");
@@ -145,8 +150,13 @@ class OversizedMessageTest {
         replication.catchUp();
         try (OpenTransaction job = OpenTransaction.on(source, "BEGIN; " + insert.formatted(1))) {
           assertGoesOn(replication);
+          String saved = "SELECT limits IS NOT NULL FROM tidemark_data.row_limits";
+          eventually(() -> assertThat(replication.replica().value(saved)).isEqualTo("t"));
           replication.run().kill();
           job.execute("COMMIT");
+        }
+        if (losesQueues) {
+          new Disk(replication.cluster().dataFolder("run")).erase();
         }
 
         Files.writeString(heap, HEAP);

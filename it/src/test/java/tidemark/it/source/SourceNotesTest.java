@@ -68,6 +68,26 @@ class SourceNotesTest {
   }
 
   @Test
+  void aWaitForALockEndsAndNamesTheProcess() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server);
+        Scope scope = new Scope();
+        OpenTransaction unused =
+            OpenTransaction.on(
+                source.database(),
+                "BEGIN; ALTER SEQUENCE %s_notes.read_limit CACHE 1".formatted(source.name()))) {
+      String pid =
+          source
+              .database()
+              .value(
+                  "SELECT pid FROM pg_locks WHERE mode = 'ShareRowExclusiveLock' AND relation = '%s_notes.read_limit'::regclass"
+                      .formatted(source.name()));
+      assertThatThrownBy(() -> notes(scope, source).raise(Note.READ_LIMIT, new Lsn(7)))
+          .hasMessageContaining("read_limit is locked on the source")
+          .hasMessageContaining(pid);
+    }
+  }
+
+  @Test
   void anotherRolesSequencesAreNotTakenForThem() throws SQLException {
     try (WatchedSource source = WatchedSource.on(server);
         Scope scope = new Scope()) {

@@ -14,15 +14,20 @@ import static tidemark.it.source.Sources.restartAndAwait;
 import static tidemark.it.source.Sources.withoutDataDirectory;
 
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Copies;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.Postgres;
@@ -150,12 +155,16 @@ class SourceRestoreTest {
 
   /** Capture is gone before it can note the commit, and only the queues know of it. */
   @SideBySide
-  @Test
-  void anImageThatLacksOnlyTheLastCommitStopsItWhileTheReplicaIsAway() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImageThatLacksOnlyTheLastCommitStopsItWhileTheReplicaIsAway(boolean replicaRestarts) {
+    AtomicBoolean isAway = new AtomicBoolean();
     try (Postgres server = Postgres.start();
         Postgres replica = Postgres.start();
+        CuttableProxy path = new CuttableProxy(() -> isAway.get() ? 1 : replica.port());
         Replication replication =
-            Replication.between(createSource(server, TABLE), replica.createDatabase("replica"))) {
+            Replication.between(
+                createSource(server, TABLE), new Database(path.port(), "postgres"))) {
       replication.catchUp();
       keepImage(server);
       replication.source().execute("SELECT pg_switch_wal()");
@@ -164,10 +173,18 @@ class SourceRestoreTest {
       replication.source().execute("INSERT INTO t VALUES (2)");
       Wait.until(TIMEOUT, () -> replication.replica().rows("TABLE t").size() == 2);
       replication.run().kill();
-      replica.stop();
+      isAway.set(true);
+      if (replicaRestarts) {
+        replica.stop();
+      }
       restoreImage(server);
       overtake(replication.source());
       restartAndAwait(replication, "is no longer in the source's WAL");
+      isAway.set(false);
+      if (!replicaRestarts) {
+        assertStoppedAt(replication, "is no longer in the source's WAL", "1", "2");
+        return;
+      }
       replica.restart();
       replication.assertStoppedBecause("is no longer in the source's WAL", "DETAIL:", "HINT:");
       // Node and replica have both restarted, and this source cannot vouch for them.
@@ -176,6 +193,96 @@ class SourceRestoreTest {
       assertThat(refusal(copy, "TABLE t")).isEqualTo("40001");
       assertThat(copy.rows("SELECT k FROM " + Copies.currentTable(copy, "t")))
           .containsExactlyInAnyOrder("1", "2");
+    }
+  }
+
+  /** A replication origin's time stands for a clock that was restored too. */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreStopsItThoughAnotherCommitHasTheSameLsnAndTime(boolean queuesAreGone)
+      throws IOException, SQLException {
+    try (Postgres server = Postgres.start(Pairing.OLD_TO_NEW.from, Map.of("autovacuum", "off"));
+        Replication replication =
+            Pairing.OLD_TO_NEW
+                .start(
+                    createSource(server, TABLE + "; SELECT pg_replication_origin_create('clock')"))
+                .replication()) {
+      Database source = replication.source();
+      replication.catchUp();
+      replication.run().kill();
+      // As far ahead as a busy source has it.
+      source.execute(
+          "SELECT setval(oid, (pg_current_wal_lsn() - '0/0')::int8 + 10000000) FROM pg_class WHERE relname = 'read_limit'");
+      keepImage(server);
+      insertAtFixedTime(source, 2);
+      replication.run().restart();
+      eventually(() -> assertThat(replication.replica().rows("TABLE t")).hasSize(2));
+      replication.run().kill();
+      restoreImage(server);
+      insertAtFixedTime(source, 3);
+      overtake(source);
+      if (queuesAreGone) {
+        withoutDataDirectory(replication, "has lost WAL");
+      } else {
+        restartAndAwait(replication, "has lost WAL");
+      }
+      assertStoppedAt(replication, "has lost WAL that Tidemark had already read", "1", "2");
+    }
+  }
+
+  private static void insertAtFixedTime(Database source, int key) throws SQLException {
+    try (OpenTransaction timed =
+        OpenTransaction.on(source, "SELECT pg_replication_origin_session_setup('clock')")) {
+      timed.execute(
+          "SELECT pg_replication_origin_xact_setup('0/1', '2001-01-01'); INSERT INTO t VALUES (%d); COMMIT"
+              .formatted(key));
+    }
+  }
+
+  /** A machine that went back into the pause would otherwise be believed. */
+  @SideBySide
+  @Test
+  void theSourceLearnsOfAResumeThatAnotherServerHasNoted() {
+    String inForce =
+        "SELECT max(last_value) FILTER (WHERE sequencename = 'paused_at')"
+            + " > coalesce(max(last_value) FILTER (WHERE sequencename = 'resumed_from'), 0) FROM pg_sequences";
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Pairing.NEW_TO_OLD.start(createSource(server, TABLE)).replication()) {
+      Database source = replication.source();
+      replication.catchUp();
+      assertThat(replication.cluster().command("pause").awaitExit(TIMEOUT)).isZero();
+      eventually(() -> assertThat(source.value(inForce)).isEqualTo("t"));
+      // Both servers are this image. The stand-in loses the slot before capture can read it.
+      replication.run().kill();
+      keepImage(server);
+      source.execute("SELECT pg_drop_replication_slot(slot_name)" + OURS);
+      replication.run().restart();
+      eventually(
+          () -> assertThat(replication.cluster().command("resume").awaitExit(TIMEOUT)).isZero());
+      restoreImage(server);
+      overtake(source);
+      replication.assertSame();
+      assertThat(source.value(inForce)).isEqualTo("f");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void notesThatAreResetAreNotTakenForARestore() {
+    try (Replication replication = Replication.of(TABLE)) {
+      for (boolean isCalled : new boolean[] {true, false}) {
+        replication.assertSameAfter("UPDATE t SET k = k + 1");
+        replication.run().kill();
+        replication
+            .source()
+            .execute(
+                "SET ROLE pg_write_all_data; SELECT setval(oid, 1, %b) FROM pg_class WHERE relkind = 'S'"
+                    .formatted(isCalled));
+        replication.run().restart();
+      }
+      replication.assertSameAfter("UPDATE t SET k = k + 1");
     }
   }
 

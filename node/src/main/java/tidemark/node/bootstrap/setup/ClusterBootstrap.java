@@ -75,7 +75,7 @@ public final class ClusterBootstrap {
   /**
    * The copies that are filled from the source: one of each shard. The rest are built from them.
    */
-  static List<Copy> firstCopies(Config config) {
+  public static List<Copy> firstCopies(Config config) {
     Set<Shard> seen = new HashSet<>();
     return config.copies().stream().filter(copy -> seen.add(copy.shard())).toList();
   }
@@ -107,10 +107,11 @@ public final class ClusterBootstrap {
           installation.stored().filter(s -> s.setup().isPresent() && resync.isEmpty());
       Setup setup =
           whole.isPresent()
-              ? adopt(scope, installation, whole.get())
+              ? adopt(scope, installation, whole.get(), StoredPause.read(zooKeeper).isPresent())
               : copy(scope, installation, resync, begun, leadership);
       if (whole.isPresent()) {
         takeOverNotes(scope, setup, zooKeeper, leadership);
+        StoredRowLimits.restore(installation.session(), setup, zooKeeper, leadership);
       }
       setup.store(leadership);
       madeQueues = true;
@@ -280,7 +281,8 @@ public final class ClusterBootstrap {
   }
 
   /** For a complete replica whose queues are gone. The source still has the WAL that they held. */
-  private Setup adopt(Scope scope, Installation installation, Installation.Stored stored)
+  private Setup adopt(
+      Scope scope, Installation installation, Installation.Stored stored, boolean paused)
       throws Exception {
     for (int polls = 0; installation.isBeingFed(); polls++) {
       if (polls == FEEDING_POLLS) {
@@ -313,7 +315,8 @@ public final class ClusterBootstrap {
           new NewQueues.KnownCatalog(EarlyClosures.resumable(known.since()), known.source()));
     }
     if (!consistent.covers(released)
-        && config.queue().replicationFactor() == 1
+        && (config.queue().replicationFactor() == 1
+            || (!paused && reliedOnQueues(scope, earlier, released)))
         && source.isIdleSlotOfReplica(scope, earlier.slot())) {
       // No other disk has the frames, and the slot is of no use to anyone any more.
       checkNotRestored(scope, earlier, released);
@@ -334,6 +337,14 @@ public final class ClusterBootstrap {
       target.attach(setup);
     }
     return setup;
+  }
+
+  /** Whether capture gave up WAL that only the queues had. A pause leaves that to the operator. */
+  private boolean reliedOnQueues(Scope scope, Setup earlier, Lsn released) throws SQLException {
+    Optional<SourceNotes> notes = source.notes(scope, earlier.slot());
+    return notes.isPresent()
+        && notes.get().read(SourceNotes.Note.RELEASED).covers(released)
+        && notes.get().pause().isEmpty();
   }
 
   /** A copy that is beyond the slot may have the only trace of commits that the source has lost. */

@@ -117,7 +117,7 @@ public record Setup(
 
   void confirmCurrent(ZooKeeperSession zooKeeper) throws Exception {
     if (read(zooKeeper).filter(stored -> stored.queues == queues).isEmpty()) {
-      throw new IOException("\"tidemark resync --all\" is replacing the slot and the queues");
+      throw new IOException("the queues are being replaced");
     }
   }
 

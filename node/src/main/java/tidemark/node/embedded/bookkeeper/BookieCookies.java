@@ -18,6 +18,9 @@ import tidemark.node.base.config.ConfigException;
  * match that duplicate, or the directory.
  */
 public final class BookieCookies {
+  /** A file of settings, which is written at each start. */
+  public static final String OPTIONS = "ledgers.ini";
+
   private static final String NAME = "VERSION";
   private static final Pattern FOLDER =
       Pattern.compile("journalDir: \"((?:[^\\\\]|\\\\[^a-z])*)/journal\"");
@@ -38,7 +41,8 @@ public final class BookieCookies {
 
   public static boolean isUnused(Path folder) throws IOException {
     try (Stream<Path> all = Files.walk(folder)) {
-      return all.filter(Files::isRegularFile).allMatch(file -> file.endsWith(NAME));
+      return all.filter(Files::isRegularFile)
+          .allMatch(file -> file.endsWith(NAME) || file.endsWith(OPTIONS));
     }
   }
 

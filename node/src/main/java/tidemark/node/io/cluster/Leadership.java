@@ -110,11 +110,17 @@ public final class Leadership {
 
   /** A new fencing token (epoch), higher than any that a leader in this election has had. */
   public long nextEpoch() throws Exception {
+    return nextEpoch(0);
+  }
+
+  /** The same, and at least {@code least}. */
+  public long nextEpoch(long least) throws Exception {
     synchronized (leaderRecord) {
       String path = epochPath(electionId);
       ZooKeeperSession.Versioned<Long> last = zooKeeper.readOrCreate(path, 0L, Long.class);
-      replace(path, last.version(), last.value() + 1);
-      return last.value() + 1;
+      long next = Math.max(least, last.value() + 1);
+      replace(path, last.version(), next);
+      return next;
     }
   }
 

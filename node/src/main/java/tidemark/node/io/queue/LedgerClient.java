@@ -272,6 +272,15 @@ public final class LedgerClient implements AutoCloseable {
     }
   }
 
+  /** Whether a read has failed because every bookie of the cluster file denies having the frame. */
+  public boolean isOnNoBookie(Exception failure) {
+    return config.existing().isEmpty()
+        && Retry.unwrap(failure) instanceof LedgerRead.MissingException missing
+        && config.membersWith(NodeConfig.Role.QUEUE).stream()
+            .map(member -> BookieId.parse(QueueClient.bookieId(config, member)))
+            .allMatch(missing.nodes::contains);
+  }
+
   /** For a frame that fails its checksum on every bookie that has it. */
   ProblemException damaged(int queue, Exception cause) {
     return new ProblemException(

@@ -34,6 +34,17 @@ final class LedgerRead {
     }
   }
 
+  /** Each of these bookies has said that it does not have the entry. */
+  static final class MissingException extends IOException {
+    private static final long serialVersionUID = 1;
+    final transient List<BookieId> nodes;
+
+    MissingException(String message, List<BookieId> nodes) {
+      super(message);
+      this.nodes = nodes;
+    }
+  }
+
   record Answer(BookieId node, List<byte[]> entries) {}
 
   private final ClientContext client;
@@ -43,6 +54,7 @@ final class LedgerRead {
   private final List<String> failures = new ArrayList<>();
   private int asked;
   private int damaged;
+  private int missing;
   private long timeoutMillis = FIRST_TIMEOUT_MILLIS;
   private Future<?> timer = CompletableFuture.completedFuture(null);
 
@@ -107,12 +119,22 @@ final class LedgerRead {
     } catch (BKException e) {
       failures.add(node + ": " + e.getMessage());
       damaged += e instanceof BKException.BKDigestMatchException ? 1 : 0;
+      missing +=
+          e instanceof BKException.BKNoSuchEntryException
+                  || e instanceof BKException.BKNoSuchLedgerExistsException
+              ? 1
+              : 0;
       if (failures.size() == nodes.size()) {
         String message =
             "no queue node returns entry %d of ledger %d %s"
                 .formatted(range.first(), range.ledger(), failures.stream().sorted().toList());
-        answer.completeExceptionally(
-            damaged == nodes.size() ? new DamagedException(message) : new IOException(message));
+        if (damaged == nodes.size()) {
+          answer.completeExceptionally(new DamagedException(message));
+        } else if (missing == nodes.size()) {
+          answer.completeExceptionally(new MissingException(message, nodes));
+        } else {
+          answer.completeExceptionally(new IOException(message));
+        }
       }
     }
     askNext();

@@ -13,6 +13,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.UnconvertedText;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.SourceNotes.Note;
 import tidemark.node.io.source.objects.SourceObjects;
 
 /**
@@ -90,6 +91,11 @@ final class PostgresWal implements Source.Wal {
   }
 
   @Override
+  public void noteResumed(Lsn pause) throws SQLException {
+    new SourceNotes(session, slot).raise(Note.RESUMED_FROM, pause);
+  }
+
+  @Override
   public SourceEncoding encoding() {
     return encoding;
   }
@@ -114,30 +120,51 @@ final class PostgresWal implements Source.Wal {
       throw SlotProblems.restored(
           "The source's slot begins before the snapshot of the initial sync.");
     }
+    Lsn lastCommit =
+        fingerprint.noted().commit().micros() == 0 ? Lsn.ZERO : fingerprint.noted().commit().lsn();
     if (!released.max(fingerprint.noted().after()).covers(fingerprint.lastKnownLsn())) {
-      reread(fingerprint, released.max(fingerprint.noted().after().min(resume)), resume);
+      Lsn from = released.max(fingerprint.noted().after().min(resume));
+      lastCommit = lastCommit.max(reread(fingerprint, from, resume));
     }
-    SourceNotes notes = new SourceNotes(session, slot);
-    if (!read.equals(timelines.current())) {
-      // A standby that had all that was read may yet have lacked the last note.
-      notes.raise(SourceNotes.Note.READ_LIMIT, flushed);
-    }
-    readLimit = notes.read(SourceNotes.Note.READ_LIMIT).max(fingerprint.copies().initialSyncLsn());
+    // A standby that had all that was read may yet have lacked the last notes.
+    boolean promoted = !read.equals(timelines.current());
+    readLimit = limit(Note.READ_LIMIT, fingerprint, promoted);
     SlotProblems.checkNoted(readLimit, fingerprint.passed());
+    SlotProblems.checkNoted(limit(Note.COMMIT_LIMIT, fingerprint, promoted), lastCommit);
   }
 
-  private void reread(WalFingerprint fingerprint, Lsn from, Lsn resume)
+  /**
+   * A note from before the initial sync is in no image of the source, so someone has reset it. That
+   * may hide a restore, unless the server has not restarted since its WAL was accepted.
+   */
+  private Lsn limit(Note note, WalFingerprint fingerprint, boolean promoted) throws SQLException {
+    SourceNotes notes = new SourceNotes(session, slot);
+    Lsn synced = fingerprint.copies().initialSyncLsn();
+    Lsn found = notes.read(note);
+    boolean reset = !found.equals(Lsn.ZERO) && !found.covers(synced);
+    if (reset && fingerprint.incarnation().equals(Optional.of(incarnation))) {
+      LOG.warn("someone has reset a sequence of {}_notes; setting it again", slot.name());
+    } else if (!promoted) {
+      return found.max(synced);
+    }
+    notes.raise(note, flushed);
+    return found.max(flushed);
+  }
+
+  /** See {@link WalRereader#check}. */
+  private Lsn reread(WalFingerprint fingerprint, Lsn from, Lsn resume)
       throws IOException, SQLException {
     Scope rereading = scope.own(new Scope());
     Source.Stream stream = start(rereading, from);
     // The slot's last holder may have moved it meanwhile.
     WalRereader again = new WalRereader(stream, from.max(PostgresSource.released(session, slot)));
-    again.check(fingerprint);
+    Lsn lastCommit = again.check(fingerprint);
     if (again.rewindTo(resume)) {
       reread = Optional.of(again);
     } else {
       rereading.close();
     }
+    return lastCommit;
   }
 
   private TimelineHistory.Branch branchOf(Source.Incarnation read) {
@@ -153,7 +180,14 @@ final class PostgresWal implements Source.Wal {
     PostgresSource.released(session, slot);
     Source.Stream stream = reread.isPresent() ? reread.get() : start(scope, lsn);
     // Checked while we hold the slot: PostgreSQL would silently start later than asked.
-    SlotProblems.checkNotAhead(PostgresSource.released(session, slot), lsn);
+    Lsn released = PostgresSource.released(session, slot);
+    SourceNotes notes = new SourceNotes(session, slot);
+    if (!lsn.covers(released) && notes.read(Note.RELEASED).covers(released)) {
+      throw SlotProblems.framesLost(released, lsn);
+    }
+    SlotProblems.checkNotAhead(released, lsn);
+    // For the commits that earlier captures have vouched for, which do not wait for a look.
+    notes.raise(Note.COMMIT_LIMIT, flushed);
     examining.close();
     return stream;
   }

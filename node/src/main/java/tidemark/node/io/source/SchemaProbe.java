@@ -42,6 +42,7 @@ public final class SchemaProbe {
   private final String objectsSchema;
   private final SourceCatalog catalog;
   private final String lookQuery;
+  private final SourceNotes notes;
 
   SchemaProbe(Scope scope, Database database, Source.Slot slot) throws SQLException {
     this.database = database;
@@ -53,6 +54,7 @@ public final class SchemaProbe {
     objectsSchema = slot.name();
     catalog = new SourceCatalog(objectsSchema);
     lookQuery = catalog.lookQuery();
+    notes = new SourceNotes(session, slot);
   }
 
   /** Returns whether the source had another selection. */
@@ -72,6 +74,11 @@ public final class SchemaProbe {
   /** It differs after each restart or failover. */
   public String sourceStart() throws SQLException {
     return session.text("SELECT pg_postmaster_start_time()");
+  }
+
+  /** Must return before capture passes on a commit up to this LSN, which was {@link #flushed}. */
+  public void allowCommits(Lsn flushed) throws SQLException {
+    notes.raise(SourceNotes.Note.COMMIT_LIMIT, flushed);
   }
 
   /** See {@link SourceCatalog#look}. */

@@ -51,6 +51,13 @@ public final class SlotProblems {
     }
   }
 
+  static ProblemException framesLost(Lsn released, Lsn needed) {
+    return new ProblemException(
+        "the queues have lost changes whose WAL the source has released",
+        "The slot starts at %s, but the queues end at %s.".formatted(released, needed),
+        "Tidemark copies all tables again by itself, once the replica answers and no pause is in force.");
+  }
+
   /** The error has no SQLSTATE of its own, and is never translated. */
   static void checkDecodable(SQLException failure) {
     if (Database.firstLine(failure).matches(".*could not map file(node|number) .*")) {

@@ -117,6 +117,9 @@ public interface Source {
       return Optional.empty();
     }
 
+    /** See {@link SourceNotes.Note#RESUMED_FROM}. */
+    default void noteResumed(Lsn pause) throws SQLException {}
+
     /** The encoding of the names and values in its stream. */
     default SourceEncoding encoding() {
       return new SourceEncoding.Utf8();
@@ -151,6 +154,9 @@ public interface Source {
 
     /** Must return before capture passes on anything up to this LSN. For any thread. */
     default void allowReading(Lsn lsn) throws SQLException {}
+
+    /** Must return before the slot is confirmed up to an LSN that a copy has yet to apply. */
+    default void allowReleasing(Lsn lsn) throws SQLException {}
 
     /** Whether a stream that has come this far is so far behind that a new one would be faster. */
     default boolean isFarBehind(Lsn read) throws SQLException {

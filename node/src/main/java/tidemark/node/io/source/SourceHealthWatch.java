@@ -44,6 +44,10 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   /** Where the WAL ended, and the transactions that were open just afterwards. */
   private record Written(Lsn lsn, List<String> open) {}
 
+  private interface Noting {
+    void on(Session session) throws SQLException;
+  }
+
   private final Database database;
   private final Source.Slot slot;
   private final BacklogPlanner backlogPlanner;
@@ -54,6 +58,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   private volatile Lsn confirmable = Lsn.ZERO;
   private volatile long spareWalBytes;
   private volatile Lsn read = Lsn.ZERO;
+  private volatile Lsn released = Lsn.ZERO;
   private volatile ReadLimit readLimit = ReadLimit.NONE;
   private Optional<Written> nextConfirmable = Optional.empty();
   private Optional<Session> cachedSession = Optional.empty();
@@ -208,14 +213,24 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   public void allowReading(Lsn lsn) throws SQLException {
     read = read.max(lsn);
     if (!readLimit.limit().covers(lsn)) {
-      synchronized (this) {
-        try {
-          raiseReadLimit(cachedSession.orElseThrow());
-        } catch (SQLException e) {
-          poll(); // It may be only the session that was ended.
-          raiseReadLimit(cachedSession.orElseThrow());
-        }
-      }
+      write(this::raiseReadLimit);
+    }
+  }
+
+  @Override
+  public void allowReleasing(Lsn lsn) throws SQLException {
+    if (!released.covers(lsn)) {
+      write(session -> new SourceNotes(session, slot).raise(SourceNotes.Note.RELEASED, lsn));
+      released = lsn;
+    }
+  }
+
+  private synchronized void write(Noting noting) throws SQLException {
+    try {
+      noting.on(cachedSession.orElseThrow());
+    } catch (SQLException e) {
+      poll(); // It may be only the session that was ended.
+      noting.on(cachedSession.orElseThrow());
     }
   }
 

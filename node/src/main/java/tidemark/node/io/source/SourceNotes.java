@@ -3,8 +3,13 @@ package tidemark.node.io.source;
 import java.sql.SQLException;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
+import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.source.objects.SourceObjects;
 
 /**
@@ -16,13 +21,44 @@ public final class SourceNotes {
   public enum Note {
     /** Capture has passed on nothing above this LSN. */
     READ_LIMIT,
+
+    /**
+     * Capture has passed on no commit above this LSN. The WAL had reached it before it was noted,
+     * so an image of the source that lacks such a commit has a lower note.
+     */
+    COMMIT_LIMIT,
+
+    /** Capture has let the source recycle WAL up to here, although a copy had yet to apply it. */
+    RELEASED,
     /** The latest pause. Nothing above it had been published when it began. */
     PAUSED_AT,
     /** No pause at or below this LSN is still in force. */
     RESUMED_FROM,
     /** A site that had waited for closed tables since this LSN, or earlier, may have ceased to. */
-    WAITED_UNTIL
+    WAITED_UNTIL;
+
+    private String sequence() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
+
+  private static final String EXIST =
+      """
+      SELECT count(*) = %d FROM pg_class JOIN pg_namespace ON nspowner = relowner
+      WHERE relnamespace = to_regnamespace(?) AND nspname = ? AND relname IN (%s)
+      """
+          .formatted(
+              Note.values().length,
+              Stream.of(Note.values())
+                  .map(note -> Sql.literal(note.sequence()))
+                  .collect(Collectors.joining(", ")));
+
+  private static final String LOCKERS =
+      "SELECT DISTINCT pid::text FROM pg_locks JOIN pg_database d ON d.oid = database"
+          + " WHERE datname = current_database() AND relation = to_regclass(?) AND pid IS NOT NULL";
+
+  /** Each waits for the {@code lock_timeout} of {@code raise_note}. */
+  private static final int LOCK_TRIES = 20;
 
   private final Session session;
   private final String objectsSchema;
@@ -36,12 +72,11 @@ public final class SourceNotes {
 
   /** Once their schema has been dropped, others can make one of that name. */
   static boolean exist(Session session, String objectsSchema) throws SQLException {
-    return SourceObjects.hasSchema(session, objectsSchema)
-        && session.number(
-                "SELECT count(*) FROM pg_class JOIN pg_namespace ON nspowner = relowner"
-                    + " WHERE relnamespace = to_regnamespace(nspname || '_notes') AND nspname = ?",
-                objectsSchema)
-            >= Note.values().length;
+    return SourceObjects.hasSchema(session, objectsSchema) && hasSequences(session, objectsSchema);
+  }
+
+  private static boolean hasSequences(Session session, String objectsSchema) throws SQLException {
+    return session.queryBoolean(EXIST, objectsSchema + "_notes", objectsSchema);
   }
 
   public Lsn read(Note note) throws SQLException {
@@ -55,17 +90,32 @@ public final class SourceNotes {
 
   /** Returns the note as it was, and leaves it so if that is below {@code expected}. */
   Lsn raise(Note note, Lsn lsn, Lsn expected) throws SQLException {
-    if (!exist(session, objectsSchema)) {
+    if (!hasSequences(session, objectsSchema)) {
       SlotProblems.checkSchema(session, objectsSchema);
       throw SlotProblems.lost("a sequence of " + objectsSchema + "_notes");
     }
-    return new Lsn(
-        SourceObjects.guarded(session, objectsSchema)
-            .number(
-                "SELECT " + objectsSchema + ".raise_note(?, ?, ?)",
-                note.name().toLowerCase(Locale.ROOT),
-                lsn.bits(),
-                expected.bits()));
+    String call = "SELECT " + objectsSchema + ".raise_note(?, ?, ?)";
+    // A statement that waited on would keep its snapshot, and hold up the users' index builds.
+    for (int tries = 0; tries < LOCK_TRIES; tries++) {
+      try {
+        return new Lsn(
+            SourceObjects.guarded(session, objectsSchema)
+                .number(call, note.sequence(), lsn.bits(), expected.bits()));
+      } catch (SQLException e) {
+        if (!Database.isLockWait(e)) {
+          if (!Database.isUnavailable(e)) {
+            SlotProblems.checkSchema(session, objectsSchema); // That explains a failed guard.
+          }
+          throw e;
+        }
+      }
+    }
+    String sequence = objectsSchema + "_notes." + note.sequence();
+    throw new ProblemException(
+        "the sequence %s is locked on the source".formatted(sequence),
+        "The processes %s have a lock on it, or wait for one."
+            .formatted(session.texts(LOCKERS, sequence)),
+        "End their transactions.");
   }
 
   /** Returns that LSN. It is higher each time, since raising a note writes WAL. */

@@ -37,8 +37,11 @@ final class WalRereader implements Source.Stream {
     this.from = from;
   }
 
-  /** Fails unless the commits match the fingerprint. */
-  void check(WalFingerprint fingerprint) throws IOException, SQLException {
+  /**
+   * Fails unless the commits match the fingerprint. Returns the last commit after the known one
+   * that capture would have passed on, or zero.
+   */
+  Lsn check(WalFingerprint fingerprint) throws IOException, SQLException {
     TimedLsn noted = fingerprint.noted().commit();
     TimedLsn copied = fingerprint.copies().lastCommit();
     boolean hasNoted = from.covers(noted.lsn()) || fingerprint.noted().after().equals(noted.lsn());
@@ -46,6 +49,7 @@ final class WalRereader implements Source.Stream {
         from.max(fingerprint.queued().lsn()).covers(copied.lsn())
             || EarlyClosures.isCommit(copied.lsn());
     TimedLsn counted = noted;
+    Lsn passed = Lsn.ZERO;
     Optional<TimedLsn> unknown = Optional.empty();
     MonotonicCommitClock commitClock = new MonotonicCommitClock(noted);
     PgOutput decoder = new PgOutput();
@@ -64,6 +68,9 @@ final class WalRereader implements Source.Stream {
         }
         boolean hasChanges =
             commitClock.latest().filter(last -> last.commit().covers(commit)).isPresent();
+        if (hasChanges && fingerprint.lastKnownLsn().covers(at)) {
+          passed = at;
+        }
         if (hasChanges
             && !fingerprint.queued().covers(commit)
             && fingerprint.copies().contradict(timed)) {
@@ -82,6 +89,7 @@ final class WalRereader implements Source.Stream {
     } else if (!from.max(noted.lsn()).covers(fingerprint.queued().lsn())) {
       checkSame(fingerprint.queued(), counted);
     }
+    return passed;
   }
 
   private static void checkSame(TimedLsn queued, TimedLsn counted) {

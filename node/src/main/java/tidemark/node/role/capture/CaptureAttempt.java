@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
@@ -75,6 +76,7 @@ final class CaptureAttempt {
 
   private final Setup setup;
   private final Source source;
+  private final LedgerClient ledgers;
   private final ResyncRecord resyncRecord;
   private final CapturePartition partition;
   private final long number;
@@ -85,7 +87,6 @@ final class CaptureAttempt {
 
   private final CaptureLoop captureLoop;
   private final FramePush framePush;
-  private final List<QueueOffset> ends;
   private final TimedLsn highestWatermark;
 
   /** What all attempts of a node use; {@code folder} is its data directory. */
@@ -106,7 +107,7 @@ final class CaptureAttempt {
       long epoch)
       throws Exception {
     Config config = resources.config();
-    LedgerClient ledgers = resources.ledgers();
+    ledgers = resources.ledgers();
     setup = schemaHistory.setup();
     source = resources.source();
     this.resyncRecord = resyncRecord;
@@ -116,11 +117,11 @@ final class CaptureAttempt {
     SpillArea spillArea = new SpillArea(resources.folder(), config.queue().reserveBytes());
     long began = System.nanoTime();
     writers = takeOver(scope, config.queue(), sharedByWriters(scope, resources, spillArea));
-    ends = writers.stream().map(QueueWriter::end).toList();
+    List<QueueOffset> ends = writers.stream().map(QueueWriter::end).toList();
     highestWatermark =
         ends.stream().map(QueueOffset::watermark).reduce(TimedLsn.ZERO, TimedLsn::max);
 
-    ChannelWatermarks watermarks = recoverWatermarks(ledgers, ends);
+    ChannelWatermarks watermarks = recoverWatermarks(ends);
     LOG.info("took the queues over in {} ms", (System.nanoTime() - began) / 1_000_000);
     Capture capture =
         newCapture(
@@ -232,10 +233,37 @@ final class CaptureAttempt {
     return captureLoop;
   }
 
-  /** Whether this cursor is beyond what this attempt found in the channel's queue. */
-  boolean foundLessThan(int channel, ChannelProgress.Cursor cursor) {
-    long taken = cursor.frame().frames() + (cursor.item() > 0 ? 1 : 0);
-    return partition.holds(channel) && taken > ends.get(partition.indexOf(channel)).frames();
+  /**
+   * Whether the channel's queue has lost frames that this cursor has passed or begun. Others may
+   * have been written in their place since. A cursor in trimmed frames tells nothing.
+   */
+  boolean hasLost(int channel, ChannelProgress.Cursor cursor) throws Exception {
+    if (!partition.holds(channel)) {
+      return false;
+    }
+    QueueWriter writer = writers.get(partition.indexOf(channel));
+    QueueOffset end = writer.end();
+    long next = cursor.frame().frames();
+    if (next >= end.frames()) {
+      return next > end.frames() || cursor.item() > 0 || !end.equals(cursor.frame());
+    }
+    if (next < writer.start().frames()) {
+      return false;
+    }
+    try {
+      return !cursor.leadsTo(
+          new QueueReader(ledgers, channel).read(next, known(end, writer), 1).get().get(0));
+    } catch (ExecutionException e) {
+      if (!ledgers.isOnNoBookie(e)) {
+        throw e;
+      }
+      return next >= writer.start().frames(); // It may have been trimmed meanwhile.
+    }
+  }
+
+  private static QueueEnd known(QueueOffset end, QueueWriter writer) {
+    return new QueueEnd(
+        new DurableWatermark(end.frames(), end.bytes(), end.watermark()), writer.segment());
   }
 
   /** The fencing token that its frames carry. */
@@ -288,8 +316,7 @@ final class CaptureAttempt {
     return List.of(taken);
   }
 
-  private ChannelWatermarks recoverWatermarks(LedgerClient ledgers, List<QueueOffset> ends)
-      throws Exception {
+  private ChannelWatermarks recoverWatermarks(List<QueueOffset> ends) throws Exception {
     int queue = partition.manifests();
     QueueOffset end = ends.get(partition.size());
     QueueOffset next = manifests().start();
@@ -298,10 +325,7 @@ final class CaptureAttempt {
             partition,
             channels().mapToObj(i -> ends.get(i).watermark()).toList(),
             next.watermark());
-    QueueEnd known =
-        new QueueEnd(
-            new DurableWatermark(end.frames(), end.bytes(), end.watermark()),
-            manifests().segment());
+    QueueEnd known = known(end, manifests());
     QueueReader reader = new QueueReader(ledgers, queue);
     while (next.frames() < end.frames()) {
       for (Frame manifest : reader.read(next.frames(), known, Frame.MAX_BODY_BYTES).get()) {

@@ -1,7 +1,7 @@
 package tidemark.node.role.capture;
 
-import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -13,12 +13,15 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Decoding;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.ClusterBootstrap;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.StoredRowLimits;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.CaptureWarnings;
 import tidemark.node.io.cluster.ElectionId;
@@ -141,17 +144,22 @@ public final class CaptureRole {
               new SchemaHistory(zooKeeper, setup),
               resyncRecord,
               earlyClosures,
-              leadership.nextEpoch());
+              // So that a ZooKeeper which has gone back gives no attempt's number again.
+              leadership.nextEpoch(System.currentTimeMillis()));
     } catch (SchemaHistory.ForgottenException e) {
       // The queues have come back with an old disk. The source has kept all that is not applied.
       if (!config.areFramesRedundant() && electionId.partitionNumber() == 0) {
         discardQueues.run();
       }
       throw e;
+    } catch (ExecutionException e) {
+      // Without its manifests no queue is of any use.
+      if (ledgers.isOnNoBookie(e) && electionId.partitionNumber() == 0) {
+        discardQueues.run();
+      }
+      throw e;
     }
-    if (config.canQueuesGoBack()) {
-      resyncRecord.checkQueuesEndAt(attempt.captureLoop().lowestWatermark().lsn());
-    }
+    resyncRecord.checkQueuesEndAt(attempt.captureLoop().lowestWatermark().lsn());
     if (bootstrap.hasMadeQueues() || !config.canQueuesGoBack()) {
       attempt.captureLoop().setFloor(setup.madeAt());
     }
@@ -161,7 +169,7 @@ public final class CaptureRole {
     attempt.report(scope, config, self);
     SourceDivergenceCheck divergenceCheck =
         new SourceDivergenceCheck(config, setup, zooKeeper, leadership, attempt);
-    RowLimits rowLimits = recordRowLimits(setup, attempt, leadership);
+    RowLimits rowLimits = recordRowLimits(scope, setup, attempt, leadership);
     Source own = source.limitedTo(setup.plan(), setup.partition(electionId.partitionNumber()));
     // With several captures, each knows only its own watermarks, not the gate. So it confirms the
     // slot's flush LSN only up to the consistent LSN, as with a replication factor of one.
@@ -191,15 +199,8 @@ public final class CaptureRole {
   }
 
   /** This node's heap counts for the rows that no earlier attempt can have committed. */
-  private RowLimits recordRowLimits(Setup setup, CaptureAttempt attempt, Leadership leadership)
-      throws Exception {
-    String path = "/row-limits-" + electionId.partitionNumber();
-    String slot = setup.slot().name();
-    RowLimits found =
-        zooKeeper
-            .read(path, RowLimits.class)
-            .filter(stored -> stored.slot().equals(slot))
-            .orElse(new RowLimits(slot, List.of()));
+  private RowLimits recordRowLimits(
+      Scope scope, Setup setup, CaptureAttempt attempt, Leadership leadership) throws Exception {
     // A catalog is stored before its frames are, and says which tables a row has closed.
     Lsn judged =
         attempt
@@ -207,9 +208,19 @@ public final class CaptureRole {
             .lsn()
             .max(setup.madeAt())
             .max(new SchemaHistory(zooKeeper, setup).lastCommit());
-    RowLimits limits = found.then(Runtime.getRuntime().maxMemory(), judged);
-    if (!limits.equals(found)) {
-      leadership.write(path, limits);
+    int partition = electionId.partitionNumber();
+    RowLimits limits =
+        StoredRowLimits.update(zooKeeper, leadership, partition, setup.slot().name(), judged);
+    if (partition == 0) {
+      scope.spawnQuietlyWithRetry(
+          "saving the record of the heaps",
+          parent -> {
+            try (Scope saving = parent.own(new Scope())) {
+              Session copy = Database.replica(config.replica()).open(saving, "check");
+              StoredRowLimits.save(copy, setup, attempt.number(), limits);
+            }
+            Thread.sleep(Long.MAX_VALUE);
+          });
     }
     return limits;
   }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -80,6 +81,8 @@ final class CatalogWatch {
   /** The version at which each relation was last found to match capture's catalog. */
   private final Map<Integer, Long> agreed = new HashMap<>();
 
+  private Catalog agreedWith = Catalog.EMPTY;
+
   /** While neither changes, there is nothing more to close. */
   private long judgedDigest;
 
@@ -105,6 +108,8 @@ final class CatalogWatch {
   private Set<Report> scanned = Set.of();
 
   private Lsn scannedUpTo = Lsn.ZERO;
+
+  private Lsn commitLimit = Lsn.ZERO;
 
   CatalogWatch(
       Source source,
@@ -146,6 +151,7 @@ final class CatalogWatch {
   /** Returns the nanoseconds to pause for. */
   private long lookUnlessLocked(SchemaProbe probe) throws Exception {
     try {
+      boolean forCommit = noteHeldCommits(probe);
       long began = System.nanoTime();
       Lsn flushed = probe.flushed();
       Set<Integer> plain = staysInvisible(began) ? probe.plainWriters() : Set.of();
@@ -159,7 +165,12 @@ final class CatalogWatch {
             Optional.of(
                 new ScannedBacklog(slot.name(), probe.sourceStart(), vouched, look.snapshot())));
       }
-      captureLoop.vouch(vouched, look.snapshot()::sees, settled, plain);
+      if (forCommit) {
+        captureLoop.vouch(vouched.min(commitLimit), look.snapshot()::sees, settled, plain);
+      } else {
+        // A commit that has come since has no note.
+        captureLoop.vouch(vouched, xid -> false, settled, Set.of());
+      }
       return Math.min(LONGEST_PAUSE_NANOS, Math.max(SHORTEST_PAUSE_NANOS, pause));
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
@@ -178,6 +189,17 @@ final class CatalogWatch {
       awaitedSinceNanos = nowNanos;
     }
     return held.isPresent() && nowNanos - awaitedSinceNanos >= INVISIBLE_NANOS;
+  }
+
+  /** Returns whether a commit is held. See {@link SchemaProbe#allowCommits}. */
+  private boolean noteHeldCommits(SchemaProbe probe) throws SQLException {
+    Optional<Lsn> commit = captureLoop.heldCommit().map(held -> held.commit().lsn());
+    if (commit.isPresent() && !commitLimit.covers(commit.get())) {
+      Lsn flushed = probe.flushed();
+      probe.allowCommits(flushed);
+      commitLimit = flushed;
+    }
+    return commit.isPresent();
   }
 
   /** Closes what needs it. Returns an LSN if the look does not hold beyond that. */
@@ -224,6 +246,11 @@ final class CatalogWatch {
       agreed.clear();
     }
     agreed.entrySet().retainAll(versions.byId().entrySet());
+    // A description from before unreported DDL can take the catalog back.
+    Map<Integer, ?> before = agreedWith.source().relations();
+    Map<Integer, ?> now = catalog.source().relations();
+    agreed.keySet().removeIf(id -> !Objects.equals(before.get(id), now.get(id)));
+    agreedWith = catalog;
     Set<Integer> examined = new TreeSet<>(versions.byId().keySet());
     examined.addAll(catalog.source().relations().keySet());
     examined.removeAll(agreed.keySet());

@@ -3,18 +3,23 @@ package tidemark.node.role.capture;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.concurrent.ExecutionException;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.setup.ClusterBootstrap;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.source.Source;
+import tidemark.node.io.source.SourceNotes;
 
 /**
  * Finds queues that have lost frames: they came back with an old disk and had no peer to catch up
@@ -24,6 +29,7 @@ import tidemark.node.io.source.Source;
 final class OldQueuesCheck {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final long POLL_MILLIS = 1000;
+  private static final long STANDSTILL_MILLIS = 10_000;
 
   private final Config config;
   private final Setup setup;
@@ -41,84 +47,116 @@ final class OldQueuesCheck {
   void start(Scope scope, CaptureAttempt attempt) throws Exception {
     if (config.queue().replicationFactor() == 1 && config.copies().size() == 1) {
       try {
-        checkCursors(scope, attempt, unused -> true);
-      } catch (SQLException e) {
+        if (hasTakenLostFrames(scope, attempt, config.replica())) {
+          replaceQueues();
+        }
+      } catch (SQLException | ExecutionException e) {
         // Capture may go on filling the queues while the replica is unreachable.
       }
     }
-    scope.spawn(
-        "checking the queues' age",
-        () -> {
-          if (hasReplicaPassedThemWithTheSlot(scope, attempt.captureLoop())) {
-            replaceQueues();
-          }
-        });
-    scope.spawn("checking the replica's cursors", () -> checkCursorsLater(scope, attempt));
+    scope.spawn("checking the queues' age", () -> checkSlot(scope, attempt.captureLoop()));
+    for (Copy copy : config.copies()) {
+      scope.spawn(
+          "checking the cursors of " + copy.name(), () -> watchCursors(scope, attempt, copy.uri()));
+    }
   }
 
-  /** By now a cursor may be in this attempt's frames, or have been put there by a rebuild. */
-  private void checkCursorsLater(Scope scope, CaptureAttempt attempt) throws Exception {
+  /** Again whenever the copies stand still, since a worker may have lost frames in its memory. */
+  private void watchCursors(Scope scope, CaptureAttempt attempt, DatabaseUri copy)
+      throws Exception {
     while (true) {
       Thread.sleep(POLL_MILLIS);
       try {
-        checkCursors(
-            scope,
-            attempt,
-            cursor -> cursor.attempt() != 0 && cursor.attempt() != attempt.number());
-        return;
-      } catch (SQLException | ProblemException e) {
-        // Those who need the replica report that.
+        if (hasTakenLostFrames(scope, attempt, copy)) {
+          checkReplaceable(scope);
+          break;
+        }
+        awaitStandstill(attempt.captureLoop());
+      } catch (InterruptedException e) {
+        throw e;
+      } catch (Exception e) {
+        // Those who need the databases and the queues report that.
+      }
+    }
+    replaceQueues();
+  }
+
+  private static void awaitStandstill(CaptureLoop captureLoop) throws InterruptedException {
+    Lsn consistent;
+    Lsn gate;
+    do {
+      consistent = captureLoop.durable().consistent();
+      gate = captureLoop.lowestWatermark().lsn();
+      Thread.sleep(STANDSTILL_MILLIS);
+    } while (consistent.covers(gate) || !consistent.equals(captureLoop.durable().consistent()));
+  }
+
+  private boolean hasTakenLostFrames(Scope parent, CaptureAttempt attempt, DatabaseUri uri)
+      throws Exception {
+    Map<Integer, ChannelProgress.Cursor> cursors;
+    try (Scope scope = parent.own(new Scope())) {
+      Installation copy = open(scope, uri);
+      if (Setup.on(copy).filter(its -> its.queues() == setup.queues()).isEmpty()) {
+        return false;
+      }
+      cursors = copy.cursors();
+    }
+    for (Map.Entry<Integer, ChannelProgress.Cursor> each : cursors.entrySet()) {
+      if (attempt.hasLost(each.getKey(), each.getValue())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** What is left of the queues may be all that a copy can get, unless new ones can be made. */
+  private void checkReplaceable(Scope parent) throws IOException, SQLException {
+    try (Scope scope = parent.own(new Scope())) {
+      source.released(scope, setup.slot());
+      for (Copy copy : ClusterBootstrap.firstCopies(config)) {
+        open(scope, copy.uri());
       }
     }
   }
 
-  private void checkCursors(
-      Scope parent, CaptureAttempt attempt, Predicate<ChannelProgress.Cursor> counts)
-      throws Exception {
-    boolean beyond;
-    try (Scope scope = parent.own(new Scope())) {
-      Installation replica = open(scope);
-      beyond =
-          Setup.on(replica).filter(its -> its.queues() == setup.queues()).isPresent()
-              && replica.cursors().entrySet().stream()
-                  .anyMatch(
-                      each ->
-                          counts.test(each.getValue())
-                              && attempt.foundLessThan(each.getKey(), each.getValue()));
-    }
-    if (beyond) {
-      replaceQueues();
-    }
-  }
-
-  /**
-   * Waits until the source and, if need be, the replica have answered. A slot that is beyond the
-   * replica too may have been moved by someone else, and is left to the operator.
-   */
-  private boolean hasReplicaPassedThemWithTheSlot(Scope parent, CaptureLoop captureLoop)
-      throws InterruptedException {
+  private void checkSlot(Scope parent, CaptureLoop captureLoop) throws Exception {
     while (true) {
       Thread.sleep(POLL_MILLIS);
       try (Scope scope = parent.own(new Scope())) {
         Lsn released = source.released(scope, setup.slot());
-        if (captureLoop.read().covers(released)) {
-          return false;
+        if (captureLoop.read().covers(released) || !hasMovedSlot(scope, released)) {
+          return;
         }
-        Installation replica = open(scope);
-        Optional<Setup> its =
-            Setup.on(replica)
-                .filter(
-                    found -> found.id().equals(setup.id()) && found.slot().equals(setup.slot()));
-        return its.isPresent() && replica.applied().covers(released);
+        break;
       } catch (IOException | SQLException | ProblemException e) {
         // Those who need these databases report that.
       }
     }
+    replaceQueues();
   }
 
-  private Installation open(Scope scope) throws SQLException {
+  /** A slot that someone else may have moved beyond the replica is left to the operator. */
+  private boolean hasMovedSlot(Scope scope, Lsn released) throws SQLException, IOException {
+    Installation replica = open(scope, config.replica());
+    if (Setup.on(replica)
+        .filter(found -> found.id().equals(setup.id()) && found.slot().equals(setup.slot()))
+        .isEmpty()) {
+      return false;
+    } else if (replica.applied().covers(released)) {
+      return true;
+    }
+    Optional<SourceNotes> notes = source.notes(scope, setup.slot());
+    if (notes.isEmpty() || !notes.get().read(SourceNotes.Note.RELEASED).covers(released)) {
+      return false;
+    } else if (notes.get().pause().isPresent()) {
+      throw new IOException("all tables have to be copied again, which would end the pause");
+    }
+    return true;
+  }
+
+  private static Installation open(Scope scope, DatabaseUri copy) throws SQLException {
     return new Installation(
-        Database.replica(config.replica()).open(scope, "check").withNetworkTimeout(TIMEOUT));
+        Database.replica(copy).open(scope, "check").withNetworkTimeout(TIMEOUT));
   }
 
   private void replaceQueues() throws Exception {

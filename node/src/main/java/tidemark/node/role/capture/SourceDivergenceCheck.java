@@ -33,6 +33,7 @@ import tidemark.node.io.source.WalFingerprint;
  */
 final class SourceDivergenceCheck {
   private static final long RECORD_MILLIS = 1000;
+  private static final long HELD_MILLIS = 10;
   private static final long REFUSAL_NANOS = Duration.ofMinutes(1).toNanos();
 
   private record Refusal(Source.Incarnation incarnation, ProblemException reason, long nanos) {
@@ -45,6 +46,7 @@ final class SourceDivergenceCheck {
   private final Setup setup;
   private final ZooKeeperSession zooKeeper;
   private final Leadership leadership;
+  private final CaptureLoop captureLoop;
   private final TimedLsn resume;
   private final TimedLsn queued;
   private final MonotonicCommitClock commitClock;
@@ -58,6 +60,7 @@ final class SourceDivergenceCheck {
   private Optional<Refusal> refusal = Optional.empty();
 
   private Optional<WalFingerprint.KnownCommit> awaited = Optional.empty();
+  private Optional<WalFingerprint.KnownCommit> passedOn = Optional.empty();
   private Lsn releasable = Lsn.ZERO;
 
   SourceDivergenceCheck(
@@ -71,7 +74,8 @@ final class SourceDivergenceCheck {
     this.setup = setup;
     this.zooKeeper = zooKeeper;
     this.leadership = leadership;
-    resume = attempt.captureLoop().lowestWatermark();
+    captureLoop = attempt.captureLoop();
+    resume = captureLoop.lowestWatermark();
     queued = attempt.highestWatermark();
     lastVerified = VerifiedSourceRecord.read(zooKeeper);
     commitClock = new MonotonicCommitClock(resume);
@@ -101,14 +105,24 @@ final class SourceDivergenceCheck {
       refusal = Optional.of(new Refusal(now, e, System.nanoTime()));
       throw e;
     }
-    if (config.canQueuesGoBack()
-        && StoredPause.forgotten(zooKeeper, wal.notedPause()).isPresent()) {
-      throw new IOException(
-          "the source has a note of a pause, which the gate has yet to take over");
+    if (config.canQueuesGoBack()) {
+      comparePause(wal);
     }
     record(
         now,
         lastVerified.map(VerifiedSourceRecord::copied).orElse(Lsn.ZERO).max(copies.furthest()));
+  }
+
+  /** A pause is stored before it is noted, so the note has to be read first. */
+  private void comparePause(Source.Wal wal) throws Exception {
+    Optional<Lsn> noted = wal.notedPause();
+    if (StoredPause.forgotten(zooKeeper, noted).isPresent()) {
+      throw new IOException(
+          "the source has a note of a pause, which the gate has yet to take over");
+    } else if (noted.isPresent()
+        && !noted.equals(StoredPause.read(zooKeeper).map(pause -> pause.at().lsn()))) {
+      wal.noteResumed(noted.get()); // Another server had the source's address then.
+    }
   }
 
   /** Returns the event as capture is to see it. For the reader's thread. */
@@ -147,12 +161,26 @@ final class SourceDivergenceCheck {
   void keepRecording() throws Exception {
     while (true) {
       Thread.sleep(RECORD_MILLIS);
+      Optional<WalFingerprint.KnownCommit> latest = latestOncePassedOn();
       synchronized (this) {
+        passedOn = latest.or(() -> passedOn);
         if (lastVerified.isPresent()) {
           record(lastVerified.get().incarnation(), lastVerified.get().copied());
         }
       }
     }
+  }
+
+  /** The source has no note yet of a commit that capture still holds. */
+  private Optional<WalFingerprint.KnownCommit> latestOncePassedOn() throws InterruptedException {
+    Optional<WalFingerprint.KnownCommit> latest = commitClock.latest();
+    for (long waited = 0; latest.isPresent() && waited < RECORD_MILLIS; waited += HELD_MILLIS) {
+      if (captureLoop.read().covers(latest.get().commit().lsn())) {
+        return latest;
+      }
+      Thread.sleep(HELD_MILLIS);
+    }
+    return Optional.empty();
   }
 
   private void record(Source.Incarnation incarnation, Lsn copied) throws Exception {
@@ -166,7 +194,7 @@ final class SourceDivergenceCheck {
 
   private WalFingerprint.KnownCommit knownCommit() {
     WalFingerprint.KnownCommit known = recordedCommit();
-    return commitClock.latest().filter(seen -> !known.commit().covers(seen.commit())).orElse(known);
+    return passedOn.filter(seen -> !known.commit().covers(seen.commit())).orElse(known);
   }
 
   private boolean amidLargeTransaction() {

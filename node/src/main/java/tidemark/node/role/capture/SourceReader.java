@@ -249,8 +249,12 @@ final class SourceReader {
     if (asked || now - lastReleaseNanos > RELEASE_NANOS) {
       lastReleaseNanos = now;
       Lsn gate = divergenceCheck.releasable(captureLoop.lowestWatermark()).min(watch.confirmable());
-      stream.release(
-          walRelease.advance(gate, captureLoop.durable().consistent(), watch.spareWalBytes()));
+      Lsn consistent = captureLoop.durable().consistent();
+      Lsn released = walRelease.advance(gate, consistent, watch.spareWalBytes());
+      if (!consistent.covers(released)) {
+        watch.allowReleasing(released);
+      }
+      stream.release(released);
     }
   }
 

@@ -3,6 +3,7 @@ package tidemark.node.role.queue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
 import org.apache.bookkeeper.conf.ServerConfiguration;
@@ -27,7 +28,22 @@ import tidemark.node.io.queue.QueueClient;
 /** The queue role: a BookKeeper storage node (a bookie) in this process. */
 public final class QueueServer {
   private static final Logger LOG = LoggerFactory.getLogger(QueueServer.class);
-  private static final int FILE_MEGABYTES = 64;
+  private static final int MOST_FILE_MEGABYTES = 64;
+  private static final int FILES_IN_ROOM = 16;
+
+  /** RocksDB would set aside 70 MB for the log of this index, which has a few bytes per ledger. */
+  private static final String LEDGER_INDEX_OPTIONS =
+      """
+      [DBOptions]
+      create_if_missing=true
+      keep_log_file_num=30
+      [CFOptions "default"]
+      write_buffer_size=1048576
+      [TableOptions/BlockBasedTable "default"]
+      format_version=5
+      checksum=kxxHash
+      """;
+
   private static final long FREE_TO_START_BYTES = 32 << 20;
   private static final int PROBE_BYTES = 1 << 20;
   private static final long WATCH_MILLIS = 100;
@@ -66,6 +82,8 @@ public final class QueueServer {
       BookKeeperAdmin.initNewCluster(settings);
     }
     checkFolder(folder, "/ledgers/cookies/" + settings.getBookieId());
+    Path options = Files.writeString(folder.resolve(BookieCookies.OPTIONS), LEDGER_INDEX_OPTIONS);
+    settings.setLedgerMetadataRocksdbConf(options.toString());
     // Its id changes between its name and its address when the cluster grows from one node, or
     // shrinks to it.
     EmbeddedBookie server =
@@ -151,7 +169,10 @@ public final class QueueServer {
         .setJournalSyncData(true)
         .setJournalFlushWhenQueueEmpty(true)
         .setJournalMaxGroupWaitMSec(1);
-    settings.setMaxJournalSizeMB(FILE_MEGABYTES).setMaxBackupJournals(0);
+    int fileMegabytes = fileMegabytes(folder);
+    settings.setMaxJournalSizeMB(fileMegabytes).setMaxBackupJournals(0);
+    settings.setProperty("journalPreAllocSizeMB", Math.max(1, fileMegabytes / 4));
+    settings.setEntryLogSizeLimit((long) fileMegabytes << 20);
 
     settings.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
     settings.setFlushInterval(1000);
@@ -165,10 +186,18 @@ public final class QueueServer {
     return settings;
   }
 
+  /** The files that are being written cannot be deleted, so they must not fill a small disk. */
+  private int fileMegabytes(Path folder) throws IOException {
+    long room = Files.getFileStore(folder).getUsableSpace() - config.queue().reserveBytes();
+    try (Stream<Path> files = Files.walk(folder)) {
+      room += files.mapToLong(file -> file.toFile().length()).sum();
+    }
+    return (int) Math.max(1, Math.min(MOST_FILE_MEGABYTES, (room >> 20) / FILES_IN_ROOM));
+  }
+
   private void freeDisk(ServerConfiguration settings, Path folder) throws IOException {
     // Ledgers share files, so without compaction one frame of an idle channel would keep a whole
     // file.
-    settings.setEntryLogSizeLimit((long) FILE_MEGABYTES << 20);
     settings.setGcWaitTime(5000).setMinorCompactionInterval(10).setMinorCompactionThreshold(0.1);
     settings.setMajorCompactionInterval(300).setMajorCompactionThreshold(0.5);
     settings.setIsThrottleByBytes(true).setCompactionRateByBytes(32 << 20);

@@ -10,6 +10,9 @@ CREATE TABLE tidemark_data.setup (
 CREATE TABLE tidemark_data.full_resync AS
   SELECT false AS requested, 0::int8 AS floor, NULL::text AS previous, 0::int8 AS previous_queues;
 
+-- One row (see StoredRowLimits).
+CREATE TABLE tidemark_data.row_limits AS SELECT 0::int8 AS queues, 0::int8 AS attempt, NULL::text AS limits;
+
 -- During a sync: the types that have been created and are not yet in its catalog (see TypeBuilder).
 CREATE TABLE tidemark_data.uncatalogued_type (name text NOT NULL);
 

@@ -82,7 +82,13 @@ class MessageFuzzTest {
         new Message.PushedFrames(
             List.of(
                 new Frame(
-                    3, 7, QueueOffset.start(TIMED_LSN), TIMED_LSN, false, new byte[] {1, 2}))));
+                    3,
+                    7,
+                    false,
+                    QueueOffset.start(TIMED_LSN),
+                    TIMED_LSN,
+                    false,
+                    new byte[] {1, 2}))));
   }
 
   @Test

@@ -122,13 +122,46 @@ class QueueWriterTest {
     for (int size : List.of(1, 100_000)) {
       long before = writer.end().frames();
       TimedLsn watermark = new TimedLsn(new Lsn(50 * before + 10), 0);
-      writer.append(new Frame(0, 1, writer.end(), watermark, false, new byte[size]));
+      writer.append(new Frame(0, 1, false, writer.end(), watermark, false, new byte[size]));
       await(() -> writer.end().frames() > before);
     }
 
-    writer.append(new Frame(0, 1, writer.end(), TimedLsn.MAX, false, new byte[1]));
+    writer.append(new Frame(0, 1, false, writer.end(), TimedLsn.MAX, false, new byte[1]));
     await(() -> writer.problem().orElse("").contains("the disk is full on a"));
     assertThat(furthest.get().lsn()).isEqualTo(new Lsn(100));
+  }
+
+  /** RocksDB sets room aside at its first write. */
+  @Test
+  void aBookieWithOneFrameTakesLittleRoom() throws Exception {
+    Config config = config("");
+    EmbeddedZooKeeper.start(scope, config, config.member("a"));
+    QueueWriter writer = takeOver(scope, startBookies(scope, config));
+    append(writer);
+    await(() -> writer.end().frames() == 1);
+    Path index = config.member("a").dataDir().resolve("queue/ledgers/current/ledgers");
+    await(
+        () -> {
+          try (Stream<Path> files = Files.list(index)) {
+            return files.anyMatch(it -> it.toString().endsWith(".log") && it.toFile().length() > 0);
+          }
+        });
+
+    Process usage = new ProcessBuilder("du", "-sm", index.toString()).start();
+    String megabytes = new String(usage.getInputStream().readAllBytes(), ISO_8859_1);
+    assertThat(Integer.parseInt(megabytes.split("\t", -1)[0])).isLessThan(10);
+  }
+
+  @Test
+  void aBookieWithLittleRoomWritesSmallFiles() throws Exception {
+    Config config = config("queue.reserve = '1000000GB'");
+    EmbeddedZooKeeper.start(scope, config, config.member("a"));
+    LedgerClient ledgers = startBookies(scope, config);
+    await(() -> !ledgers.register().full().isEmpty());
+
+    Path journals = config.member("a").dataDir().resolve("queue/journal/current");
+    await(() -> PathUtils.sizeOfDirectory(journals) > 1 << 19);
+    assertThat(PathUtils.sizeOfDirectory(journals)).isLessThan(4 << 20);
   }
 
   @Test
@@ -160,7 +193,8 @@ class QueueWriterTest {
     try (Scope first = new Scope()) {
       QueueWriter writer = takeOver(first, startBookies(first, config));
       writer.append(
-          new Frame(0, 1, writer.end(), TimedLsn.ZERO, false, "needle".getBytes(ISO_8859_1)));
+          new Frame(
+              0, 1, false, writer.end(), TimedLsn.ZERO, false, "needle".getBytes(ISO_8859_1)));
       await(() -> writer.end().frames() == 1);
       end =
           new QueueEnd(
@@ -210,7 +244,7 @@ class QueueWriterTest {
   }
 
   private static void append(QueueWriter writer) {
-    writer.append(new Frame(0, 1, writer.end(), TimedLsn.ZERO, false, new byte[] {1}));
+    writer.append(new Frame(0, 1, false, writer.end(), TimedLsn.ZERO, false, new byte[] {1}));
   }
 
   private static LedgerClient startBookies(Scope owner, Config config) {

@@ -65,6 +65,7 @@ class UnsentFramesTest {
         new Frame(
             0,
             1,
+            false,
             QueueOffset.start(TimedLsn.ZERO),
             TimedLsn.ZERO,
             false,

@@ -70,6 +70,6 @@ class FrameCacheTest {
 
   private static Frame frame(long index) {
     return new Frame(
-        0, 1, new QueueOffset(index, 0, TimedLsn.ZERO), TimedLsn.ZERO, false, new byte[0]);
+        0, 1, false, new QueueOffset(index, 0, TimedLsn.ZERO), TimedLsn.ZERO, false, new byte[0]);
   }
 }

@@ -135,6 +135,8 @@ END $body$;
 -- schema of its own for that, since whoever may use a schema can lock what is in it.
 CREATE SCHEMA {name}_notes;
 CREATE SEQUENCE {name}_notes.read_limit MINVALUE 0;
+CREATE SEQUENCE {name}_notes.commit_limit MINVALUE 0;
+CREATE SEQUENCE {name}_notes.released MINVALUE 0;
 CREATE SEQUENCE {name}_notes.paused_at MINVALUE 0;
 CREATE SEQUENCE {name}_notes.resumed_from MINVALUE 0;
 CREATE SEQUENCE {name}_notes.waited_until MINVALUE 0;
@@ -144,11 +146,14 @@ GRANT SELECT ON ALL SEQUENCES IN SCHEMA {name}_notes TO PUBLIC;
 
 -- Returns the note $1 as it was. Raises it to $2 unless that is 0, or the note was below $3.
 CREATE FUNCTION {name}.raise_note(text, int8, int8) RETURNS int8
-  LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+  LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '250ms' AS $body$
 DECLARE
   note regclass := format('{name}_notes.%I', $1);
-  was int8 := coalesce(pg_sequence_last_value(note), 0);
+  was int8 := pg_sequence_last_value(note);
 BEGIN
+  IF was IS NULL THEN  -- Never raised, and so 0; or someone has reset it.
+    EXECUTE format('SELECT last_value FROM %s', note) INTO was;
+  END IF;
   IF $2 > 0 AND was >= $3 THEN
     PERFORM setval(note, greatest(was, $2));
   END IF;
