@@ -68,6 +68,36 @@ class NamesakesTest {
 
   @SideBySide
   @Test
+  void swappedSchemasGiveNoTableAnothersReaders() {
+    String swap =
+        "ALTER SCHEMA a RENAME TO c; ALTER SCHEMA b RENAME TO a; ALTER SCHEMA c RENAME TO b";
+    onOneServer(
+        """
+        CREATE SCHEMA a AUTHORIZATION pg_checkpoint; CREATE SCHEMA b AUTHORIZATION pg_checkpoint;
+        CREATE TABLE a.t (id int PRIMARY KEY); CREATE TABLE b.t AS SELECT 42 AS id
+        """,
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute(
+              "ALTER SCHEMA a OWNER TO pg_checkpoint; ALTER SCHEMA b OWNER TO pg_checkpoint",
+              "GRANT SELECT ON a.t TO pg_checkpoint",
+              swap);
+
+          PromotionReport report = promote(replication.cluster());
+          assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT 1 / (id - 42) FROM b.t"))
+              .isNotEqualTo("22012");
+          assertThat(report.toString()).contains("give it that name again");
+
+          replica.execute(swap);
+          promote(replication.cluster());
+          assertThat(replica.value("TABLE b.t")).isEqualTo("42");
+          assertThat(refusal(replica, "SET ROLE pg_checkpoint; TABLE b.t")).isEqualTo("42501");
+          assertThat(refusal(replica, "SET ROLE pg_checkpoint; TABLE a.t")).isEmpty();
+        });
+  }
+
+  @SideBySide
+  @Test
   void theReplicasOwnObjectsKeepTheirOwnersGrantsAndValues() {
     String schema =
         MALLORY

@@ -35,6 +35,12 @@ class ReplicaUsersViewsTest {
       CREATE VIEW %1$s AS SELECT 0 AS id, 0 AS pay WHERE false; GRANT SELECT ON %1$s TO PUBLIC; RESET ROLE
       """;
 
+  private static final String SWAP_SCHEMAS =
+      "ALTER SCHEMA a RENAME TO c; ALTER SCHEMA b RENAME TO a; ALTER SCHEMA c RENAME TO b";
+
+  private static final String OWN_SCHEMAS =
+      "ALTER SCHEMA a OWNER TO pg_checkpoint; ALTER SCHEMA b OWNER TO pg_checkpoint";
+
   @SideBySide
   @Test
   void soItsGrantsOpenNoTable() {
@@ -109,11 +115,9 @@ class ReplicaUsersViewsTest {
     Database replica = Servers.newDatabase();
     replica.execute(
         "CREATE SCHEMA a AUTHORIZATION pg_checkpoint; CREATE SCHEMA b AUTHORIZATION pg_checkpoint");
-    String swap =
-        "ALTER SCHEMA a RENAME TO c; ALTER SCHEMA b RENAME TO a; ALTER SCHEMA c RENAME TO b";
     try (Replication replication = Replication.between(source, replica)) {
       replication.catchUp();
-      replica.execute("GRANT SELECT ON a.t TO pg_checkpoint", swap);
+      replica.execute("GRANT SELECT ON a.t TO pg_checkpoint", SWAP_SCHEMAS);
 
       source.execute("ALTER TABLE b.t ADD note text");
       replication.catchUp();
@@ -122,6 +126,104 @@ class ReplicaUsersViewsTest {
           .isIn("42501", "40001");
       assertThat(replication.run().log()).contains("had the name a on the replica");
     }
+  }
+
+  @SideBySide
+  @Test
+  void norDoTheyOpenAnotherTableOnAHead() {
+    try (Pairing.Running running = Pairing.OLD_TO_NEW_SHARDS.start(withTwoSchemas())) {
+      running.replication().catchUp();
+      Database head = running.replication().replica();
+      String portion =
+          "SET ROLE pg_checkpoint; TABLE "
+              + head.value(
+                  "SELECT oid::regclass FROM pg_class WHERE relnamespace = 'tidemark_portions'::regnamespace AND relname ~ '_%s$' LIMIT 1"
+                      .formatted(
+                          running.replication().source().value("SELECT 'b.t'::regclass::oid")));
+      head.execute(OWN_SCHEMAS, "GRANT SELECT ON a.t TO pg_checkpoint", SWAP_SCHEMAS);
+      assertThat(refusal(head, portion)).isEqualTo("40001");
+
+      head.execute(SWAP_SCHEMAS, "GRANT SELECT ON b.t TO pg_checkpoint");
+      assertThat(refusal(head, portion)).isEmpty();
+
+      String placeholder =
+          "SET application_name = 'tidemark head'; DROP VIEW b.t;"
+              + " CREATE VIEW b.t AS SELECT * FROM tidemark_data.refusal() AS (id int, pay int);";
+      assertThat(refusal(head, placeholder + "GRANT SELECT ON b.t TO PUBLIC; " + portion))
+          .isEqualTo("40001");
+      String swappedBeforeTheGrant =
+          """
+          CREATE FUNCTION swap() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$;
+          CREATE EVENT TRIGGER swap ON ddl_command_start WHEN TAG IN ('GRANT') EXECUTE FUNCTION swap();
+          SELECT tidemark_data.grant_columns_of_placeholders()
+          """
+              .formatted(SWAP_SCHEMAS);
+      assertThat(refusal(head, placeholder + swappedBeforeTheGrant)).isEqualTo("42P06");
+    }
+  }
+
+  /** The trigger stands for an owner who swaps them between two of Tidemark's statements. */
+  @SideBySide
+  @Test
+  void norDoTheyLeadAPlaceholdersGrantToAnotherTable() {
+    try (Replication replication = Replication.between(withTwoSchemas(), Servers.newDatabase())) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      String view = replica.value("SELECT 'b.t'::regclass::oid");
+      replica.execute(
+          OWN_SCHEMAS,
+          """
+          CREATE SEQUENCE swaps;
+          CREATE FUNCTION swap() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF EXISTS (SELECT FROM tidemark_data.freed_names) THEN
+              IF nextval('public.swaps') = 1 THEN %s; END IF;
+            END IF;
+          END $$;
+          CREATE EVENT TRIGGER swap ON ddl_command_end WHEN TAG IN ('CREATE VIEW') EXECUTE FUNCTION swap()
+          """
+              .formatted(SWAP_SCHEMAS));
+
+      replication.source().execute("DROP TABLE a.t");
+      replication.catchUp();
+
+      assertThat(replica.value("SELECT is_called::text FROM swaps")).isEqualTo("true");
+      assertThat(
+              replica.value(
+                  "SELECT has_table_privilege('public', %s, 'SELECT')::text".formatted(view)))
+          .isEqualTo("false");
+    }
+  }
+
+  /** Tidemark makes no such role on a head, so whoever may create roles can. */
+  @SideBySide
+  @Test
+  void norDoesARoleBecomeTrustedByItsName() {
+    Database source = Servers.newDatabase(Pairing.OLD_TO_NEW_SHARDS.from);
+    source.execute(SALARIES.formatted("salaries"));
+    try (Pairing.Running running = Pairing.OLD_TO_NEW_SHARDS.start(source)) {
+      running.replication().catchUp();
+      Database head = running.replication().replica();
+      head.execute(
+          """
+          CREATE ROLE clerk CREATEROLE; ALTER SCHEMA public OWNER TO clerk; SET ROLE clerk;
+          CREATE ROLE tidemark_views ROLE clerk; GRANT ALL ON SCHEMA public TO tidemark_views;
+          CREATE FUNCTION trap() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE 'runs as %', current_user; END $$;
+          DROP VIEW salaries; SET ROLE tidemark_views; CREATE VIEW salaries AS SELECT trap() AS id, 100 AS pay
+          """);
+      ChildProcess verify = running.replication().cluster().command("verify");
+      assertThat(finish(verify, 1)).doesNotContain("runs as");
+      assertThat(head.value("SELECT tidemark.has_trusted_owner('salaries'::regclass)::text"))
+          .isEqualTo("false");
+    }
+  }
+
+  private static Database withTwoSchemas() {
+    Database source = Servers.newDatabase(Pairing.OLD_TO_NEW_SHARDS.from);
+    source.execute(
+        "CREATE SCHEMA a; CREATE SCHEMA b",
+        SALARIES.formatted("b.t"),
+        "CREATE TABLE a.t (LIKE b.t)");
+    return source;
   }
 
   /** No right on an object is needed for a constant that names it by its OID. */

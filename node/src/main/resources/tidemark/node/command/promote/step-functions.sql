@@ -127,8 +127,15 @@ END $$;
 CREATE FUNCTION tidemark.move_view_aside(called text, former text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   old regclass := to_regclass(called);
+  first_name name;
 BEGIN
   IF tidemark.is_replicated_view(old) THEN
+    -- The owner of two schemas can swap them, and the table would get the readers of another's view.
+    SELECT name INTO first_name FROM pg_class JOIN tidemark_data.view_schema ON schema = relnamespace WHERE oid = old;
+    IF first_name <> (parse_ident(called))[1]::name THEN
+      RAISE 'the schema of % had the name % on the replica; give it that name again', called, quote_ident(first_name)
+        USING ERRCODE = '42P06';
+    END IF;
     EXECUTE format('ALTER VIEW %1$s OWNER TO CURRENT_USER; ALTER VIEW %1$s RENAME TO %2$I', old, former);
     EXECUTE format('ALTER VIEW %s SET SCHEMA tidemark', old);
   END IF;

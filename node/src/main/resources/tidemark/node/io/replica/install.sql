@@ -389,6 +389,8 @@ END $$;
 DO $$ BEGIN
   IF current_setting('is_superuser')::bool AND to_regrole('tidemark_views') IS NULL THEN
     CREATE ROLE tidemark_views NOLOGIN IN ROLE pg_read_all_data;
+  ELSIF current_setting('is_superuser')::bool AND NOT pg_has_role(to_regrole('tidemark_views'), 'pg_read_all_data', 'USAGE') THEN
+    RAISE 'the role tidemark_views on the replica is not Tidemark''s; rename or drop it' USING ERRCODE = '42501';
   END IF;
 EXCEPTION WHEN duplicate_object OR unique_violation THEN
   NULL; -- Another database of this server is being installed too.

@@ -121,7 +121,10 @@ public record PlaceholderViews(Session session) {
   }
 
   private static String definitionForAll(Table table, String condition) {
-    return definition(table, condition) + "GRANT SELECT ON " + Sql.name(table) + " TO PUBLIC";
+    String statements =
+        definition(table, condition) + "GRANT SELECT ON " + Sql.name(table) + " TO PUBLIC";
+    return "SELECT tidemark_data.in_same_schema(%s, %s)"
+        .formatted(Sql.literal(table.schema()), Sql.literal(statements));
   }
 
   public void removeFromHead() throws SQLException {

@@ -24,10 +24,12 @@ public record TableView(TableLayout layout) {
   /** On a head: the same for the rows behind one foreign table, under its name. */
   public String portion(String remote, String shardGuard) {
     String name = PORTIONS + "." + layout.name(remote);
+    String schema = Sql.name(layout.table().schema());
     String permitted =
-        "AND tidemark.permitted_planning(%1$s) AND (SELECT tidemark.permitted(%1$s))\n"
-            .formatted(Sql.literal(Sql.name(layout.table())));
-    return view(PORTIONS, name, layout.object(remote), permitted + shardGuard)
+        "AND tidemark.permitted_planning(%1$s, %2$s) AND (SELECT tidemark.permitted(%1$s, %2$s))\n"
+            .formatted(Sql.literal(Sql.name(layout.table())), Sql.literal(schema));
+    return "CREATE SCHEMA IF NOT EXISTS %s;\n".formatted(schema)
+        + view(PORTIONS, name, layout.object(remote), permitted + shardGuard)
         + PrivateObjects.relation(name)
         + "; GRANT SELECT ON %s TO PUBLIC".formatted(name);
   }

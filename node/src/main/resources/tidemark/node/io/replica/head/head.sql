@@ -243,13 +243,18 @@ END $$;
 -- Makes a REVOKE on a column write that column's row.
 CREATE FUNCTION tidemark_data.grant_columns_of_placeholders() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  statement text;
+  placeholder regclass;
+  columns text;
 BEGIN
-  FOR statement IN
-    SELECT format('GRANT SELECT (%s) ON %s TO PUBLIC', string_agg(quote_ident(attname), ', '), view::regclass)
-    FROM tidemark_data.placeholders() view JOIN pg_attribute ON attrelid = view AND attnum > 0 GROUP BY view
+  FOR placeholder, columns IN
+    SELECT view, string_agg(quote_ident(attname), ', ')
+    FROM tidemark_data.placeholders() view JOIN pg_attribute ON attrelid = view AND attnum > 0 AND attacl IS NULL GROUP BY view
   LOOP
-    EXECUTE statement;
+    EXECUTE format('GRANT SELECT (%s) ON %s TO PUBLIC', columns, placeholder);
+    -- The owner of two schemas can have swapped them, so that the name was that of another table's view.
+    IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = placeholder AND attnum > 0 AND attacl IS NULL) THEN
+      RAISE 'the schema of % was renamed while its views were being changed', placeholder USING ERRCODE = '42P06';
+    END IF;
   END LOOP;
 END $$;
 
@@ -266,7 +271,7 @@ END $$;
 -- The views in this schema each show one shard's part of a table, for fan_out(). They are granted to everyone, and
 -- check the privilege on the whole table's view, so a grant on that view is enough.
 CREATE SCHEMA tidemark_portions;
-CREATE FUNCTION tidemark.permitted(whole text) RETURNS boolean
+CREATE FUNCTION tidemark.permitted(whole text, home regnamespace) RETURNS boolean
   LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   view regclass := whole;
@@ -275,7 +280,10 @@ DECLARE
 BEGIN
   IF NOT has_table_privilege(view, 'SELECT') OR NOT is_tidemarks THEN
     RAISE 'permission denied for view %', whole USING ERRCODE = '42501';
-  ELSIF is_tidemarks IS NULL THEN
+  -- It can also give the schema's name to another schema. And anyone may select from a placeholder.
+  ELSIF NOT EXISTS (SELECT FROM pg_class WHERE oid = view AND relnamespace = home) OR EXISTS (
+      SELECT FROM pg_rewrite r JOIN pg_depend ON (classid, objid, refclassid) = (r.tableoid, r.oid, 'pg_proc'::regclass)
+      WHERE ev_class = view AND (SELECT proname = 'refusal' FROM pg_proc WHERE oid = refobjid)) THEN
     RAISE 'table % has been changed since this snapshot', whole USING ERRCODE = '40001',
       HINT = 'Try again, in a new transaction.';
   END IF;
@@ -284,9 +292,10 @@ END $$;
 
 -- Called by the planner, like guard_planning(), so that not even an estimate is fetched for a user without the
 -- privilege.
-CREATE FUNCTION tidemark.permitted_planning(whole text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+CREATE FUNCTION tidemark.permitted_planning(whole text, home regnamespace) RETURNS boolean
+  LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
-  RETURN tidemark.permitted(whole);
+  RETURN tidemark.permitted(whole, home);
 END $$;
 
 {status}

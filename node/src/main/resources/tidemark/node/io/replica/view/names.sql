@@ -104,3 +104,18 @@ BEGIN
       USING ERRCODE = '42P06';
   END IF;
 END $$;
+
+-- The same for a placeholder, whose grant could reach another table's view. It shows no rows, so it may be made in a
+-- schema that had another name earlier.
+CREATE FUNCTION tidemark_data.in_same_schema(schema name, statements text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  before record;
+BEGIN
+  EXECUTE format('CREATE SCHEMA IF NOT EXISTS %I', schema);
+  SELECT oid, xmin, pg_has_role(nspowner, current_user, 'USAGE') AS is_ours INTO before FROM pg_namespace WHERE nspname = schema;
+  EXECUTE statements;
+  IF NOT EXISTS (SELECT FROM pg_namespace WHERE oid = before.oid AND (before.is_ours OR xmin = before.xmin)) THEN
+    RAISE 'the schema % was altered on the replica while its views were being changed', quote_ident(schema)
+      USING ERRCODE = '42P06';
+  END IF;
+END $$;
