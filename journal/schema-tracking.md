@@ -116,6 +116,7 @@ Each file runs on a replicated source and on a twin without Tidemark. After each
 | 19.0 | 245 of 245 | None | In `generated_virtual_tests`: `gtest1`, `gtest1_1`, `gtest1_y`, `gtest3`, `gtest3a`, `gtest20c`, `gtest20d`, `gtest21b`, `gtest22c`, `gtest27`, `gtest28a`, `gtest28b`, `gtest29`, `gtest30`, `gtest30_1`, `gtest_child`, `gtest_child2`, `gtest_child3`, `gtest_parent`, `gtest_tableoid`, `gtestnn_child`, `gtestnn_childdef`, `gtestnn_parent`, `gtestx`, `gtestxx_3`, `gtestxx_4`, `gtesty` |
 
 [generated-columns.md](generated-columns.md) says why. Only `publication` has other outcomes on the source: some twenty statements that are meant to fail for want of a replica identity succeed.
+Since [a column that names a role is refused](bugs/a-value-showed-a-roles-old-name.md), a fifth table of 15 stays closed: `tab_core_types` has an `aclitem` and a `regrole`.
 The suite and `psql` must be of the server's release. The `hash_part` of 15.19 crashes 15.18, and the `psql_pipeline` of 19 never ends under the `psql` of 15.
 
 An earlier run had ended at `alter_table`, where the replica seemed to have stopped. It had not: on starved cores it needed 164 s, and its consistent LSN moved throughout. Sampling its

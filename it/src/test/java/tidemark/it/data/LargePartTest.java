@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -64,6 +65,44 @@ class LargePartTest {
         assertThat(contents(replica, source)).isEqualTo(before);
       }
       replication.assertSame();
+    }
+  }
+
+  /** At the commit each channel has only a small part left, so one connection takes them all. */
+  @SideBySide
+  @Test
+  void aBatchTakesOneWideRowHoweverManyChannelsItHas() throws SQLException {
+    try (Postgres server = Postgres.start(Map.of("logical_decoding_work_mem", "64kB"))) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TABLE scans (id int PRIMARY KEY, page text)",
+          "ALTER TABLE scans ALTER page SET STORAGE EXTERNAL");
+      try (Replication replication =
+          Replication.between(
+              source,
+              Servers.newDatabase(),
+              cluster -> cluster.channels(8).plan(Map.of("public.scans", "0-7")))) {
+        Database replica = replication.replica();
+        replication.catchUp();
+        try (OpenTransaction load =
+            OpenTransaction.on(
+                source,
+                "BEGIN; INSERT INTO scans SELECT generate_series(1, 8), repeat('x', 1200000)")) {
+          eventually(
+              () ->
+                  assertThat(replica.rows("SELECT number FROM tidemark_data.stage"))
+                      .hasSizeGreaterThan(5));
+          load.execute("COMMIT");
+        }
+        replication.catchUp();
+
+        String storage =
+            replica.value(
+                "SELECT attrelid::regclass FROM pg_attribute JOIN pg_class c ON c.oid = attrelid"
+                    + " WHERE relkind = 'r' AND attname = '_tm_from'"
+                    + " ORDER BY pg_total_relation_size(c.oid) DESC LIMIT 1");
+        assertThat(replica.rows("SELECT xmin FROM " + storage)).hasSize(8).doesNotHaveDuplicates();
+      }
     }
   }
 

@@ -97,9 +97,7 @@ final class ApplyConnection {
         channels.stream().map(channel -> channel.limitAndEnd).toList();
     activity = Optional.of(new Activity(channels, System.nanoTime(), true));
     boolean hasRead = read(work, grants);
-    for (int i = 0; i < channels.size(); i++) {
-      hasRead |= readLargeBody(channels.get(i), grants.get(i).end());
-    }
+    hasRead |= readLargeBody(channels.get(0), grants.get(0).end());
     activity = Optional.of(new Activity(channels, System.nanoTime(), false));
 
     Batch batch =
@@ -107,6 +105,9 @@ final class ApplyConnection {
     Map<AssignedChannel, ChannelPosition> moved = new LinkedHashMap<>();
     for (int i = 0; i < channels.size(); i++) {
       AssignedChannel channel = channels.get(i);
+      if (i > 0) {
+        hasRead |= readLargeBody(channel, grants.get(i).end());
+      }
       int steps = batch.stepCount();
       long effort = batch.effort();
       ChannelProgress progress =
@@ -116,6 +117,9 @@ final class ApplyConnection {
       // Removing chunks that were wholly rolled back is work that the progress does not show.
       if (!progress.equals(channel.position().progress()) || batch.stepCount() > steps) {
         moved.put(channel, channel.position().next(progress));
+        if (largeItem.isHeld()) {
+          break; // The permit is for one item. The other channels get another turn.
+        }
       } else if ((!hasRead || channel.worker().awaited().isPresent()) && !batch.isFull()) {
         channel.awaitOthers();
         Optional<AwaitedRow> overdue = channel.overdueRow();

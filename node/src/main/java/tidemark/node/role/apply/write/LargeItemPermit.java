@@ -39,7 +39,7 @@ public final class LargeItemPermit {
     return awaited;
   }
 
-  boolean isHeld() {
+  public boolean isHeld() {
     return held;
   }
 
