@@ -179,7 +179,8 @@ final class CopyRebuild {
                     0,
                     startGate,
                     ChannelProgress.Cursor.start(offset))));
-    int[] left = {targets.size()};
+    int shards = targets.size();
+    int[] left = {shards};
     Rare kind = targets.size() > 1 ? Rare.SHARDS_REBUILT_TOGETHER : Rare.REBUILT_FROM_SOURCE;
     for (CopyServer target : targets) {
       empty(
@@ -189,12 +190,14 @@ final class CopyRebuild {
                   target,
                   () ->
                       connection.execute(
-                          () -> target.fillFromSource(attempt, snapshot, floor, catalog, positions),
+                          () -> {
+                            target.fillFromSource(attempt, snapshot, floor, catalog, positions);
+                            if (isSlow()) {
+                              cluster.rebuildsEnd().filled(target, shards, floor);
+                            }
+                          },
                           () -> {
                             if (--left[0] == 0) {
-                              if (isSlow()) {
-                                cluster.rebuildsEnd().filled(targets, floor);
-                              }
                               finish(kind);
                             }
                           })));

@@ -2,7 +2,6 @@ package tidemark.core.simulation;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tidemark.core.log.Lsn;
@@ -21,18 +20,14 @@ final class RebuildsEnd implements Promise {
     filledApart.clear();
   }
 
-  void filled(List<CopyServer> copies, Lsn floor) {
-    Site site = copies.get(0).site;
-    lastFilled.merge(site, floor, Lsn::max);
-    if (copies.size() == site.shards()) {
-      return;
-    }
-    for (CopyServer copy : copies) {
-      Violation.unless(
-          filledApart.computeIfAbsent(site, unused -> new HashSet<>()).add(copy.shard),
-          RebuildsEnd.class,
-          () -> "%s is filled from the source again, and without all other shards".formatted(copy));
-    }
+  /** Called as each copy gets its rows, since it can lose them before the rebuild has ended. */
+  void filled(CopyServer copy, int shardsTogether, Lsn floor) {
+    lastFilled.merge(copy.site, floor, Lsn::max);
+    Violation.unless(
+        shardsTogether == copy.site.shards()
+            || filledApart.computeIfAbsent(copy.site, unused -> new HashSet<>()).add(copy.shard),
+        RebuildsEnd.class,
+        () -> "%s is filled from the source again, and without all other shards".formatted(copy));
   }
 
   @Override
