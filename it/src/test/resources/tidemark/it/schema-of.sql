@@ -1,7 +1,9 @@
--- A line for each thing that a database defines, in words that PostgreSQL 15 and 18 share.
+-- A line for each thing that a database defines, in words that PostgreSQL 15 and 18 share. The guards of a stopped
+-- source are left out: its internal triggers, and what stands for one on a partition.
 WITH rel AS (
   SELECT c.*, c.oid::regclass::text AS name FROM pg_class c
-  WHERE relnamespace::regnamespace::text !~ '^(pg_|information_schema|tidemark)' AND relkind <> 'c')
+  WHERE relnamespace::regnamespace::text !~ '^(pg_|information_schema|tidemark)' AND relkind <> 'c'
+    AND relname !~ '^tidemark_stop_')
 SELECT concat_ws(' ', name, relkind, relpersistence, relrowsecurity, reloptions, pg_get_expr(relpartbound, oid),
                  pg_get_partkeydef(oid), relispopulated, obj_description(oid, 'pg_class'),
                  (SELECT string_agg(inhparent::regclass::text, ',') FROM pg_inherits WHERE inhrelid = oid),
@@ -15,6 +17,7 @@ FROM rel JOIN pg_attribute ON attrelid = rel.oid AND attnum > 0 AND NOT attisdro
 LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE relkind IN ('r', 'p', 'v', 'm')
 UNION ALL
 SELECT concat_ws(' ', pg_get_indexdef(indexrelid), indisvalid) FROM rel JOIN pg_index ON indrelid = rel.oid
+WHERE indexrelid IN (SELECT oid FROM rel)
 UNION ALL
 SELECT concat_ws(' ', conrelid::regclass, contypid::regtype, conname, pg_get_constraintdef(oid), convalidated, conislocal)
 FROM pg_constraint WHERE connamespace IN (SELECT relnamespace FROM rel) AND contype <> 'n'
@@ -32,4 +35,4 @@ FROM rel JOIN pg_sequence ON seqrelid = rel.oid
 UNION ALL
 SELECT p::text FROM pg_policies p
 UNION ALL
-SELECT pg_get_statisticsobjdef(oid) FROM pg_statistic_ext WHERE stxrelid IN (SELECT oid FROM rel)
+SELECT pg_get_statisticsobjdef(oid) FROM pg_statistic_ext WHERE stxrelid IN (SELECT oid FROM rel) AND stxname !~ '^tidemark_stop_'
