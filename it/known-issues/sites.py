@@ -49,18 +49,3 @@ def locked_table_of_a_user_holds_up_a_head(rig):
     waiting = "SELECT 1 FROM pg_locks WHERE relation = 'reports'::regclass AND NOT granted"
     assert eventually(lambda: rig.replica.sql(waiting) or rig.caught_up(0.1), 150), "the set-up has failed"
     assert rig.caught_up(20), "the site stands still"
-
-
-@expected_to_fail("server-denies-a-name-that-exists", fails_with="a reader gets 42P01")
-@case(Cluster, **ONE_COPY)
-def head_denies_a_table_while_its_shard_is_restored(rig):
-    """Tidemark is stopped, and the restore of the shard's dump has come to its first table."""
-    rig.follow()
-    rig.kill()
-    dump = sh(f"{PGBIN}/pg_dump", "--schema-only", rig.a.uri)
-    rig.a.wipe()
-    first_part = re.sub(r"(?m)^\\restrict .*", "", dump[:dump.index("\n-- Name: schema_")] + re.search(r"(?s)\n-- Name: schema_.*?\n(?=CREATE TABLE)", dump)[0])
-    rig.a.sql("CREATE ROLE tidemark_views")
-    rig.a.sql(first_part)
-    answer = attempt(rig.head, "SELECT count(*) FROM accounts")
-    assert refused(answer) or answer.startswith("08"), f"a reader gets {answer}"

@@ -7,23 +7,22 @@ Open. Wrong answer.
 - for the tables of one change beyond those for which the lock table has room (426 by default), in the moment before their drop is published;
 - for a closed table whose [placeholder](table-whose-rename-fails-is-denied.md) the server rejects too, as an event trigger can;
 - while a shard's copy is rebuilt, for a reader who has set `postgres_fdw.application_name` and [is not recognized there](renamed-session-of-a-head-outlasted-a-rebuild.md) (read, not run);
-- on a head, while a dump is restored into the copy that it reads, unless with `--single-transaction`: `pg_dump` puts the marker that lets the head in before all views;
+- on a head, in a session that has read a copy before somebody drops its views, as `pg_restore --clean` does (read, not run);
 - for a column, in the moment before its drop or rename is published;
 - in a snapshot that is older than a published drop or rename, and for the old name of a table that a new type has taken.
 
 **Cause.** PostgreSQL looks names up before any of Tidemark's SQL runs, and in its latest catalog, whatever the reader's snapshot.
 
-**What was tried.** Placeholders now cover [a table's name on a single server](table-was-denied-before-its-drop-was-published.md) and
+**What was tried.** A [restore of a shard](head-denied-a-table-while-its-shard-was-restored.md) now lets the head in only after the views. Placeholders cover [a table's name on a single server](table-was-denied-before-its-drop-was-published.md) and
 [a head that is emptied during a full resync](emptied-head-denied-tables-during-a-full-resync.md). For a column, a placeholder with the old columns was
 built, which the publishing transaction swaps for the new view ([the patch](../experiments/attempts/server-denies-a-name-that-exists.patch)). It gave 40001 in that moment. But whatever
 else uses the name then gets the placeholder too: a `REVOKE` was silently lost, and after a `CREATE VIEW` on it the table gave 42P01 although it had been
 published. That is worse than an error that comes a moment early, so it was not kept.
 
 **Why no fix is possible** for an empty or old disk: the error is raised by the parser of a database in which Tidemark has had no chance to create anything.
-A restore is the same: of all that a plain role can make in a database, a login can require only a text search configuration, which cannot depend on a view.
 Nor for an old snapshot: one name would have to be there for it, and be gone for a newer one, in a catalog that both read as of now.
 
 **How to avoid it.** Begin with `SELECT tidemark.consistent_lsn()`, which fails on a server that is empty, old or cut off. After a drop or rename on
 the source, take such an error for what it will be a moment later.
 
-**Test.** `emptied_replica_denies_a_table`, `head_denies_a_table_while_its_shard_is_restored` and `column_is_denied_before_its_drop_is_published` in `it/known-issues`.
+**Test.** `emptied_replica_denies_a_table` and `column_is_denied_before_its_drop_is_published` in `it/known-issues`.

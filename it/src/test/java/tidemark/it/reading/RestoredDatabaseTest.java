@@ -91,6 +91,38 @@ class RestoredDatabaseTest {
     }
   }
 
+  /** The restore has just come to the markers, by which the copy lets the head in. */
+  @SideBySide
+  @Test
+  void aHeadDeniesNoTableWhileItsCopyIsRestored(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    Path dump = folder.resolve("dump");
+    Site.Layout oneCopy = new Site.Layout(1, 1, 1, false);
+    try (Site site = Site.start(oneCopy, () -> Servers.small(Postgres.Version.V15));
+        Replication replication = stopped(site)) {
+      Database copy = site.copies().get(0).database();
+      String psql = Tools.require("psql").toString();
+      String file = "--file=" + dump;
+      run(folder, Tools.require("pg_dump").toString(), file, copy.uri());
+      String whole = Files.readString(dump).replaceAll("(?m)^\\\\(un)?restrict .*", "");
+      int markersEnd = whole.indexOf(';', whole.lastIndexOf("\nCREATE TEXT SEARCH CONFIG")) + 1;
+      copy.execute("DROP SCHEMA tidemark, tidemark_data, tidemark_retired_views CASCADE");
+
+      Files.writeString(dump, whole.substring(0, markersEnd));
+      run(folder, psql, "--no-psqlrc", "--set=ON_ERROR_STOP=1", file, copy.uri());
+
+      assertThat(refusal(replication.replica(), "TABLE items")).isEqualTo("40001");
+      assertThat(refusal(replication.replica(), "SELECT tidemark.consistent_lsn()"))
+          .isEqualTo("40001");
+
+      copy.execute("DROP SCHEMA tidemark, tidemark_data, tidemark_retired_views CASCADE");
+      Files.writeString(dump, whole);
+      run(folder, psql, "--no-psqlrc", "--set=ON_ERROR_STOP=1", file, copy.uri());
+      assertRefusesUntilAGateIsBack(replication);
+      replication.assertSameAfter("TRUNCATE items");
+    }
+  }
+
   /** A parallel restore loads the small tables while the large ones wait for their turn. */
   @SideBySide
   @Test

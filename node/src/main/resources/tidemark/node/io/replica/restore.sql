@@ -25,6 +25,17 @@ SELECT true AS finished, ARRAY(SELECT tidemark_data.empty_after_restore()) AS em
 CREATE UNIQUE INDEX ON tidemark_data.restore_has_finished (finished);
 REFRESH MATERIALIZED VIEW tidemark_data.restore_has_finished;
 
+-- A head may log in once a copy has its marker (see SchemaMarker), and would get 42P01 for a view that is yet to be
+-- restored. pg_dump puts functions before the markers, and before each function the relations that it depends on.
+CREATE FUNCTION tidemark_data.dump_before_markers(relation regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format(
+    'CREATE OR REPLACE FUNCTION tidemark_data.%I() RETURNS regclass RETURN %L::regclass',
+    (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names[2], relation);
+END $$;
+SELECT tidemark_data.dump_before_markers(
+  unnest('{tidemark.consistent, tidemark.quarantined, tidemark_data.trusted_fence}'::regclass[]));
+
 -- A restore into a database that has its tables already would add each row once more.
 CREATE FUNCTION tidemark_data.refuse_restore() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN

@@ -78,7 +78,7 @@ public record ShardView(Table table) {
   /** Takes the shard view's place, so that a head that still asks for it is told to try again. */
   public String refusing(Lsn since) {
     return ("SELECT tidemark_data.discard('VIEW', '%1$s'); CREATE VIEW %1$s AS SELECT * FROM tidemark_data.refusal() AS (%2$s);"
-            + " SELECT tidemark.make_private('%1$s'); COMMENT ON VIEW %1$s IS 'retired at %3$d'")
+            + " SELECT tidemark.make_private('%1$s'), tidemark_data.dump_before_markers('%1$s'); COMMENT ON VIEW %1$s IS 'retired at %3$d'")
         .formatted("tidemark_data." + name(), columnDefinitions() + ctidDefinition(), since.bits());
   }
 
@@ -106,7 +106,7 @@ public record ShardView(Table table) {
     needed.forEach(
         (name, table) ->
             script.append(
-                "SELECT tidemark_data.discard('VIEW', '%1$s'); CREATE VIEW %1$s AS SELECT * FROM tidemark_data.refuse_rows(%2$s, '%3$d') AS (%4$s, %5$s); SELECT tidemark.make_private('%1$s');"
+                "SELECT tidemark_data.discard('VIEW', '%1$s'); CREATE VIEW %1$s AS SELECT * FROM tidemark_data.refuse_rows(%2$s, '%3$d') AS (%4$s, %5$s); SELECT tidemark.make_private('%1$s'), tidemark_data.dump_before_markers('%1$s');"
                     .formatted(
                         "tidemark_data." + name,
                         Sql.literal(table.qualifiedName()),

@@ -27,6 +27,8 @@ DECLARE
 BEGIN
   IF object IS NULL THEN
     RETURN;
+  ELSIF kind = 'VIEW' THEN -- A shard's view has a function of the same name; see dump_before_markers().
+    PERFORM tidemark_data.discard('FUNCTION', target) WHERE target ~ '^"?tidemark_data"?[.]';
   END IF;
   SELECT oid, typarray, typrelid INTO own_type FROM pg_type WHERE kind <> 'FUNCTION' AND oid = to_regtype(target);
   IF NOT EXISTS (
