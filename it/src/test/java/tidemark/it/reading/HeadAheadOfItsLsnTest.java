@@ -103,6 +103,10 @@ class HeadAheadOfItsLsnTest {
       assertThat(List.of("SELECT", "SELECT (k)"))
           .map(privilege -> refusal(head, "REVOKE " + privilege + " ON passes FROM pg_monitor"))
           .containsOnly("40001");
+      assertThat(
+              List.of("application_name = 'tidemark grants'", "session_replication_role = replica"))
+          .map(each -> refusal(head, "SET LOCAL " + each + "; REVOKE ALL ON passes FROM pg_monitor"))
+          .containsOnly("40001");
     }
   }
 

@@ -226,7 +226,7 @@ CREATE FUNCTION tidemark_data.refuse_grant() RETURNS event_trigger LANGUAGE plpg
 DECLARE
   refused regclass;
 BEGIN
-  IF starts_with(current_setting('application_name'), 'tidemark ') THEN
+  IF current_setting('tidemark.own_session', true) = 'on' THEN
     RETURN;
   END IF;
   SELECT relation INTO refused
@@ -306,3 +306,4 @@ GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.fenced, tidemark
 -- It stays: a session that is amid a transaction would not notice a new one before its next statement has run.
 CREATE EVENT TRIGGER tidemark_placeholders ON ddl_command_end WHEN TAG IN ('GRANT', 'REVOKE')
   EXECUTE FUNCTION tidemark_data.refuse_grant();
+ALTER EVENT TRIGGER tidemark_placeholders ENABLE ALWAYS;
