@@ -105,7 +105,8 @@ class HeadAheadOfItsLsnTest {
           .containsOnly("40001");
       assertThat(
               List.of("application_name = 'tidemark grants'", "session_replication_role = replica"))
-          .map(each -> refusal(head, "SET LOCAL " + each + "; REVOKE ALL ON passes FROM pg_monitor"))
+          .map(
+              each -> refusal(head, "SET LOCAL " + each + "; REVOKE ALL ON passes FROM pg_monitor"))
           .containsOnly("40001");
     }
   }
