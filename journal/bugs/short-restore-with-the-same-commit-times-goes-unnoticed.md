@@ -12,6 +12,7 @@ for a look at the catalogs anyway, and now raises the note first (`CatalogWatch`
 compares the two (`PostgresWal`). WAL without commits needs no such note, so an idle source is not written to. A digest of the rows was not needed.
 
 **Cost.** One synchronous, local commit on the source for each look that passes commits on: never more than one for each of the users' commits, and at most about 300 a second. Each takes a
-transaction id. The lag grows by that commit's flush and three round trips.
+transaction id. The lag grows by that commit's flush and three round trips. In three alternating runs of 8 s at 500 transactions a second, on a machine that was overloaded by other work,
+p50 was 51, 18 and 11 ms before, and 86, 23 and 23 ms after; p99 was 180, 60 and 21 ms, and 229, 57 and 59 ms. The bank's rate was not measured.
 
 **Test.** `SourceRestoreTest.aRestoreStopsItThoughAnotherCommitHasTheSameLsnAndTime`.
