@@ -1,11 +1,13 @@
 package tidemark.it.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.refusal;
 
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Servers;
@@ -93,6 +95,26 @@ class SourceInstallationTest {
   @AfterAll
   static void stop() {
     server.close();
+  }
+
+  /** It would be read by its name, which its owner can give to a view at any moment. */
+  @Test
+  void aStrangersSequenceIsNoNote() throws SQLException {
+    try (WatchedSource source = WatchedSource.as("postgres", server, "SELECT", "SELECT")) {
+      Database database = source.database();
+      String name =
+          database.value(
+              "SELECT pronamespace::regnamespace FROM pg_proc WHERE proname = 'raise_note'");
+      String read = "SELECT %s.raise_note('paused_at', 0, 0)".formatted(name);
+      assertThat(refusal(database, read)).isEmpty();
+      database.execute(
+          """
+          DROP SCHEMA %1$s_notes CASCADE; CREATE SCHEMA %1$s_notes AUTHORIZATION mallory;
+          SET ROLE mallory; CREATE SEQUENCE %1$s_notes.paused_at
+          """
+              .formatted(name));
+      assertThat(refusal(database, read)).isEqualTo("42501");
+    }
   }
 
   @ParameterizedTest

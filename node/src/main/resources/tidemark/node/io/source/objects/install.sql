@@ -151,6 +151,10 @@ DECLARE
   note regclass := format('{name}_notes.%I', $1);
   was int8 := pg_sequence_last_value(note);
 BEGIN
+  -- Once the notes' schema has been dropped, others can make one of its name.
+  IF (SELECT pg_has_role(relowner, current_user, 'MEMBER') FROM pg_class WHERE oid = note) IS NOT TRUE THEN
+    RAISE 'the sequence % is not Tidemark''s', note USING ERRCODE = '42501';
+  END IF;
   IF was IS NULL THEN  -- Never raised, and so 0; or someone has reset it.
     EXECUTE format('SELECT last_value FROM %s', note) INTO was;
   END IF;
