@@ -11,6 +11,6 @@ promotion of a restored copy that no gate had seen made an empty table of one th
 `NOT VALID`, so the planner leaves it alone, and a restore adds it after the rows. A promotion closes the empty tables as a gate does.
 
 **Cost.** A few microseconds for each statement that writes, about what the trigger took for each that inserts. Such a promotion also leaves out
-the tables that really were empty, and names them. The layout changed.
+the tables that really were empty, [unless the operator keeps them](declined-promotion-closed-a-restored-copys-empty-tables.md). The layout changed.
 
 **Test.** `RestoredDatabaseTest.aRestoreAddsNoRowsToADatabaseThatIsFilled` and `aPromotionLeavesSuchATableOut`

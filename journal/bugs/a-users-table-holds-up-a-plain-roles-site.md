@@ -11,6 +11,7 @@ Tidemark's role may not create.
 **What was tried.** Closing only that table is what Tidemark did before, and gave readers the wrong rows. The schema's owner may drop the user's table,
 which would lose its rows. Waiting is the least of the three.
 
-**How to avoid it.** Keep users' own objects in schemas that the source does not have, or make Tidemark's role a member of their owners.
+**How to avoid it.** Keep users' own objects in schemas that the source does not have, or make Tidemark's role a member of their owners. If the name cannot be freed,
+`exclude` the table and run `resync --all`; dropping it on the source does not end the wait.
 
 **Test.** `users_table_holds_up_a_plain_roles_site` in [it/known-issues](../../it/known-issues), expected to fail.

@@ -11,6 +11,6 @@ their constants. So each view has a trigger that never fires, with a constant wh
 Only C can return `cstring`, so the function returns `name`, and is entered in `pg_type` by an `UPDATE`. That takes [a superuser](only-and-pg-dump-treat-a-table-as-a-view.md).
 
 **Cost.** A dump that has a replicated table and none of the storage fails also with `--schema-only`, and also if it was meant for a user's own tables in that schema, which now need `-t` or `-T`.
-Each view has a trigger `_tm_dump`. The layout changed.
+The server cannot tell those apart, so the error names a setting that lets such a dump through, `tidemark.allow_partial_dump`. Each view has a trigger `_tm_dump`. The layout changed.
 
 **Test.** `PartialDumpTest`

@@ -45,6 +45,9 @@ class PartialDumpTest {
               replica.value(
                   "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = 'items'::regclass"))
           .contains("'guard'");
+
+      replica.execute("ALTER DATABASE " + replica.name() + " SET tidemark.allow_partial_dump = on");
+      assertThat(finish(dump(scratch, replica, "-s -t items"), 0)).contains("CREATE VIEW");
     }
   }
 

@@ -269,6 +269,42 @@ class RestoredDatabaseTest {
 
   @SideBySide
   @Test
+  void aPromotionKeepsThoseThatTheOperatorKnowsToBeEmpty(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String dump = "--file=" + folder.resolve("dump");
+    String vouch = "REFRESH MATERIALIZED VIEW tidemark_data.restore_has_finished";
+    Database source = Servers.newDatabase();
+    source.execute(
+        """
+        CREATE TABLE days (day int PRIMARY KEY) PARTITION BY LIST (day);
+        CREATE TABLE today PARTITION OF days FOR VALUES IN (1);
+        CREATE TABLE tomorrow PARTITION OF days FOR VALUES IN (2);
+        INSERT INTO days VALUES (1)
+        """);
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, () -> Servers.small(Postgres.Version.V15));
+        Replication replication = Replication.between(source, site, cluster -> cluster)) {
+      Database replica = replication.replica();
+      replication.assertSame();
+      eventually(
+          () -> assertThat(replica.rows("SELECT lsn FROM tidemark.definitions")).isNotEmpty());
+      replication.run().kill();
+      run(folder, Tools.require("pg_dump").toString(), dump, replica.uri());
+      replica.execute("DROP SCHEMA tidemark, tidemark_data, tidemark_retired_views CASCADE");
+      run(folder, Tools.require("psql").toString(), "--no-psqlrc", dump, replica.uri());
+
+      String only = "--replica=" + replica.uri();
+      String declined = finish(replication.cluster().command("promote", "--source-lost", only), 1);
+      replica.execute(vouch);
+      finish(replication.cluster().command("promote", "--source-lost", "--yes", only), 0);
+
+      assertThat(refusal(replica, "INSERT INTO days VALUES (2)")).isEmpty();
+      assertThat(replica.rows("TABLE days ORDER BY day")).containsExactly("1", "2");
+      assertThat(declined).contains("public.tomorrow", vouch, "nothing was changed");
+    }
+  }
+
+  @SideBySide
+  @Test
   void aUsersRefreshOfAllMaterializedViewsIsNoRestore() {
     try (Replication replication = Replication.of(ITEMS)) {
       replication.catchUp();

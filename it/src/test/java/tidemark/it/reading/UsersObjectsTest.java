@@ -136,6 +136,7 @@ class UsersObjectsTest {
               assertThat(replication.cluster().status().toString())
                   .contains("may not create risk.t on the replica"));
       assertThat(replica.rows("TABLE witness")).isEmpty();
+      assertThat(replication.run().log()).doesNotContain("other tables go on");
 
       replica.execute("GRANT ALL ON SCHEMA risk TO PUBLIC");
       replication

@@ -112,6 +112,9 @@ public final class Promotion {
     reachable.absent().forEach(problem -> lines.add("Left as it is: " + problem.message() + "."));
     OwnerCheck.warning(best.shards().get(0).session()).ifPresent(lines::add);
     lines.addAll(new PreFenceChecks(best).preview());
+    for (SiteServer shard : best.shards()) {
+      shard.warningOfRestore().ifPresent(lines::add);
+    }
     if (best.shards().size() > 1) {
       lines.add(
           "The head will reach ordinary users' tables as new roles, with passwords. Each shard's pg_hba.conf has to admit +%s from the head."
@@ -238,6 +241,9 @@ public final class Promotion {
 
   public PromotionReport run(PromotionInputs inputs) throws Exception {
     long started = System.nanoTime();
+    for (SiteServer server : reachable.servers()) {
+      server.closeTablesThatARestoreLeftEmpty();
+    }
     if (goesBack && !new FormerStates(reachable).areNeeded()) {
       throw new ProblemException(
           "the replica has finished its sync meanwhile",

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tidemark.core.ProblemException;
@@ -16,6 +17,7 @@ import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
@@ -100,22 +102,32 @@ final class SiteServer {
       return Optional.empty();
     }
     PromotionLock.acquire(session, uri);
-    SiteServer server = new SiteServer(scope, uri, session, place.get(), listener);
-    server.closeTablesThatARestoreLeftEmpty();
-    return Optional.of(server);
+    return Optional.of(new SiteServer(scope, uri, session, place.get(), listener));
+  }
+
+  /** Only the operator can know whether the tables that a restore has left empty had rows. */
+  Optional<String> warningOfRestore() throws SQLException {
+    Optional<Predicate<Table>> held = heldIfRestored();
+    return held.isEmpty() ? Optional.empty() : new RestoredCopy(session).warning(uri, held.get());
   }
 
   /** As a gate would have, had one seen the copy since. */
-  private void closeTablesThatARestoreLeftEmpty() throws SQLException {
-    RestoredCopy restored = new RestoredCopy(session);
-    if (isHead() || PromotedCheck.isPromoted(session) || restored.emptyTables().isEmpty()) {
-      return;
+  void closeTablesThatARestoreLeftEmpty() throws SQLException {
+    Optional<Predicate<Table>> held = heldIfRestored();
+    if (held.isPresent()) {
+      new RestoredCopy(session).closeEmptyTables(held.get());
     }
-    Optional<Setup> setup = Setup.on(new Installation(session));
-    if (setup.isPresent()) {
-      restored.closeEmptyTables(
-          table -> setup.get().plan().slicesOf(table).stream().anyMatch(shard()::holds));
+  }
+
+  /** Which tables have rows on this copy, if a restore has left some of its tables empty. */
+  private Optional<Predicate<Table>> heldIfRestored() throws SQLException {
+    if (isHead()
+        || PromotedCheck.isPromoted(session)
+        || new RestoredCopy(session).emptyTables().isEmpty()) {
+      return Optional.empty();
     }
+    return Setup.on(new Installation(session))
+        .map(setup -> table -> setup.plan().slicesOf(table).stream().anyMatch(shard()::holds));
   }
 
   private static Optional<String> place(Session session) throws SQLException {

@@ -241,12 +241,13 @@ public final class CopyMigrator {
                 released,
                 schemaChange instanceof SchemaChange.End,
                 step));
-    Set<Integer> failedAgain = made.reductions().keySet();
-    quarantine.end(released.stream().filter(id -> !failedAgain.contains(id)).toList(), commit);
-    quarantine.addReductions(made, commit);
+    // This can still fail the change, so it comes before the closures, which are logged.
     if (!behindHead && !(present.absent().isEmpty() && made.absent().isEmpty())) {
       new FreedNames(session).holdAbsent(made, commit, LockBudget.placeholders(session));
     }
+    Set<Integer> failedAgain = made.reductions().keySet();
+    quarantine.end(released.stream().filter(id -> !failedAgain.contains(id)).toList(), commit);
+    quarantine.addReductions(made, commit);
     discardDeferredChanges(outcome);
     new MissedChanges(session).follow(before.source(), schemaChange, outcome, commit);
   }

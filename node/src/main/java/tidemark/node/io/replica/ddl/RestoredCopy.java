@@ -2,10 +2,12 @@ package tidemark.node.io.replica.ddl;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
@@ -15,6 +17,7 @@ import tidemark.node.io.replica.quarantine.QuarantineTable;
  */
 public record RestoredCopy(Session session) {
   private static final String VIEW = "tidemark_data.restore_has_finished";
+  private static final String FORGET = "REFRESH MATERIALIZED VIEW " + VIEW;
 
   /** The ids of those tables, until {@link #closeEmptyTables} has run. */
   public List<Integer> emptyTables() throws SQLException {
@@ -25,19 +28,41 @@ public record RestoredCopy(Session session) {
 
   /** Quarantines those that have rows on this shard if they have any, so that they are resynced. */
   public void closeEmptyTables(Predicate<Table> isHeldHere) throws SQLException {
-    List<Integer> empty = emptyTables();
-    if (empty.isEmpty()) {
+    if (emptyTables().isEmpty()) {
       return;
     }
     session.execute("BEGIN; " + CatalogVersions.EXCLUSIVELY);
     Catalog catalog = new CatalogVersions(session).latest().catalog();
     Lsn from = new Lsn(session.number("SELECT lsn FROM tidemark.consistent"));
-    for (int id : empty) {
-      if (catalog.table(id).filter(isHeldHere).isPresent() && !catalog.isClosed(id)) {
-        new QuarantineTable(session)
-            .add(catalog, id, from, "a restore from a dump has left the table empty");
-      }
+    for (Table table : doubtful(catalog, isHeldHere)) {
+      new QuarantineTable(session)
+          .add(catalog, table.id(), from, "a restore from a dump has left the table empty");
     }
-    session.execute("REFRESH MATERIALIZED VIEW " + VIEW + "; COMMIT");
+    session.execute(FORGET + "; COMMIT");
+  }
+
+  /** Before a promotion: names those that {@link #closeEmptyTables} would close. */
+  public Optional<String> warning(DatabaseUri uri, Predicate<Table> isHeldHere)
+      throws SQLException {
+    List<String> names =
+        doubtful(new CatalogVersions(session).latest().catalog(), isHeldHere).stream()
+            .map(Table::qualifiedName)
+            .sorted()
+            .toList();
+    return names.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            ("A restore from a dump has left these tables empty on %s: %s. It may have failed to load them,"
+                    + " so they and their parents are left out, unless they can be resynced. If it was a restore"
+                    + " of a whole dump and reported no error, keep them by running this there first: %s")
+                .formatted(uri, String.join(", ", names), FORGET));
+  }
+
+  private List<Table> doubtful(Catalog catalog, Predicate<Table> isHeldHere) throws SQLException {
+    return emptyTables().stream()
+        .filter(id -> !catalog.isClosed(id))
+        .flatMap(id -> catalog.table(id).stream())
+        .filter(isHeldHere)
+        .toList();
   }
 }

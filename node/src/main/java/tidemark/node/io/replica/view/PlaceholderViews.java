@@ -108,7 +108,7 @@ public record PlaceholderViews(Session session) {
     if ("42501".equals(failure.getSQLState())
         && !session.queryBoolean("SELECT current_setting('is_superuser')::bool")) {
       throw new SQLException(
-          "Tidemark's role may not create %s on the replica; grant it USAGE and CREATE on the schema (%s)"
+          "Tidemark's role may not create %s on the replica; grant it USAGE and CREATE on the schema, or exclude the table and run \"tidemark resync --all\" (%s)"
               .formatted(table.qualifiedName(), Database.firstLine(failure)),
           "57000",
           failure);

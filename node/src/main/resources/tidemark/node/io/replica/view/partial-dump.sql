@@ -8,7 +8,7 @@ CREATE FUNCTION tidemark_data.dump_guard_out(tidemark_data.dump_guard) RETURNS n
 BEGIN
   IF current_setting('application_name') <> 'pg_dump'
       AND (current_setting('row_security')::bool OR current_setting('synchronize_seqscans')::bool)
-    OR current_setting('tidemark.dumps_storage', true) = 'on' OR to_regclass('tidemark.promotion') IS NOT NULL THEN
+    OR current_setting('tidemark.allow_partial_dump', true) = 'on' OR to_regclass('tidemark.promotion') IS NOT NULL THEN
     RETURN 'guard';
   END IF;
   -- By now pg_dump has locked all the tables that it will dump.
@@ -17,9 +17,10 @@ BEGIN
       WHERE pid = pg_backend_pid() AND relnamespace = to_regnamespace('tidemark_data')) THEN
     RAISE 'a dump of a replicated table would have no rows' USING ERRCODE = '0A000',
       DETAIL = 'Each replicated table is a view here, of which pg_dump writes only the definition.',
-      HINT = 'Export with COPY (TABLE name) TO, or dump the whole database. To dump your own tables, name them with -t.';
+      HINT = 'Export with COPY (TABLE name) TO, or dump the whole database. To dump your own tables, name them with -t. '
+        'To dump the views without rows, set PGOPTIONS to "-c tidemark.allow_partial_dump=on".';
   END IF;
-  PERFORM set_config('tidemark.dumps_storage', 'on', true);
+  PERFORM set_config('tidemark.allow_partial_dump', 'on', true); -- So that pg_locks is read only once.
   RETURN 'guard';
 END $$;
 
