@@ -9,6 +9,6 @@ Fixed. Stall.
 **Fix.** Such a transaction still has all its locks. After a second, capture reads them, and passes the commit on if none is a lock that DDL takes and no trigger has reported any (`plain-writers.sql`).
 The locks are read before the look, so a transaction that the look does not see had released none. [One with DDL still waits](ddl-that-waits-for-a-standby-holds-up-capture.md).
 
-**Cost.** Such a commit adds a second of lag. As before commits were held, the replica can show one that the standby lacks.
+**Cost.** Such a commit adds a second of lag. The replica can show one that the standby lacks, [if a later commit calls for it](commit-that-only-waited-for-a-standby-was-shown.md).
 
 **Test.** `UnfitSourceTest.theStatusNamesACommitThatWaitsForAStandby`, `HeldEventsTest.aCommitThatHeldNoLockOfDdlNeedNotBeSeen`

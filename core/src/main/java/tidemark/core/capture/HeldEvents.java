@@ -34,6 +34,10 @@ public final class HeldEvents {
 
   private final Map<Integer, Set<Report>> reportedByHeld = new HashMap<>();
   private final Set<Integer> withObstacle = new HashSet<>();
+
+  /** The open and held transactions that have changed a table. Tidemark's own change none. */
+  private final Set<Integer> writers = new HashSet<>();
+
   private long bytes;
   private int commits;
   private Lsn received = Lsn.ZERO;
@@ -41,6 +45,7 @@ public final class HeldEvents {
   private Lsn settled = Lsn.ZERO;
   private IntPredicate isVisible = xid -> false;
   private Set<Integer> withoutDdlLocks = Set.of();
+  private Lsn wanted = Lsn.ZERO;
 
   /** Earlier attempts have passed on the WAL up to {@code vouchedEarlier}. */
   public HeldEvents(SourceMessage.Codec codec, long capacityBytes, Lsn vouchedEarlier) {
@@ -52,7 +57,10 @@ public final class HeldEvents {
   public void add(WalEvent event) {
     if (event instanceof WalEvent.LogicalMessage message) {
       note(message.context().xid(), codec.read(message.body()));
+    } else if (event instanceof WalEvent.Content change) {
+      writers.add(change.context().xid());
     } else if (event instanceof WalEvent.Abort abort && abort.context().savepoint() == 0) {
+      writers.remove(abort.context().xid());
       reportedByOpen.remove(abort.context().xid());
       withObstacle.remove(abort.context().xid());
     } else if (event instanceof WalEvent.Commit commit) {
@@ -88,6 +96,7 @@ public final class HeldEvents {
     bytes -= sizeOf(event);
     if (event instanceof WalEvent.Commit commit) {
       commits--;
+      writers.remove(commit.xid());
       reportedByHeld.remove(commit.xid());
       withObstacle.remove(commit.xid());
     }
@@ -99,14 +108,33 @@ public final class HeldEvents {
     WalEvent next = events.peek();
     if (next instanceof WalEvent.Commit commit) {
       Lsn lsn = commit.commit().lsn();
-      return !vouchedEarlier.covers(lsn) && !(vouched.covers(lsn) && isJudged(commit.xid()));
+      return !vouchedEarlier.covers(lsn) && !(vouched.covers(lsn) && isJudged(commit));
     }
     return awaitsSettling(next) && commits == 0;
   }
 
-  private boolean isJudged(int xid) {
+  private boolean isJudged(WalEvent.Commit commit) {
+    int xid = commit.xid();
     return isVisible.test(xid)
-        || (withoutDdlLocks.contains(xid) && !reportedByHeld.containsKey(xid));
+        || (withoutDdlLocks.contains(xid)
+            && !reportedByHeld.containsKey(xid)
+            && wanted.covers(commit.commit().lsn()));
+  }
+
+  /**
+   * A failover can lose a commit that the source does not show yet. So it goes on only for the sake
+   * of a later change that the source shows, or of those that cannot be received behind it.
+   */
+  private Lsn lastWanted() {
+    Lsn last = Lsn.ZERO;
+    for (WalEvent event : events) {
+      if (event instanceof WalEvent.Commit commit
+          && writers.contains(commit.xid())
+          && isVisible.test(commit.xid())) {
+        last = commit.commit().lsn();
+      }
+    }
+    return isFull() ? received : last;
   }
 
   /** The commit that holds up all the rest until {@link #vouch} is called. */
@@ -136,6 +164,7 @@ public final class HeldEvents {
     vouched = lsn;
     this.settled = settled.min(lsn);
     this.isVisible = isVisible;
+    wanted = withoutDdlLocks.isEmpty() ? Lsn.ZERO : lastWanted();
   }
 
   /** The relations and schemas that the held commits report. */

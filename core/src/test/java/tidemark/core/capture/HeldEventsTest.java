@@ -2,6 +2,7 @@ package tidemark.core.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
@@ -30,8 +31,39 @@ class HeldEventsTest {
   @Test
   void aCommitThatHeldNoLockOfDdlNeedNotBeSeen() {
     held.add(commit(2, 200));
-    held.vouch(new Lsn(199), xid -> false, Lsn.ZERO, Set.of(2));
+    held.add(change(3));
+    held.add(commit(3, 300));
+    held.vouch(new Lsn(199), xid -> xid == 3, Lsn.ZERO, Set.of(2));
     assertThat(held.take()).as("it may have taken one since").isEmpty();
+    held.vouch(new Lsn(200), xid -> xid == 3, Lsn.ZERO, Set.of(2));
+    assertThat(held.take()).contains(commit(2, 200));
+  }
+
+  /** Tidemark's own commits change no table, and wait for no standby. */
+  @Test
+  void butItStaysWhileItHoldsUpNoChangeThatTheSourceShows() {
+    HeldEvents roomy = new HeldEvents(Fixtures.TRUNCATES, 10_000, Lsn.ZERO);
+    roomy.add(change(1));
+    roomy.add(commit(1, 100));
+    roomy.add(commit(2, 200));
+    roomy.add(change(3));
+    roomy.add(commit(3, 300));
+    roomy.add(commit(4, 400));
+    assertThat(roomy.take()).contains(change(1));
+    roomy.vouch(new Lsn(400), xid -> xid % 2 == 0, Lsn.ZERO, Set.of(1, 3));
+    assertThat(roomy.take()).isEmpty();
+
+    roomy.vouch(new Lsn(400), xid -> xid != 2, Lsn.ZERO, Set.of(2));
+    assertThat(roomy.take()).contains(commit(1, 100));
+    assertThat(roomy.take()).contains(commit(2, 200));
+  }
+
+  @Test
+  void orUntilNoMoreCanBeHeld() {
+    held.add(commit(2, 200));
+    while (!held.isFull()) {
+      held.add(change(3));
+    }
     held.vouch(new Lsn(200), xid -> false, Lsn.ZERO, Set.of(2));
     assertThat(held.take()).contains(commit(2, 200));
   }
@@ -66,6 +98,10 @@ class HeldEventsTest {
     assertThat(wal.observe(new Lsn(300), 7, 9, 2)).isEqualTo(new Lsn(100));
     assertThat(wal.observe(new Lsn(400), 8, 9, 3)).isEqualTo(new Lsn(200));
     assertThat(wal.observe(new Lsn(500), 8, 9, 1_000_000_000)).isEqualTo(new Lsn(400));
+  }
+
+  private static WalEvent change(int xid) {
+    return new WalEvent.Truncate(new WalEvent.Context(xid, 0), Lsn.ZERO, List.of(1));
   }
 
   private static WalEvent commit(int xid, long lsn) {
