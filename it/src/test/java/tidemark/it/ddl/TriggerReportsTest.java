@@ -20,6 +20,9 @@ import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.WatchedSource;
 import tidemark.lab.rig.Postgres;
+import tidemark.node.base.config.TableSelection;
+import tidemark.node.io.source.objects.SourceCatalog;
+import tidemark.node.io.source.objects.SourceObjects;
 
 /** What the event trigger reports is enough by itself, before any comparison of the catalogs. */
 class TriggerReportsTest {
@@ -68,6 +71,40 @@ class TriggerReportsTest {
       source.execute("GRANT SELECT ON a TO PUBLIC");
       old.execute("ALTER TABLE a REPLICA IDENTITY FULL; UPDATE a SET n = 2; COMMIT");
       assertThat(source.isClosed("a")).isTrue();
+    }
+  }
+
+  /** The second command writes no row of the table's but one in pg_inherits. */
+  @Test
+  void inheritingFromATableWithoutColumnsIsReportedAfterOtherDdl() throws SQLException {
+    try (WatchedSource source =
+        WatchedSource.on(
+            server,
+            "CREATE TABLE bare (); CREATE TABLE heir (id int PRIMARY KEY)",
+            "CREATE TABLE below () INHERITS (heir)")) {
+      // Otherwise all below the parent are described in any case.
+      SourceObjects.select(
+          source.session(), source.name(), new TableSelection(List.of(), List.of()));
+      source.execute("BEGIN; ALTER TABLE heir ADD v int; ALTER TABLE heir INHERIT bare; COMMIT");
+      assertThat(source.catalog().source().relations().get(source.oid("heir")).parents())
+          .containsExactly(source.oid("bare"));
+    }
+  }
+
+  /** Otherwise each look would close the table again, and end its resync. */
+  @Test
+  void aColumnKeepsItsBasisWhateverItsTextSearchIsCalled() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server)) {
+      source.execute(
+          "CREATE TEXT SEARCH CONFIGURATION français (COPY = french)",
+          "CREATE TABLE own (id int PRIMARY KEY, t text, w tsvector GENERATED ALWAYS AS (to_tsvector('français', t)))",
+          "CREATE TABLE plain (id int PRIMARY KEY, é text, w tsvector GENERATED ALWAYS AS (to_tsvector('french', é)))");
+      SourceCatalog catalog = new SourceCatalog(source.name());
+      assertThat(catalog.withOtherBasis(source.session(), source.catalog().tables())).isEmpty();
+
+      source.execute("ALTER TEXT SEARCH CONFIGURATION french ALTER MAPPING FOR word WITH simple");
+      assertThat(catalog.withOtherBasis(source.session(), source.catalog().tables()))
+          .containsExactly(source.oid("plain"));
     }
   }
 

@@ -18,7 +18,6 @@ import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.Database;
-import tidemark.lab.rig.Postgres;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
@@ -36,12 +35,14 @@ class UnreportedDdlTest {
 
   @BeforeAll
   void start() {
-    source = Servers.newDatabase(Postgres.Version.V18);
+    source = Servers.newDatabase();
     replication =
         Replication.between(
-            source,
-            Servers.newDatabase(Postgres.Version.V18),
-            it -> it.set("exclude", "[\"outside.*\"]"));
+            source, Servers.newDatabase(), it -> it.set("exclude", "[\"outside.*\"]"));
+    replication.catchUp();
+    source.execute(
+        "DO $$ DECLARE t name; BEGIN FOR t IN SELECT evtname FROM pg_event_trigger LOOP"
+            + " EXECUTE format('ALTER EVENT TRIGGER %I ENABLE', t); END LOOP; END $$");
     replication.catchUp();
   }
 
@@ -125,7 +126,8 @@ class UnreportedDdlTest {
     createLedger("pending");
     try (OpenTransaction reader = OpenTransaction.on(source, "BEGIN; TABLE pending.postings");
         OpenTransaction owner =
-            OpenTransaction.on(source, "SET event_triggers = off; SET lock_timeout = '100ms'")) {
+            OpenTransaction.on(
+                source, "SET session_replication_role = replica; SET lock_timeout = '100ms'")) {
       assertThatThrownBy(
               () ->
                   owner.execute(
@@ -134,14 +136,6 @@ class UnreportedDdlTest {
       reader.execute("COMMIT");
     }
     assertNeverWrong(both("pending"));
-  }
-
-  @Test
-  void inheritingFromATableWithoutColumnsIsReportedAfterOtherDdl() {
-    source.execute(
-        "CREATE TABLE bare (); CREATE TABLE heir (id int PRIMARY KEY); INSERT INTO heir VALUES (1)",
-        "BEGIN; ALTER TABLE heir ADD v int; ALTER TABLE heir INHERIT bare; COMMIT");
-    assertNeverWrong("SELECT count(*) FROM bare");
   }
 
   @Test
@@ -208,9 +202,9 @@ class UnreportedDdlTest {
     assertNeverWrong(both(schema));
   }
 
-  /** This leaves no trace on the triggers, which would close all that has changed. */
+  /** The triggers are not enabled ALWAYS here. To disable them would close all that has changed. */
   private static String unreported(String schema, String statements) {
-    return "BEGIN; SET LOCAL search_path = %s; SET LOCAL event_triggers = off; %s; COMMIT"
+    return "BEGIN; SET LOCAL search_path = %s; SET LOCAL session_replication_role = replica; %s; COMMIT"
         .formatted(schema, statements);
   }
 

@@ -1,5 +1,6 @@
 package tidemark.node.io.source.objects;
 
+import com.google.common.base.CharMatcher;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,6 +46,8 @@ public final class SourceCatalog {
 
   private static final RateLimitedLog BUSY =
       new RateLimitedLog(LoggerFactory.getLogger(SourceCatalog.class));
+
+  private static final String OWN_TEXT_SEARCH = "\"text_search\": \"own\"";
 
   private static final String LOOK =
       """
@@ -280,8 +283,15 @@ public final class SourceCatalog {
     List<Integer> owners = new ArrayList<>();
     List<Table.Computed> columns = new ArrayList<>();
     for (Table table : tables) {
-      table.computed().forEach(column -> owners.add(table.id()));
-      columns.addAll(table.computed());
+      for (Table.Computed column : table.computed()) {
+        // No replica computes a column with text search of the user's own, whose name may be lost
+        // below.
+        if (!column.basis().contains(OWN_TEXT_SEARCH)
+            || CharMatcher.ascii().matchesAllOf(column.expression())) {
+          owners.add(table.id());
+          columns.add(column);
+        }
+      }
     }
     if (columns.isEmpty()) {
       return Set.of();
