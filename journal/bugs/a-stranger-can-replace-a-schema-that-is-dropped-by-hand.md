@@ -10,6 +10,6 @@ Fixed. Security.
 **Fix.** Each such statement is sent behind two others, in one transaction: the first locks an object in the schema, and the second fails unless the schema is the installation's (`SourceObjects.guarded`).
 The schema itself is not locked, since any role could then queue for that lock and hold capture up.
 
-**Cost.** Two small queries for each such statement, in the same round trip. An uncommitted `DROP SCHEMA` makes them wait, and so can a role that may use the schema, such as `pg_read_all_data`.
+**Cost.** Two small queries for each such statement, in the same round trip. An uncommitted `DROP SCHEMA` makes them wait.
 
 **Test.** `SourceEscalationTest.norIsOneThatIsCommittedAfterTheCheck`

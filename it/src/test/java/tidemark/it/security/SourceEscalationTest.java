@@ -22,6 +22,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.SchemaProbe;
 import tidemark.node.io.source.TableResyncSource;
+import tidemark.node.io.source.objects.DelegatedInstall;
 import tidemark.node.io.source.objects.SourceCleanup;
 
 /** No ordinary role of the source gets its code run with Tidemark's rights (rule 17). */
@@ -208,6 +209,23 @@ class SourceEscalationTest {
         assertStillOrdinary();
         assertThat(thrown).isInstanceOf(SQLException.class);
       }
+    }
+  }
+
+  /** The operator's confirmation lies between the check and the call. */
+  @Test
+  void norIsOneInThePlaceOfTheAdministratorsGrants() throws Exception {
+    String grants = DelegatedInstall.script("postgres", WatchedSource.SELECTION);
+    try (WatchedSource source = WatchedSource.on(server, TRAP, grants)) {
+      SourceCleanup cleanup = SourceCleanup.plan(source.session(), found -> true, false);
+      source.execute(
+          """
+          DROP SCHEMA %1$s CASCADE; CREATE SCHEMA %1$s AUTHORIZATION mallory; SET ROLE mallory;
+          CREATE FUNCTION %1$s.uninstall() RETURNS bool RETURN app.grab()"""
+              .formatted(DelegatedInstall.usable(source.session()).get(0)));
+      Throwable refusal = catchThrowable(cleanup::execute);
+      assertStillOrdinary();
+      assertThat(refusal).isInstanceOf(SQLException.class);
     }
   }
 

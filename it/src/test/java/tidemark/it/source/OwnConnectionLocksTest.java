@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -15,6 +16,7 @@ import tidemark.it.fixture.WatchedSource;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.io.source.objects.DelegatedInstall;
 import tidemark.node.io.source.objects.SourceCatalog;
+import tidemark.node.io.source.objects.SourceObjects;
 
 /** What Tidemark does on its own connections makes no user's statement fail or wait for long. */
 class OwnConnectionLocksTest {
@@ -49,6 +51,46 @@ class OwnConnectionLocksTest {
       source.execute("SET statement_timeout = '30s'", "CREATE INDEX CONCURRENTLY ON b (id)");
       migration.execute("COMMIT");
       assertThat(checking.get().relations()).hasSize(2);
+    }
+  }
+
+  /** DROP waits for its lock before it checks the owner, and all who come later wait behind it. */
+  @Test
+  void aReaderOfAllDataCannotQueueForTheLockThatKeepsTheSchema() throws Exception {
+    try (WatchedSource source = WatchedSource.on(server);
+        OpenTransaction holder =
+            OpenTransaction.on(source.database(), "SET ROLE pg_read_all_data; BEGIN")) {
+      List<String> types =
+          source
+              .database()
+              .rows(
+                  "SELECT oid::regtype FROM pg_type WHERE typelem = 0 AND typnamespace = '%s'::regnamespace"
+                      .formatted(source.name()));
+      for (String type : types) {
+        holder.execute("SELECT pg_get_object_address('type', '{%s}', '{}')".formatted(type));
+        new Thread(() -> refusal(source.database(), "SET ROLE pg_read_all_data; DROP TYPE " + type))
+            .start();
+      }
+      eventually(() -> assertThat(source.database().rows(WAITING)).hasSameSizeAs(types));
+
+      source.session().execute("SET lock_timeout = 1");
+      assertThat(SourceObjects.guarded(source.session(), source.name()).number("SELECT 1")).isOne();
+    }
+    eventually(() -> assertThat(server.database("postgres").rows(WAITING)).isEmpty());
+  }
+
+  /** Otherwise it could deadlock with a function that reads the secret. */
+  @Test
+  void aDropOfTheSchemaWaitsForThatLockBeforeItTakesTheSecret() throws Exception {
+    try (WatchedSource source = WatchedSource.on(server)) {
+      source.session().execute("BEGIN");
+      SourceObjects.guarded(source.session(), source.name()).call("SELECT");
+      FutureTask<Void> dropping =
+          new FutureTask<>(() -> source.execute("DROP SCHEMA @ CASCADE"), null);
+      new Thread(dropping).start();
+      eventually(() -> assertThat(source.database().rows(WAITING)).isNotEmpty());
+      source.session().execute("SELECT %s.hold_secret(); COMMIT".formatted(source.name()));
+      dropping.get();
     }
   }
 

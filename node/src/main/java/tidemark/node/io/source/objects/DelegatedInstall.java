@@ -78,7 +78,8 @@ public final class DelegatedInstall {
   }
 
   void install(Session session, String name, String purpose) throws SQLException {
-    session.call("SELECT " + schema() + ".install(?, ?)", name, purpose);
+    guarded(session, schema(), "install", "text,text")
+        .call("SELECT " + schema() + ".install(?, ?)", name, purpose);
   }
 
   /**
@@ -94,7 +95,8 @@ public final class DelegatedInstall {
             row -> row.getString(1),
             name);
     if (schema.isPresent()) {
-      session.call("SELECT " + schema.get() + ".remove(?)", name);
+      guarded(session, schema.get(), "remove", "text")
+          .call("SELECT " + schema.get() + ".remove(?)", name);
     }
     return schema.isPresent();
   }
@@ -106,6 +108,14 @@ public final class DelegatedInstall {
 
   /** Drops one of those. The role keeps its {@code REPLICATION} and {@code SELECT}. */
   public static void uninstall(Session session, String schema) throws SQLException {
-    session.call("SELECT " + schema + ".uninstall()");
+    guarded(session, schema, "uninstall", "").call("SELECT " + schema + ".uninstall()");
+  }
+
+  /** Keeps the function from being dropped, and fails unless its schema is still a usable one. */
+  private static Session guarded(Session session, String schema, String function, String types) {
+    return session.guardedBy(
+        "SELECT pg_get_object_address('function', '{%s,%s}', '{%s}')"
+            .formatted(schema, function, types),
+        "SELECT 1 / count(*) FROM (%s) usable WHERE nspname = '%s'".formatted(USABLE, schema));
   }
 }

@@ -39,9 +39,9 @@ public final class SourceObjects {
   private static final String TRIGGERS_OF =
       "FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid WHERE pronamespace = to_regnamespace('%s')";
 
-  /** Locks the schema's first object. Any role could hold us up by a lock on the schema itself. */
+  /** See {@code install.sql}. */
   private static final String LOCK =
-      "SELECT pg_get_object_address('type', '{%s.secret_digit}', '{}')";
+      "SELECT pg_get_object_address('domain constraint', '{%s.anchor}', '{anchor}')";
 
   /** The SQLSTATE of the warning in {@code restore-identity.sql}. */
   private static final String IDENTITY_LEFT = "TM005";

@@ -5,6 +5,11 @@
 CREATE SCHEMA {name};
 COMMENT ON SCHEMA {name} IS {purpose};
 
+-- A lock on this constraint keeps the schema from being dropped. Others could queue for an exclusive lock on the schema,
+-- a type or a function, but no command takes one on a constraint before it has checked the owner. Since it mentions the
+-- schema, a drop locks it before the objects that follow.
+CREATE DOMAIN {name}.anchor AS pg_catalog.bool CONSTRAINT anchor CHECK ('{name}'::pg_catalog.regnamespace IS NOT NULL);
+
 {secret}
 
 -- Logical messages

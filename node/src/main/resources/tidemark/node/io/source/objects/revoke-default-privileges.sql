@@ -12,7 +12,7 @@ BEGIN
     EXECUTE format('REVOKE ALL ON ALL FUNCTIONS IN SCHEMA {name} FROM %1$s;
       REVOKE ALL ON ALL TABLES IN SCHEMA {name} FROM %1$s; REVOKE ALL ON ALL SEQUENCES IN SCHEMA {name} FROM %1$s;
       REVOKE ALL ON SCHEMA {name} FROM %1$s', role);
-    FOR own_type IN SELECT reltype FROM pg_class WHERE relnamespace = '{name}'::regnamespace AND reltype <> 0 LOOP
+    FOR own_type IN SELECT oid FROM pg_type WHERE typnamespace = '{name}'::regnamespace AND typelem = 0 LOOP
       EXECUTE format('REVOKE ALL ON TYPE %s FROM %s', own_type, role);
     END LOOP;
   END LOOP;
