@@ -9,6 +9,8 @@ The site stays before that commit, for all tables, until the transaction has end
 
 **What was tried.** Publishing without the rename gave readers the user's rows. Tidemark renames its own views on a head without the lock, by an `UPDATE` of `pg_class`.
 That was not built for a user's table: `VACUUM` and index builds change the same row in place, and before PostgreSQL 15.9 such a change can be lost to a concurrent update, which corrupts the table.
+Nor is it sound on later releases. After such a rename on 15.20, an open `READ COMMITTED` transaction that had locked the table ran a prepared statement again, and got the user's rows
+together with later commits. Tidemark's own views are safe from that only because they have a guard.
 
 **How to avoid it.** Leave `max_prepared_transactions` at 0 on a head, or give no role `CREATE` in a replicated schema. End the transaction that `pg_prepared_xacts` shows.
 

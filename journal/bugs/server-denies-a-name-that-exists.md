@@ -8,6 +8,7 @@ Open. Wrong answer.
 - for a closed table whose [placeholder](table-whose-rename-fails-is-denied.md) the server rejects too, as an event trigger can;
 - while a shard's copy is rebuilt, for a reader who has set `postgres_fdw.application_name` and [is not recognized there](renamed-session-of-a-head-outlasted-a-rebuild.md) (read, not run);
 - on a head, in a session that has read a copy before somebody drops its views, as `pg_restore --clean` does (read, not run);
+- on a head whose schema is ahead of its LSN, from when a new gate takes it over until the next publish, since that gate knows only the catalogs that the copies are at (read, not run);
 - for a column, in the moment before its drop or rename is published;
 - in a snapshot that is older than a published drop or rename, and for the old name of a table that a new type has taken.
 

@@ -236,8 +236,8 @@ final class ReaderProbe {
     Map<Integer, Change> found = new HashMap<>();
     if (late) {
       // What a new gate finds may have been so for long.
-      Change first =
-          new Change(Lsn.ZERO, System.nanoTime() - (hasLooked() ? 0 : 2 * USUAL_REFUSAL_NANOS));
+      Duration age = hasLooked() ? Duration.ZERO : Duration.ofHours(1);
+      Change first = new Change(Lsn.ZERO, System.nanoTime() - age.toNanos());
       for (Map.Entry<Integer, Lsn> each :
           session.list(
               hasShards() ? CHANGED_ON_SHARDS : CHANGED,
