@@ -147,9 +147,14 @@ class UnreportedHistoryTest {
             () ->
                 assertThat(replication.run().log()).contains("the queues have reached their cap"));
         long streams = lines(replication, "following the source's WAL");
-        source.execute(
-            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
-                + " WHERE datname = current_database() AND application_name LIKE 'tidemark %'");
+        String pids =
+            source.value(
+                "SELECT array_agg(pid) FROM pg_stat_activity"
+                    + " WHERE datname = current_database() AND application_name LIKE 'tidemark %'");
+        // A walsender whose socket is full ends only at a second signal.
+        String terminate =
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = ANY ('%s')";
+        eventually(() -> assertThat(source.rows(terminate.formatted(pids))).isEmpty());
         eventually(
             () ->
                 assertThat(lines(replication, "following the source's WAL"))
