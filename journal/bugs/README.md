@@ -6,62 +6,53 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
-| Lost data | [A superuser can still commit DDL on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
-| Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a failure](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
-| Lost data | [Two bad disks at once lose the frames of a site that lags far behind](two-bad-disks-lose-frames-behind-a-stalled-site.md) |
-| Wrong answer | [`ONLY` in a function behind a view shows the children's rows, and `pg_dump` of a table has no rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
-| Wrong answer | [`verify` finds no difference though a GIN or GiST index of the replica lacks a row](verify-does-not-read-indexes.md) |
-| Wrong answer | [A generated column outlives an upgrade of the source's libraries](a-generated-column-outlives-what-proved-it.md) |
-| Wrong answer | [A head denies a table that was changed after its shard's old disk was made](head-denies-a-table-that-an-old-shard-lacks.md) |
+| Lost data | [A superuser can still use sequences and large objects on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
+| Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
+| Wrong answer | [`verify` exits with 0 though an index that it cannot read in full is damaged](verify-does-not-read-indexes.md) |
+| Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
 | Wrong answer | [A promotion misses a `setval` of the source's last second](promotion-misses-a-setval-of-the-last-second.md) |
-| Wrong answer | [A restore with `--disable-triggers` into a filled replica doubles rows](a-restore-without-triggers-doubles-rows.md) |
 | Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
-| Wrong answer | [A table whose rename fails on the replica is said not to exist](table-whose-rename-fails-is-denied.md) |
 | Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
-| Wrong answer | [A user's table answers for a closed table that has no view](a-users-table-answers-for-a-closed-one.md) |
-| Wrong answer | [A very short restore of the source can go unnoticed if its commits have the same LSNs and times](short-restore-with-the-same-commit-times-goes-unnoticed.md) |
+| Wrong answer | [After a lost source, a promotion leaves out a partitioned table that was made in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Wrong answer | [Types that are kept as text compare and sort as text](types-kept-as-text-compare-as-text.md) |
+| Wrong answer | [Without a superuser `pg_dump` of a table has no rows, and `ONLY` behind an operator can show the children's rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
-| Security | [A REVOKE with an old snapshot is lost on a head that has passed a reader](revoke-with-an-old-snapshot-is-lost-on-a-head.md) |
-| Security | [A stranger's function can be called if Tidemark's schema is dropped by hand](a-stranger-can-replace-a-schema-that-is-dropped-by-hand.md) |
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
-| Security | [Without a superuser on the replica, a promotion undoes a change of owner in the source's last moments](plain-role-undoes-a-lost-change-of-owner.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
-| Stop | [A bookie's own files keep a small disk full](a-bookies-own-files-keep-a-small-disk-full.md) |
-| Stop | [A moved row that is lost before a schema change is awaited for ever](lost-moved-row-before-a-schema-change-is-awaited-for-ever.md) |
+| Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
-| Stop | [A spare copy whose disk hangs during its rebuild stops the site](copy-whose-disk-hangs-in-a-rebuild-stops-the-site.md) |
-| Stop | [A table with a virtual column stays closed if its key has another equality than its column](key-with-its-own-equality-beside-a-virtual-column.md) |
+| Stop | [A table with a virtual column stays closed if a user's operator class tells apart equal values of its key](key-with-a-users-operator-class-beside-a-virtual-column.md) |
 | Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
-| Stop | [Another heap and new queues, both inside a commit with a wide row, stop the replica](record-of-the-heaps-is-lost-with-the-data-directory.md) |
 | Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
-| Stop | [Shards rebuild each other in turn, if keys of large rows are updated](shards-rebuild-each-other-in-turn.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a sync or `verify` that is reading rows](index-build-waits-for-a-sync-that-is-reading.md) |
 | Harm to the source | [`SET UNLOGGED` and `SET EXPRESSION` can fail, or lock their table early](set-unlogged-fails-or-locks-early.md) |
 | Harm to the source | [A very short `lock_timeout` expires behind a sync, and the owner's dump no longer restores](source-users-notice-the-sync-and-the-triggers.md) |
 | Harm to the source | [DDL on the source waits for a lock on the signing secret](ddl-waits-for-a-lock-on-the-secret.md) |
+| Harm to the source | [The slot of a node and a replica that were both lost keeps the source's WAL](slot-of-a-lost-node-and-replica-keeps-wal.md) |
 | Harm to the source | [Without a superuser, a user's `ENABLE ALWAYS` event trigger fires for Tidemark's commands](users-event-trigger-fires-for-tidemarks-commands.md) |
 | Stall | [A machine that restarts with the only node and the replica refuses readers while the source is down](restarted-machine-stays-closed-while-the-source-is-down.md) |
+| Stall | [A note that is reset just before the source restarts stops replication](note-that-is-reset-before-a-restart-stops-replication.md) |
 | Stall | [A restarted site that has all that was published stays closed while capture is down](restarted-site-stays-closed-while-capture-is-down.md) |
 | Stall | [A table that one copy has closed is resynced, and refuses, though another copy has it](table-refuses-though-the-spare-copy-has-it.md) |
 | Stall | [A table that one shard has renamed or resynced refuses while another shard is stalled](renamed-table-refuses-while-another-shard-is-stalled.md) |
+| Stall | [A transaction that has read a note holds up `destroy`](a-reader-of-a-note-holds-up-destroy.md) |
 | Stall | [An open `ALTER TYPE`, or a flood of DDL, holds up all tables](open-alter-type-holds-up-all-tables.md) |
 | Stall | [Any role on the source can hold up capture](any-role-on-the-source-can-hold-up-capture.md) |
 | Stall | [Capture cannot start during an open refresh of the signing secret](capture-cannot-start-during-a-refresh-of-the-secret.md) |
 | Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |
-| Stall | [Index builds on the source can keep a resumed sync from ending](index-builds-keep-a-resumed-sync-from-ending.md) |
-| Stall | [Setting one of Tidemark's sequences on the source stops replication](setting-a-note-on-the-source-stops-replication.md) |
+| Stall | [DDL that waits for a synchronous standby holds up all tables](ddl-that-waits-for-a-standby-holds-up-capture.md) |
 | Status | [A pause that the source has not noted is lost with the data directory](pause-without-the-source-is-lost-with-the-data-directory.md) |
 | Status | [A resync drops a user's index that calls a function of the user's](a-resync-drops-some-indexes-of-users.md) |
-| Status | [For its first seconds, a new gate does not name a table that refuses](new-gate-does-not-yet-name-a-table-that-refuses.md) |
+| Status | [On a head, `UPDATE` or `DELETE` fails if a split table of 1,594 columns is in its `FROM`](update-from-the-widest-table-fails-on-a-head.md) |
+| Status | [While no gate answers, the status can miss a table that refuses](status-without-a-gate-misses-a-table-that-refuses.md) |
 
 ## Fixed
 
@@ -82,18 +73,26 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A second `resync --all` left the shards with former states that did not fit together](a-second-resync-left-the-shards-with-different-states.md) |
 | Lost data | [A second site could be promoted from a source that was stopped for the first](second-site-was-promoted-from-a-stopped-source.md) |
 | Lost data | [A source before 15.13, 16.9 or 17.5 left out a newly published table's changes](unpatched-source-loses-a-tables-changes.md) |
+| Lost data | [A superuser could commit DDL on the old source after a planned promotion](superuser-could-run-ddl-on-the-old-source.md) |
 | Lost data | [A superuser could still commit on the old source after a planned promotion](superuser-can-write-on-the-old-source.md) |
 | Lost data | [A waiting commit that Tidemark could not see was acknowledged once the setting matched capture](waiting-commit-that-cannot-be-seen-is-acknowledged.md) |
 | Lost data | [A ZooKeeper snapshot that failed replaced the whole one](a-failed-snapshot-replaced-a-whole-one.md) |
+| Lost data | [After a lost source, a promotion gave up on a closed table whose changes could have been followed](promotion-gave-up-on-a-table-that-the-wal-could-restore.md) |
 | Lost data | [After a lost source, a promotion left out a table whose resync had been requested](promotion-leaves-out-a-table-in-its-resync.md) |
+| Lost data | [After a lost source, a second site was promoted beside the first](second-site-was-promoted-after-a-lost-source.md) |
 | Lost data | [Capture stood in for the source's synchronous standby](capture-stood-in-for-a-synchronous-standby.md) |
 | Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
+| Lost data | [The later changes of a table that a promotion left out were thrown away](later-changes-of-a-left-out-table-were-thrown-away.md) |
 | Lost data | [The physical decoder skipped a backlog's rows after the database had moved](physical-decoder-skipped-rows-after-a-database-move.md) |
 | Lost data | [Two bad disks at once lost acknowledged frames](two-bad-disks-lose-acknowledged-frames.md) |
+| Lost data | [Two bad disks at once lost the frames of a site that lagged far behind](two-bad-disks-lose-frames-behind-a-stalled-site.md) |
 | Lost data | [With `[existing]` servers, a lost frame could not be read from the source again](existing-bookies-could-lose-frames-whose-wal-was-gone.md) |
 | Wrong answer | [`FROM ONLY` showed the children's rows](only-showed-the-childrens-rows.md) |
+| Wrong answer | [`ONLY` in a function behind a view showed the children's rows](only-behind-a-view-showed-the-childrens-rows.md) |
 | Wrong answer | [`pause` exited with 0 while the replica still moved](pause-succeeded-while-a-site-still-moved.md) |
+| Wrong answer | [`pg_dump` of a replica's table exited with 0, and had no rows](dump-of-a-table-had-no-rows.md) |
 | Wrong answer | [`right()` in a generated column could differ between minor releases](right-differed-between-minor-releases.md) |
+| Wrong answer | [`verify` found no difference though a GIN or GiST index of the replica lacked a row](verify-missed-rows-that-a-gin-index-lacks.md) |
 | Wrong answer | [`verify` found no difference though an index of the replica lacked a row](verify-missed-a-damaged-index.md) |
 | Wrong answer | [`verify` found no difference while a row lay on the wrong shard](verify-missed-a-row-on-the-wrong-shard.md) |
 | Wrong answer | [`wait --lsn` took another replicator's replica for its own](wait-for-an-lsn-took-any-replica.md) |
@@ -101,11 +100,15 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A column that was added unseen lost its default](a-column-added-unseen-lost-its-default.md) |
 | Wrong answer | [A comparison brought a dropped type back](a-comparison-brought-a-dropped-type-back.md) |
 | Wrong answer | [A database that got its name back answered with an old state](database-that-got-its-name-back-answered-with-an-old-state.md) |
+| Wrong answer | [A deferred constraint left half of a transaction on promoted shards](deferred-constraint-left-half-a-transaction-on-promoted-shards.md) |
 | Wrong answer | [A function changed under a new generated column, and its values stayed wrong](a-function-changed-under-a-new-generated-column.md) |
 | Wrong answer | [A gate opened a database that was still being restored](half-restored-database-was-opened.md) |
 | Wrong answer | [A generated column got other values after a change on the replica](a-generated-column-outlived-a-change-on-the-replica.md) |
+| Wrong answer | [A generated column got other values after a change to the source's text search or collations](a-generated-column-outlived-a-change-on-the-source.md) |
 | Wrong answer | [A generated column of `JSON_VALUE` or `age` followed the writer's session](a-generated-date-followed-the-writers-session.md) |
 | Wrong answer | [A generated column that the replica computes differed for good](a-generated-column-differed-for-good.md) |
+| Wrong answer | [A head denied a table that was changed after its shard's old disk was made](head-denies-a-table-that-an-old-shard-lacks.md) |
+| Wrong answer | [A head denied a table while its shard was restored from a dump](head-denied-a-table-while-its-shard-was-restored.md) |
 | Wrong answer | [A head misread money under another lc_monetary](head-misread-money-under-another-locale.md) |
 | Wrong answer | [A head read the wrong shard](head-read-the-wrong-shard.md) |
 | Wrong answer | [A head that had passed a reader denied tables and values, or showed a user's table](head-that-passed-a-reader-denied-tables.md) |
@@ -123,33 +126,43 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A promotion could bring a table in a requested resync forward across DDL that no trigger had reported](promotion-restored-a-table-across-unreported-ddl.md) |
 | Wrong answer | [A promotion rewrote a trigger's name and arguments, or let it miss updates](promotion-rewrote-a-triggers-name-and-arguments.md) |
 | Wrong answer | [A promotion said that it had everything, and did not list what it lacked](promotion-was-silent-about-what-it-lacked.md) |
+| Wrong answer | [A reader who had renamed its sessions on the shards could be denied a table during a rebuild](renamed-session-of-a-head-outlasted-a-rebuild.md) |
 | Wrong answer | [A replaced head answered a transaction that had begun early](replaced-head-answered-after-an-early-begin.md) |
 | Wrong answer | [A replaced head answered again with new queues](replaced-head-answered-again-with-new-queues.md) |
 | Wrong answer | [A restore into a database that Tidemark had filled doubled rows](restore-into-a-filled-database-doubles-rows.md) |
 | Wrong answer | [A restore of the source went unnoticed if another commit had the same LSN](restore-with-a-commit-at-the-same-lsn-goes-unnoticed.md) |
+| Wrong answer | [A restore with `--disable-triggers` into a filled replica doubled rows](a-restore-without-triggers-doubles-rows.md) |
 | Wrong answer | [A restored database answered with an old state](restored-database-answered-with-an-old-state.md) |
 | Wrong answer | [A restored machine forgot that its site had ceased to wait for closed tables](restored-machine-forgets-that-its-site-had-ceased-to-wait.md) |
 | Wrong answer | [A restored source committed below the consistent LSN, and readers saw half of that](restored-source-committed-below-the-consistent-lsn.md) |
 | Wrong answer | [A restored source whose clock was early could commit below the consistent LSN](restored-source-with-an-early-clock-commits-below-the-consistent-lsn.md) |
+| Wrong answer | [A resume was noted only on a server that stood in for the source](resume-was-noted-only-on-a-stand-in.md) |
 | Wrong answer | [A rewrite in an old snapshot left the old values for good](a-rewrite-in-an-old-snapshot-left-the-old-values.md) |
+| Wrong answer | [A server's new disk forgot the apply nodes that may reopen its old one](new-disk-forgot-who-may-reopen-the-old-one.md) |
 | Wrong answer | [A single server denied a table before its drop was published](table-was-denied-before-its-drop-was-published.md) |
 | Wrong answer | [A site that waits for closed tables opened below what its readers had seen](waiting-site-opened-below-what-readers-had-seen.md) |
 | Wrong answer | [A site went back when a lost copy was taken out of the file](site-went-back-when-a-lost-copy-was-taken-out.md) |
 | Wrong answer | [A stale ZooKeeper read could let the gate believe a deposed capture](stale-zookeeper-read-let-the-gate-believe-a-deposed-capture.md) |
 | Wrong answer | [A table that was made while its schema joined the selection was unknown](a-table-made-while-its-schema-joins-the-selection-is-unknown.md) |
+| Wrong answer | [A table whose rename failed on the replica was said not to exist](table-whose-rename-fails-is-denied.md) |
 | Wrong answer | [A temporary type hid a table's rewrite and its drop](a-temporary-type-hid-a-tables-rewrite-and-drop.md) |
 | Wrong answer | [A type that was in use could go with a temporary object unseen](a-type-can-come-to-rest-on-a-temporary-object.md) |
 | Wrong answer | [A user's object on the replica answered for a new table of that name](users-object-answers-for-a-new-table.md) |
+| Wrong answer | [A user's table answered for a closed table that had no view](a-users-table-answers-for-a-closed-one.md) |
 | Wrong answer | [A user's table in a schema that Tidemark may not use answered for a new table](a-table-in-a-private-schema-answered-for-a-new-one.md) |
 | Wrong answer | [A value kept the name of a temporary table](a-value-kept-the-name-of-a-temporary-table.md) |
 | Wrong answer | [A value showed a role's old name](a-value-showed-a-roles-old-name.md) |
+| Wrong answer | [A very short restore of the source went unnoticed if its commits had the same LSNs and times](short-restore-with-the-same-commit-times-goes-unnoticed.md) |
 | Wrong answer | [A view that was kept across a change of type dropped trailing spaces](kept-view-dropped-trailing-spaces.md) |
 | Wrong answer | [A waiting site published an LSN at which its copies disagreed](waiting-site-published-where-its-copies-disagreed.md) |
 | Wrong answer | [A waiting site went back with queues from before their successors](waiting-site-went-back-with-queues-from-before-their-successors.md) |
+| Wrong answer | [After a lost source, a promotion left out a partitioned table that had just got a partition](promotion-leaves-out-the-parent-of-a-new-partition.md) |
 | Wrong answer | [After a promotion, look-ups missed rows that lay outside their partition's bound](promoted-partitions-held-rows-outside-their-bounds.md) |
+| Wrong answer | [After two bad disks, a copy could take up frames that were written again half way](frames-that-were-written-again-were-taken-up-half-way.md) |
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
 | Wrong answer | [An extension's type compared and sorted as text](an-extensions-type-compared-as-text.md) |
 | Wrong answer | [An old snapshot saw empty tables after a rebuild](old-snapshot-saw-empty-tables-after-a-rebuild.md) |
+| Wrong answer | [An older description undid a `DETACH` that no trigger had reported](an-older-description-undid-an-unreported-detach.md) |
 | Wrong answer | [An only head opened while the head that had left the file still had its lease](only-head-opened-within-its-predecessors-lease.md) |
 | Wrong answer | [An only head that left the file with its copy went on answering](head-that-left-the-file-goes-on-answering.md) |
 | Wrong answer | [An unusual spelling hid a concurrent detach](an-unusual-spelling-hid-a-concurrent-detach.md) |
@@ -158,8 +171,10 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [Promoted shards took duplicates in a unique index](promoted-shards-took-duplicates.md) |
 | Wrong answer | [The consistent LSN went back when the queues were new, or had an old disk too](consistent-lsn-went-back-with-new-or-old-queues.md) |
 | Wrong answer | [The physical decoder's rows were published before its audit, and most were never audited](physical-decoders-rows-are-published-unaudited.md) |
+| Wrong answer | [The replica showed a commit that still waited for a synchronous standby, though it held up nothing](commit-that-only-waited-for-a-standby-was-shown.md) |
 | Wrong answer | [The shards kept a closed table's last whole rows as of different LSNs](shards-keep-last-whole-rows-of-different-lsns.md) |
 | Wrong answer | [Two heads answered after a second was added during an outage](two-heads-answered-after-a-second-was-added.md) |
+| Wrong answer | [Unreported DDL was missed if it was undone, or its table altered again, before capture looked](unreported-ddl-was-hidden-by-what-followed.md) |
 | Wrong answer | [With quoted names, a join of two portions lost its conditions](quoted-join-of-portions-lost-its-conditions.md) |
 | Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
 | Security | [A change of owner in the source's last moments was undone by a promotion](lost-change-of-owner-is-undone-by-a-promotion.md) |
@@ -168,9 +183,12 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A function in `public` ran as the source's superuser](a-function-in-public-ran-as-the-sources-superuser.md) |
 | Security | [A grant on a parent or a view led to a table that lacked its trigger](grant-on-a-parent-or-view-bypassed-a-missing-trigger.md) |
 | Security | [A head sent the shards' password in clear though told not to](head-sent-the-password-in-clear.md) |
+| Security | [A note could be read from another role's sequence, with the installer's rights](a-note-could-be-read-from-a-strangers-sequence.md) |
+| Security | [A placeholder's grant to `PUBLIC` could reach another table's view](a-placeholders-grant-could-reach-another-tables-view.md) |
 | Security | [A promotion adopted an ordinary role's function of the replica](promotion-adopted-an-ordinary-roles-function.md) |
 | Security | [A promotion gave a schema of the replica's own to a user of the source](promotion-gave-a-replicas-schema-to-a-source-user.md) |
 | Security | [A promotion gave a superuser as owner to a view that a schema's owner had swapped in](promotion-gave-a-swapped-view-a-superuser-as-owner.md) |
+| Security | [A promotion gave a table the readers of another, if their schemas had been swapped](promotion-gave-a-table-the-readers-of-a-swapped-schema.md) |
 | Security | [A promotion lent a user's code any schema that the user mentioned](promotion-lent-any-schema-that-a-user-mentioned.md) |
 | Security | [A promotion let a user of the source into a schema of the replica's own](promotion-opens-a-replicas-schema-to-a-source-user.md) |
 | Security | [A promotion made a table's grants without its row security](grants-were-made-without-their-row-security.md) |
@@ -183,13 +201,18 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A reader's grant passed to another table in a full resync](a-grant-passed-to-another-table-in-a-full-resync.md) |
 | Security | [A replica user's function ran with Tidemark's rights](a-replica-users-function-ran-with-tidemarks-rights.md) |
 | Security | [A resync of everything turned a user's view into a table's, with that user's grants](resync-of-all-took-over-a-users-view.md) |
+| Security | [A REVOKE was lost in a session that a head took for Tidemark's own](revoke-was-lost-in-a-session-that-a-head-took-for-its-own.md) |
 | Security | [A REVOKE was lost on a head that had passed a reader](revoke-on-a-head-that-passed-a-reader-was-lost.md) |
+| Security | [A REVOKE was lost on a head, with an old snapshot or on the placeholder of an ordinary change](revoke-with-an-old-snapshot-is-lost-on-a-head.md) |
+| Security | [A role with `CREATEROLE` could have `verify` run its code as a superuser](a-role-named-tidemark-views-was-trusted.md) |
 | Security | [A schema's name vouched for the source's history](a-schemas-name-vouched-for-the-sources-history.md) |
 | Security | [A schema's owner on the replica swapped a type after it had been checked](a-schemas-owner-swapped-a-type-after-its-check.md) |
 | Security | [A SECURITY DEFINER function that could not be handed over ran with Tidemark's rights](security-definer-function-stayed-tidemarks.md) |
 | Security | [A stranger could take an installation's name](a-stranger-can-take-an-installations-name.md) |
 | Security | [A stranger's advisory lock kept a table closed](a-strangers-advisory-lock-kept-a-table-closed.md) |
 | Security | [A stranger's advisory lock made a table's updates fail](a-strangers-advisory-lock-made-updates-fail.md) |
+| Security | [A stranger's function could be called if the schema of `tidemark grants` was dropped by hand](a-stranger-could-replace-the-schema-of-the-grants.md) |
+| Security | [A stranger's function could be called if Tidemark's schema was dropped by hand](a-stranger-can-replace-a-schema-that-is-dropped-by-hand.md) |
 | Security | [A stranger's schema in the place of a dropped one was called with Tidemark's rights](a-schema-in-the-place-of-a-dropped-one-was-called.md) |
 | Security | [A stranger's schema or application name passed for Tidemark's](a-strangers-names-passed-for-tidemarks.md) |
 | Security | [A sync ran an ordinary role's function that a superuser's calls by name](a-sync-ran-a-function-that-a-superusers-calls-by-name.md) |
@@ -219,13 +242,16 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [Functions that give rights were open to all during a promotion](functions-were-open-to-all-during-a-promotion.md) |
 | Security | [The gate ran a user's function on a head, as a superuser](gate-ran-a-users-function-on-a-head.md) |
 | Security | [The owner of a source's table ran SQL of its choice on the replica](a-source-tables-owner-ran-sql-on-the-replica.md) |
+| Security | [The owner of two schemas on a head could read another table through its portions](swapped-schemas-opened-a-tables-portions-on-a-head.md) |
 | Security | [The owner of two schemas on the replica could swap their views](the-owner-of-two-schemas-can-swap-their-views.md) |
 | Security | [What the source had revoked on a catalog or a language was open again after a promotion](revocations-came-back-after-a-promotion.md) |
+| Security | [Without a superuser on the replica, a promotion undid a change of owner in the source's last moments](plain-role-undoes-a-lost-change-of-owner.md) |
 | Stop | [`promote --source-lost` accepted another replicator's replica if that answered late](promote-accepted-a-foreign-replica-that-answered-late.md) |
 | Stop | [`run` exited if it started before its databases](run-exited-if-it-started-before-its-databases.md) |
 | Stop | [A batch that took over two minutes was tried again for ever](slow-batch-is-tried-again-for-ever.md) |
 | Stop | [A bookie leaked ZooKeeper sessions during an outage](a-bookie-leaked-zookeeper-sessions.md) |
 | Stop | [A bookie that was stopped while it started kept its port](an-interrupted-bookie-kept-its-port.md) |
+| Stop | [A bookie's own files kept a small disk full](a-bookies-own-files-keep-a-small-disk-full.md) |
 | Stop | [A change to thousands of tables at once overflowed the replica's lock table](views-of-many-tables-overflow-the-lock-table.md) |
 | Stop | [A channel's wait for a moved row had no end](wait-for-a-moved-row-has-no-end.md) |
 | Stop | [A cluster of one node stopped when a second was added to its file](a-cluster-of-one-node-could-not-grow.md) |
@@ -237,6 +263,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A late fence from the earlier queues kept a site closed](late-fence-from-earlier-queues-keeps-a-site-closed.md) |
 | Stop | [A long comment killed capture, and large definitions broke a promotion](long-definitions-killed-capture-and-broke-promotion.md) |
 | Stop | [A long transaction made a rebuild from the source start over at `queue.cap`](long-transaction-made-a-rebuild-start-over-at-the-cap.md) |
+| Stop | [A moved row that was lost before a schema change was awaited for ever](lost-moved-row-before-a-schema-change-is-awaited-for-ever.md) |
 | Stop | [A node hung at its start, without a word](node-hung-at-its-start-without-a-word.md) |
 | Stop | [A node with an old data directory stood still until someone removed it](node-with-an-old-data-directory-stood-still.md) |
 | Stop | [A planned promotion refused a partition key with a collation of its own](promotion-refused-a-partition-keys-collation.md) |
@@ -247,6 +274,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A reader that Tidemark may not end held up a schema change, and all tables](superusers-session-holds-up-a-schema-change.md) |
 | Stop | [A reader's view could hold up a schema change, and so the replica](a-readers-view-can-hold-up-a-schema-change.md) |
 | Stop | [A renamed range type stopped `resync --all`, if the replica's role was no superuser](renamed-range-type-stops-a-plain-roles-resync.md) |
+| Stop | [A replica and a node that both returned empty waited for an operator](replica-and-node-that-returned-empty-waited-for-an-operator.md) |
 | Stop | [A replica with a disk from before the queues were rebuilt ended the node at every start](replica-from-before-the-queues-ended-the-node.md) |
 | Stop | [A restart behind a large transaction filled the bookie's disk, and replication stopped](a-restart-filled-the-bookies-disk.md) |
 | Stop | [A rolled-back `DROP` stopped capture after a restart](a-rolled-back-drop-stopped-capture-after-a-restart.md) |
@@ -256,7 +284,9 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A site that was down kept a resynced table closed on the others](lost-site-keeps-a-table-closed-on-the-others.md) |
 | Stop | [A spare copy kept the former state from being promoted](a-spare-copy-kept-a-former-state-from-being-promoted.md) |
 | Stop | [A spare copy that froze during its rebuild stopped the site](frozen-copy-in-a-rebuild-stops-the-site.md) |
+| Stop | [A spare copy whose disk hung during its rebuild stopped the site](copy-whose-disk-hangs-in-a-rebuild-stops-the-site.md) |
 | Stop | [A table whose key's index had another collation than its column stayed closed](key-with-another-collation-stays-closed.md) |
+| Stop | [A table with a virtual column stayed closed if its key had another equality than its column](key-with-its-own-equality-beside-a-virtual-column.md) |
 | Stop | [A transaction with very many savepoints made capture start over for ever](many-savepoints-make-capture-start-over.md) |
 | Stop | [A user who took two names held up the whole site](a-second-name-held-up-the-site.md) |
 | Stop | [A user's `REFRESH MATERIALIZED VIEW` was taken for a restore](a-refresh-was-taken-for-a-restore.md) |
@@ -264,14 +294,18 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A wait for a turn at a wide row counted as a lost connection](a-wait-for-a-wide-row-counted-as-a-lost-connection.md) |
 | Stop | [A ZooKeeper that had gone back gave out ledger ids again, and capture stopped](restored-zookeeper-gives-out-ledger-ids-again.md) |
 | Stop | [After a power loss, a sync or rebuild waited for two hours](power-loss-hung-a-connection-for-two-hours.md) |
+| Stop | [After a spare copy was rebuilt from the source, the gate could discard the intact copies of all shards](rebuilt-spare-copy-makes-the-gate-discard-intact-ones.md) |
 | Stop | [After an unseen change of key, a channel waited for ever for a moved row](half-of-a-moved-row-was-sent.md) |
 | Stop | [After new queues, the head never moved to a spare copy](head-never-moved-to-a-spare-copy-after-new-queues.md) |
 | Stop | [After several outages of ZooKeeper, a node never saw a bookie come back](bookies-were-never-seen-again.md) |
 | Stop | [After unseen DDL and a `TRUNCATE`, a kill could leave a channel at a barrier for ever](decoders-differ-at-a-truncate-after-unseen-ddl.md) |
 | Stop | [An empty table that was closed held a waiting site until the queues were half full](empty-closed-table-held-a-waiting-site-for-good.md) |
 | Stop | [An error from a user's function stopped a promotion behind the fence](users-error-stopped-a-promotion-behind-the-fence.md) |
+| Stop | [An event trigger that logs DDL in a table made a planned promotion fail](ddl-audit-trigger-made-a-planned-promotion-fail.md) |
 | Stop | [An idle reader held up a rebuild, and with it the other site](idle-reader-held-up-a-rebuild-and-the-other-site.md) |
 | Stop | [An old replica and an empty node together waited for an operator](old-replica-and-empty-node-needed-an-operator.md) |
+| Stop | [Another heap and new queues, both inside a commit with a wide row, stopped the replica](record-of-the-heaps-is-lost-with-the-data-directory.md) |
+| Stop | [Apply sessions grew with every schema change, until the replica could not keep up](apply-sessions-grow-with-every-schema-change.md) |
 | Stop | [Bulk loads during a pause, or very wide rows, exhausted the heap at every start](large-items-exhaust-the-heap.md) |
 | Stop | [Captures with different heaps judged a very large row differently](captures-with-different-heaps-judge-a-row-differently.md) |
 | Stop | [Emptying all materialized views stopped replication](emptying-all-materialized-views-stopped-replication.md) |
@@ -280,16 +314,21 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Half a replay skipped a barrier after the queues were lost](half-a-replay-skipped-a-barrier-after-the-queues-were-lost.md) |
 | Stop | [Index builds on the source kept a sync from ever creating its tables](index-builds-keep-a-sync-from-creating-its-tables.md) |
 | Stop | [Key updates in a large transaction starved the channel that they waited for](key-updates-starved-the-channel-they-waited-for.md) |
+| Stop | [Ledgers that were only on two lost disks stopped replication](ledgers-on-no-bookie-stopped-replication.md) |
+| Stop | [One batch took a wide row from each of its channels, and exhausted the heap](one-batch-took-a-wide-row-from-each-channel.md) |
+| Stop | [One damaged ZooKeeper log kept the other members waiting](a-damaged-zookeeper-log-kept-the-other-members-waiting.md) |
 | Stop | [One silent copy stopped the site at the next key update](silent-copy-stopped-the-site-at-a-key-update.md) |
 | Stop | [One update of thousands of partitions overflowed the replica's lock table](update-of-many-partitions-overflows-the-lock-table.md) |
 | Stop | [Raising `queue.copies` from 1 to 3 stopped capture](raising-the-copies-of-the-queues-stopped-capture.md) |
 | Stop | [Readers of a head could take all connections of a copy](readers-take-the-connections-of-a-copy.md) |
 | Stop | [Rows that raise a notice hung the initial sync](notices-hung-the-initial-sync.md) |
+| Stop | [Shards rebuilt each other in turn, if keys of large rows were updated](shards-rebuild-each-other-in-turn.md) |
 | Stop | [Some 50,000 commits with DDL during a pause stopped capture for good](backlog-of-ddl-outgrows-a-listing.md) |
 | Stop | [The first sync never ended, because of an index's function](the-first-sync-never-ended-over-an-index-function.md) |
 | Stop | [The rollback of a job with many savepoints stopped apply for good](rollback-of-many-savepoints-stopped-apply.md) |
 | Stop | [Unrelated `CREATE TYPE`s kept a resync or first sync from ending](unrelated-enums-void-a-resync.md) |
 | Stop | [With `track_counts = off`, old row versions were never removed](old-versions-stay-without-statistics.md) |
+| Stop | [With a plain role, `check` and `resync --all` failed if a schema got its first table after `tidemark grants`](plain-role-is-refused-a-schema-with-its-first-table.md) |
 | Stop | [With a plain role, a rebuild from the source failed for good on a newer table](rebuild-with-a-plain-role-failed-on-a-newer-table.md) |
 | Stop | [With a plain role, the first start was refused if a table was created after `tidemark grants`](first-start-with-a-plain-role-refuses-a-newer-table.md) |
 | Stop | [Without a gate, a head whose disk was from before its last restart stayed closed](head-from-an-earlier-epoch-stays-closed.md) |
@@ -302,6 +341,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [A composite key made the user's own publication refuse updates](composite-key-breaks-a-publication-with-a-column-list.md) |
 | Harm to the source | [A concurrent detach failed on a table that the installer could not lock](a-concurrent-detach-failed-on-a-hosted-source.md) |
 | Harm to the source | [A failed promotion gave the source back with other grantors, and without its setting](failed-promotion-changed-the-sources-grantors.md) |
+| Harm to the source | [A generated column looked changed for ever if its text search had an accent in its name](text-search-with-an-accent-always-looked-changed.md) |
+| Harm to the source | [A lock on a note held up the users' index builds, and the status gave a false cause](a-locked-note-held-up-index-builds.md) |
 | Harm to the source | [A long `CREATE TABLE AS` failed if it spanned `resync --all` or `destroy`](long-statement-fails-across-a-full-resync.md) |
 | Harm to the source | [A plain role's promotion disconnected the source's clients, and then failed at a superuser's session](promotion-disconnected-clients-and-failed-at-a-superuser.md) |
 | Harm to the source | [A procedure that commits in a loop held the slot back, though the standby was healthy](long-procedure-held-the-slot-back.md) |
@@ -323,15 +364,21 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A head stayed on a copy that lacked a table, though the spare copy had it](head-stayed-on-a-copy-that-lacked-a-table.md) |
 | Stall | [A head that fell silent in a schema change was not replaced for a minute](head-lost-in-a-schema-change-is-not-replaced.md) |
 | Stall | [A head that was cut off from its copy did not move to a peer that was a little behind](head-does-not-leave-a-copy-that-it-cannot-reach.md) |
+| Stall | [A member of pg_read_all_data could hold up every call of Tidemark's functions](reader-of-all-data-could-queue-for-the-schemas-lock.md) |
 | Stall | [A paused site refused readers after a restart of everything](paused-site-refuses-after-a-restart-of-everything.md) |
+| Stall | [A promotion waited for ever for a session of Tidemark's that did not end](promotion-waited-for-ever-for-a-session-of-tidemarks.md) |
 | Stall | [A replica that restarted together with a single node refused readers until its whole backlog was applied](replica-that-restarts-with-a-single-node-stays-closed.md) |
 | Stall | [A schema change, and every table, waited for a vacuum against wraparound](schema-change-waits-for-a-wraparound-vacuum.md) |
 | Stall | [A table that one shard had changed refused while another shard was stalled](changed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A table whose column was widened refused readers for as long as its site waited](widened-table-refuses-at-a-site-that-waits.md) |
 | Stall | [After the queues were lost, unreported DDL stopped the replica for good](closure-below-a-channel-stopped-the-replica.md) |
 | Stall | [Capture stopped within a minute when the source admitted no new session](capture-stopped-when-the-source-admitted-no-session.md) |
+| Stall | [Each attempt of capture scanned a backlog for DDL again](backlog-was-scanned-again-by-each-attempt.md) |
 | Stall | [Each channel skipped a change if the queues were lost while a table was being closed](channels-amid-a-lost-closure-skipped-a-change.md) |
+| Stall | [Index builds on the source could keep a resumed sync from ending](index-builds-keep-a-resumed-sync-from-ending.md) |
+| Stall | [One commit that waited for a synchronous standby held up all tables](commit-that-waited-for-a-standby-held-up-capture.md) |
 | Stall | [One reader held up a schema change for twice `apply.evict-after`](reader-holds-up-the-copy-and-then-the-head.md) |
+| Stall | [Resetting Tidemark's sequences on the source stopped replication](setting-a-note-on-the-source-stops-replication.md) |
 | Status | [`/readyz` and the status reported health while no read was answered](ready-while-no-read-is-answered.md) |
 | Status | [`/readyz` gave 200 while no new reader could connect](ready-while-no-new-reader-could-connect.md) |
 | Status | [`resync` said "Done" while a site lacked the new rows](resync-said-done-while-a-site-lacked-the-new-rows.md) |
@@ -340,6 +387,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [A damaged frame in the only queue stopped its channel, and no remedy was named](damaged-frame-names-no-remedy.md) |
 | Status | [A data directory from before a pause ended it](old-data-directory-ended-a-pause.md) |
 | Status | [A data directory that was moved from a path beyond ASCII got BookKeeper's own error](a-moved-directory-with-an-accent-got-bookkeepers-error.md) |
+| Status | [A declined promotion closed a restored copy's empty tables, and nothing could keep them](declined-promotion-closed-a-restored-copys-empty-tables.md) |
 | Status | [A full stop in a function's comment left its index out](a-full-stop-in-a-comment-left-an-index-out.md) |
 | Status | [A pause ended without a word if the data directories were lost](pause-ends-when-the-data-directory-is-lost.md) |
 | Status | [A promotion changed some details of the schema without saying so](promotion-changed-details-without-saying-so.md) |
@@ -348,11 +396,14 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [A promotion listed a table that it had as left out](promotion-listed-a-table-that-it-had-as-left-out.md) |
 | Status | [A resync dropped a user's index on the storage](resync-drops-a-users-index.md) |
 | Status | [A site was not ready after its head had left a frozen copy](not-ready-after-the-head-had-left-a-frozen-copy.md) |
+| Status | [A site was ready while its readers waited for a lock on one table](ready-while-readers-waited-for-a-lock-on-one-table.md) |
 | Status | [After a move of the database, capture tried for ever and named no remedy](database-move-named-no-remedy.md) |
 | Status | [After a promotion, `wait_for_lsn` and `fan_out` failed with errors that could not be retried](waiting-fails-for-good-after-a-promotion.md) |
+| Status | [For its first seconds, a new gate did not name a table that refused](new-gate-does-not-yet-name-a-table-that-refuses.md) |
 | Status | [On a head, `UPDATE` or `DELETE` with a replicated table in its `FROM` always failed](update-from-a-replicated-table-fails-on-a-head.md) |
 | Status | [One user's large comments cost a planned promotion the others' functions](large-comments-cost-a-planned-promotion-its-functions.md) |
 | Status | [The lag fell to zero while the replica stood still](lag-fell-to-zero-while-the-replica-stood-still.md) |
+| Status | [The log said that other tables go on, while the site waited for a schema](log-said-that-other-tables-go-on-while-the-site-waited.md) |
 | Status | [The LSN in `tidemark.sites` could go back for a second after a change of gate](replaced-gate-posts-an-older-status.md) |
 | Status | [The status blamed a healthy copy while the head was silent](status-blames-a-copy-for-a-silent-head.md) |
 | Status | [The status did not name a reader that held up a schema change on a head](status-does-not-name-a-reader-that-holds-up-a-head.md) |
@@ -360,8 +411,11 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [The status did not name a ZooKeeper server that was outside the quorum](status-did-not-name-a-zookeeper-server-outside-the-quorum.md) |
 | Status | [The status did not say that capture was holding a commit back](status-did-not-name-a-held-commit.md) |
 | Status | [The status did not warn of a spare copy that the head could not read](no-warning-for-a-spare-copy-that-the-head-cannot-read.md) |
+| Status | [The status forgot at each try why the stream keeps failing](status-forgot-why-the-stream-fails-at-each-try.md) |
 | Status | [The status forgot the holder of a lock for a moment](status-forgets-the-holder-of-a-lock-for-a-moment.md) |
 | Status | [The status listed a table as closed while it answered](status-listed-a-table-that-answered-as-closed.md) |
+| Status | [The status listed a table that only a shard without its rows had renamed](status-listed-a-table-that-a-shard-without-its-rows-had-renamed.md) |
+| Status | [The stop of the source added to a partition's list of triggers](stop-added-to-a-partitions-list-of-triggers.md) |
 
 ## Refuted
 
