@@ -104,8 +104,8 @@ def grant_beside_a_long_lock_counts_as_unread(rig):
 @expected_to_fail("promotion-leaves-out-a-parent-whose-key-was-not-read", fails_with="42P01")
 @case()
 def promotion_leaves_out_a_parent_with_a_new_level(rig):
-    """A partition that is partitioned itself is created just before the source is lost."""
-    rig.follow("CREATE TABLE postings (day int PRIMARY KEY) PARTITION BY LIST (day); CREATE TABLE monday PARTITION OF postings FOR VALUES IN (1)")
-    lose_source_after(rig, "CREATE TABLE tuesday PARTITION OF postings FOR VALUES IN (2) PARTITION BY LIST (day);"
+    """A partition that is itself partitioned, by an expression, is created just before the source is lost."""
+    rig.follow("CREATE TABLE postings (day int) PARTITION BY LIST (day); CREATE TABLE monday PARTITION OF postings FOR VALUES IN (1)")
+    lose_source_after(rig, "CREATE TABLE tuesday PARTITION OF postings FOR VALUES IN (2) PARTITION BY LIST (abs(day));"
                            "CREATE TABLE morning PARTITION OF tuesday DEFAULT; INSERT INTO postings VALUES (1), (2)", "tidemark.definitions", "monday")
     assert (answer := attempt(rig.replica, "SELECT count(*) FROM postings")) == [(2,)], answer

@@ -145,7 +145,7 @@ final class CatalogUpdater {
               state.parents(),
               known.storage().withParentsVersion(state.storage().parentsVersion()),
               known.changedBy(),
-              ""));
+              "", known.partitionKey()));
     }
   }
 
@@ -263,7 +263,7 @@ final class CatalogUpdater {
             union(known.parents(), state.parents()),
             known.storage(),
             union(known.changedBy(), List.of(ddl.snapshot().transaction())),
-            ""));
+            "", known.partitionKey()));
     draft.requireResync(state.id(), Cause.CONCURRENT_DDL);
   }
 
@@ -282,7 +282,7 @@ final class CatalogUpdater {
     draft.tracked.put(
         state.id(),
         new TrackedRelation(
-            state.schemaId(), state.parents(), state.storage(), changedBy, boundOf(state)));
+            state.schemaId(), state.parents(), state.storage(), changedBy, boundOf(state), partitionKeyOf(state)));
     if (state.kind() == Kind.PARTITIONED) {
       draft.partitioned.add(state.id());
     }
@@ -298,6 +298,12 @@ final class CatalogUpdater {
             && known.storage().parentsVersion() == state.storage().parentsVersion()
         ? known.bound()
         : state.bound();
+  }
+
+  /** It never changes. */
+  private String partitionKeyOf(RelationState state) {
+    TrackedRelation known = draft.tracked.get(state.id());
+    return known == null ? state.partitionKey() : known.partitionKey();
   }
 
   private String schemaOf(RelationState state) {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.schema.SourceSchemaState.Storage;
+import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 
 /**
@@ -19,6 +20,7 @@ import tidemark.core.schema.Table;
  * @param flags what the describing transaction knows beyond the catalogs' contents
  * @param indexes the indexes other than the key's, as in {@link Table#indexes}
  * @param bound a partition's, if a trigger describes it and can print that; otherwise empty
+ * @param partitionKey as in {@link TrackedRelation}, if a trigger describes it
  */
 public record RelationState(
     int id,
@@ -32,7 +34,8 @@ public record RelationState(
     List<KeyColumnState> key,
     List<String> indexes,
     long writes,
-    String bound) {
+    String bound,
+    String partitionKey) {
   /** The most columns that leave room for the replica's own. */
   static final int MAX_COLUMNS = 1594;
 
@@ -46,6 +49,7 @@ public record RelationState(
     key = requireNonNullElse(key, List.of());
     indexes = requireNonNullElse(indexes, List.of());
     bound = requireNonNullElse(bound, "");
+    partitionKey = requireNonNullElse(partitionKey, "");
   }
 
   /**
@@ -151,7 +155,7 @@ public record RelationState(
 
   static RelationState invisible(int id) {
     return new RelationState(
-        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0, null);
+        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0, null, null);
   }
 
   boolean has(Flag flag) {

@@ -42,9 +42,10 @@ public record SourceSchemaState(
    * @param parents the relations directly above it
    * @param changedBy a description counts only if its snapshot saw all of these transactions
    * @param bound for a promotion whose definitions lack this partition; empty if it is not known
+   * @param partitionKey likewise, with numbers in the place of columns, as in {@code RANGE (2, 1)}
    */
   public record TrackedRelation(
-      int schemaId, List<Integer> parents, Storage storage, List<Long> changedBy, String bound) {}
+      int schemaId, List<Integer> parents, Storage storage, List<Long> changedBy, String bound, String partitionKey) {}
 
   /**
    * The facts that prove that the WAL has carried every change to a table's rows.

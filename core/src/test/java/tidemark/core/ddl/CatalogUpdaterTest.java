@@ -387,7 +387,7 @@ class CatalogUpdaterTest {
           key,
           List.of(),
           0,
-          "");
+          "", "");
     }
 
     private static ColumnState column(int number, int type) {

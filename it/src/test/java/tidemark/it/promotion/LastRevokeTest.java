@@ -119,6 +119,76 @@ class LastRevokeTest {
     }
   }
 
+  /** One is a new level, and one takes an old table for a partition. */
+  @SideBySide
+  @Test
+  void soDoPartitionedTablesWithAPlainKey() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA
+                + """
+                ; CREATE TABLE postings (day int, id int, ref int CHECK (ref > 0), PRIMARY KEY (day, id), UNIQUE (day, id, ref))
+                  PARTITION BY LIST (day);
+                CREATE TABLE monday PARTITION OF postings FOR VALUES IN (1); ALTER TABLE postings OWNER TO pg_monitor;
+                CREATE TABLE events (gone int, "the 1st" varchar(9), at int); INSERT INTO events VALUES (0, 'a', 1);
+                ALTER TABLE events DROP gone
+                """)) {
+      Database replica = replication.replica();
+      promoteAfterUnread(
+          replication,
+          """
+          CREATE TABLE tuesday PARTITION OF postings FOR VALUES IN (2) PARTITION BY HASH (id);
+          CREATE TABLE whole PARTITION OF tuesday FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+          ALTER TABLE events RENAME TO early; CREATE TABLE events (LIKE early) PARTITION BY RANGE (at, "the 1st");
+          ALTER TABLE events ATTACH PARTITION early FOR VALUES FROM (0, 'a') TO (5, 'a');
+          CREATE TABLE late PARTITION OF events DEFAULT; ALTER TABLE events RENAME at TO moment;
+          CREATE TABLE bytewise (name text) PARTITION BY RANGE (name text_pattern_ops);
+          CREATE TABLE ordered (name text) PARTITION BY RANGE (name COLLATE "C");
+          INSERT INTO postings VALUES (1, 1, 1), (2, 1, 1); INSERT INTO events VALUES ('b', 9)
+          """);
+
+      String keys =
+          "SELECT oid::regclass, pg_get_partkeydef(oid), pg_get_expr(relpartbound, oid) FROM pg_class"
+              + " WHERE relname IN ('postings', 'tuesday', 'whole', 'events', 'early', 'late') ORDER BY relname";
+      assertThat(replica.rows(keys)).isEqualTo(replication.source().rows(keys));
+      assertThat(replica.rows("TABLE postings")).containsExactlyInAnyOrder("1|1|1", "2|1|1");
+      assertThat(replica.rows("TABLE events")).containsExactlyInAnyOrder("a|1", "b|9");
+      assertThat(
+              Stream.of("1, 2", "2, 0", "2, 2")
+                  .map(row -> refusal(replica, "INSERT INTO postings VALUES (2, " + row + ")")))
+          .containsExactly("23505", "23514", "");
+      assertThat(
+              whatIsLeftOut(promote(replication.cluster(), "--source-lost", "--accept-old-grants")))
+          .containsExactlyInAnyOrder("table \"public\".\"bytewise\"", "table \"public\".\"ordered\"");
+      assertThat(replica.rows("SELECT FROM pg_index WHERE NOT indisvalid")).isEmpty();
+      assertThat(replica.value("SELECT relowner::regrole FROM pg_class WHERE relname = 'whole'"))
+          .isEqualTo("pg_monitor");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aNewPartitionThatTakesAnothersNameGetsItsOwnIndexes() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA
+                + """
+                ; CREATE SCHEMA "Bank"; CREATE TABLE days (day int, id int, ref int, PRIMARY KEY (day, id), UNIQUE (day, ref))
+                  PARTITION BY LIST (day);
+                CREATE TABLE "Bank"."Today" PARTITION OF days FOR VALUES IN (1)
+                """)) {
+      promoteAfterUnread(
+          replication,
+          """
+          ALTER TABLE "Bank"."Today" RENAME TO yesterday; CREATE TABLE "Bank"."Today" PARTITION OF days FOR VALUES IN (2);
+          INSERT INTO days VALUES (2, 1, 1)
+          """);
+
+      assertThat(refusal(replication.replica(), "INSERT INTO days VALUES (2, 2, 1)"))
+          .isEqualTo("23505");
+    }
+  }
+
   @SideBySide
   @Test
   void soDoTheOwners() throws SQLException {

@@ -7,7 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
@@ -21,31 +25,36 @@ import tidemark.node.command.promote.convert.Definitions.Stage;
 import tidemark.node.command.promote.convert.Definitions.Statement;
 
 /**
- * Adds to a reading of the definitions the partitions that it lacks. Their bounds have come with
- * the schema changes. Each gets its parent's indexes, and a new table its parent's owner too.
- * PostgreSQL passes on the constraints and triggers.
+ * Adds to a reading of the definitions the partitions and the partitioned tables that it lacks.
+ * Their bounds and keys have come with the schema changes. Each partition gets its parent's indexes,
+ * and a new table its parent's owner too. PostgreSQL passes on the constraints and triggers.
  */
 final class NewPartitions {
+  private static final Pattern NUMBER = Pattern.compile("\\d+");
+
   private final Definitions read;
+  private final Map<Integer, TrackedRelation> tracked;
   private final List<Item> items;
+  private final Map<Integer, Relation> relations = new HashMap<>();
   private final Set<Integer> added = new HashSet<>();
 
   NewPartitions(Catalog catalog, Definitions read) {
     this.read = read;
+    tracked = catalog.source().relations();
     items = new ArrayList<>(read.items());
-    Map<Integer, Relation> relations = new HashMap<>();
     read.all(Relation.class).forEach(relation -> relations.put(relation.owner(), relation));
-    for (Table table : catalog.tables()) {
-      TrackedRelation tracked = catalog.source().relations().get(table.id());
-      if (tracked == null || tracked.bound().isEmpty() || tracked.parents().size() != 1) {
-        continue;
-      }
-      Relation parent = relations.get(tracked.parents().get(0));
-      Optional<Relation> known = Optional.ofNullable(relations.get(table.id()));
-      if (parent != null && known.filter(it -> it.parents().equals(tracked.parents())).isEmpty()) {
-        add(table, known, parent, tracked.bound());
-      }
+    Map<Integer, Table> tables = catalog.tablesById();
+    List<Table> unread =
+        catalog.parents().stream()
+            .filter(parent -> !tables.containsKey(parent.id()))
+            .filter(parent -> !relations.containsKey(parent.id()))
+            .map(ParentTable::asTable)
+            .collect(Collectors.toCollection(ArrayList::new));
+    // Each pass adds a level.
+    for (boolean more = true; more; ) {
+      more = unread.removeIf(this::addPartitioned);
     }
+    catalog.tables().forEach(table -> addPartition(table, ""));
   }
 
   Definitions definitions() {
@@ -56,27 +65,64 @@ final class NewPartitions {
     return added;
   }
 
-  private void add(Table table, Optional<Relation> known, Relation parent, String bound) {
+  private boolean addPartitioned(Table table) {
+    TrackedRelation now = tracked.get(table.id());
+    if (now == null || now.partitionKey().isEmpty()) {
+      return false;
+    }
+    Map<String, String> columns = new HashMap<>();
+    table.allColumns().forEach(it -> columns.put(Integer.toString(it.number()), it.name()));
+    if (!NUMBER.matcher(now.partitionKey()).results().allMatch(it -> columns.containsKey(it.group()))) {
+      return false;
+    }
+    String key =
+        NUMBER
+            .matcher(now.partitionKey())
+            .replaceAll(it -> Matcher.quoteReplacement(Sql.name(columns.get(it.group()))));
+    if (!now.parents().isEmpty()) {
+      return addPartition(table, key);
+    }
+    add(new Relation(table.id(), Sql.name(table), false, List.of(), key, Portability.NONE, List.of(), ""));
+    return true;
+  }
+
+  /** Returns false if the reading has it already, or there is no telling where it belongs. */
+  private boolean addPartition(Table table, String key) {
+    TrackedRelation now = tracked.get(table.id());
+    if (now == null || now.bound().isEmpty() || now.parents().size() != 1) {
+      return false;
+    }
+    Relation parent = relations.get(now.parents().get(0));
+    Optional<Relation> known = Optional.ofNullable(relations.get(table.id()));
+    if (parent == null || known.filter(it -> it.parents().equals(now.parents())).isPresent()) {
+      return false;
+    }
     String name = known.map(Relation::name).orElse(Sql.name(table));
     known.ifPresent(items::remove);
-    items.add(
+    add(
         new Relation(
             table.id(),
             name,
             false,
             known.map(Relation::columns).orElse(List.of()),
-            "",
-            Portability.ANY_SERVER,
+            key,
+            key.isEmpty() ? Portability.ANY_SERVER : Portability.NONE,
             List.of(parent.owner()),
-            bound));
-    added.add(table.id());
-    for (Item item : read.items().stream().filter(it -> it.owner() == parent.owner()).toList()) {
+            now.bound()));
+    for (Item item : items.stream().filter(it -> it.owner() == parent.owner()).toList()) {
       if (item instanceof Index index) {
         addIndex(table, name, index);
       } else if (known.isEmpty()) {
         ownerOf(item, table.id(), name, parent.name()).ifPresent(items::add);
       }
     }
+    return true;
+  }
+
+  private void add(Relation relation) {
+    items.add(relation);
+    relations.put(relation.owner(), relation);
+    added.add(relation.owner());
   }
 
   /** The parent's item for the partition, if it is one that says whose the table is. */

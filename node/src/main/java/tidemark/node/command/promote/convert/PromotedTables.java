@@ -83,7 +83,10 @@ public final class PromotedTables {
         kept.put(relation.owner(), leftOut.remove(relation.owner()));
       }
     }
-    this.definitions = TableRenames.between(read, kept).applyTo(definitions);
+    // What was added for a new table has its present name, which another may have had then.
+    Set<Integer> unread = new HashSet<>(newPartitions);
+    reading.all(Relation.class).forEach(relation -> unread.remove(relation.owner()));
+    this.definitions = TableRenames.between(read, kept).applyTo(definitions, unread);
     for (Relation relation : kept.values()) {
       parents(relation)
           .forEach(

@@ -2,6 +2,7 @@ package tidemark.node.command.promote.convert;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import tidemark.node.command.promote.convert.Definitions.Constraint;
 import tidemark.node.command.promote.convert.Definitions.Index;
 import tidemark.node.command.promote.convert.Definitions.Item;
@@ -27,10 +28,10 @@ record TableRenames(Map<String, String> names) {
     return new TableRenames(names);
   }
 
-  Definitions applyTo(Definitions definitions) {
+  Definitions applyTo(Definitions definitions, Set<Integer> except) {
     return names.isEmpty()
         ? definitions
-        : new Definitions(definitions.items().stream().map(this::applyTo).toList());
+        : new Definitions(definitions.items().stream().map(item -> except.contains(item.owner()) ? item : applyTo(item)).toList());
   }
 
   private Item applyTo(Item item) {

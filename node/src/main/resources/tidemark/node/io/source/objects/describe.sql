@@ -42,10 +42,25 @@ SELECT id,
       NULL),
     -- Only of built-in types that print no names: printing another may take a lock, or be outdated by a rename.
     'bound', CASE
-      WHEN {in_trigger} AND described AND c.relkind = 'r' AND length(c.bound::text) < 100000
+      WHEN {in_trigger} AND described AND c.relkind IN ('r', 'p') AND length(c.bound::text) < 100000
           AND c.bound::text !~ ':consttype (\d\d\d\d\d+|24|220[2-6]|22(0[7-9]|1[01])|37(34|35|69|70)|40(89|90|96|97)|419[12]|1008) '
           AND current_setting('standard_conforming_strings')::bool
         THEN pg_get_expr(c.bound, 0) END,
+    -- Only of plain columns that are compared in the usual way of a built-in type, so that it runs nobody's code.
+    'partition_key', CASE
+      WHEN {in_trigger} AND described AND c.relkind = 'p' THEN (
+        SELECT format(
+          '%s (%s)', CASE partstrat WHEN 'r' THEN 'RANGE' WHEN 'l' THEN 'LIST' ELSE 'HASH' END,
+          array_to_string(partattrs::int2[], ', '))
+        FROM pg_partitioned_table
+        WHERE partrelid = id AND NOT EXISTS (
+          SELECT FROM generate_series(0, partnatts - 1) i
+          WHERE (
+            SELECT partclass[i] < 16384 AND attcollation = partcollation[i] AND (
+              SELECT opcdefault AND opcintype = CASE atttypid WHEN 1043 THEN 25 ELSE atttypid END FROM pg_opclass
+              WHERE oid = partclass[i] LIMIT 1)
+            FROM pg_attribute WHERE attrelid = id AND attnum = partattrs[i] LIMIT 1) IS NOT TRUE)
+        LIMIT 1) END,
     'columns', columns.list, 'key', indexes.key, 'indexes', indexes.others, 'writes', {writes}) AS state,
   {thorough}
     OR (
