@@ -123,7 +123,10 @@ class ReplayTest {
 
     batch.addToClosed(0, move, new FrameItem.Part(at(9), 100, FrameItem.NO_STREAM, List.of(move)));
 
-    assertThat(batch.steps()).containsExactly(new StagedChanges.LoseHandover(5, at(9).lsn()));
+    assertThat(batch.steps()).hasSize(2).startsWith(new StagedChanges.LoseHandover(5, at(9).lsn()));
+    assertThat(((StagedChanges.Defer) batch.steps().get(1)).stream())
+        .as("the change is kept for a promotion, and not for a replay")
+        .isEqualTo(StagedChanges.missedStream(TABLE));
   }
 
   /** Each inserts a row whose key is the transaction's id. They commit in this order. */
@@ -153,7 +156,8 @@ class ReplayTest {
     Batch batch = new Batch(COPYING, COPYING.tablesById());
     assertThat(worker.fill(batch, all, stage, 1 << 20).applied()).isEqualTo(commit);
     for (StagedChanges.Step step : batch.steps()) {
-      if (step instanceof StagedChanges.Defer defer) {
+      if (step instanceof StagedChanges.Defer defer
+          && defer.stream() == StagedChanges.deferredStream(TABLE)) {
         stage.chunks.add(
             new StagedChanges.Staged(stage.chunks.size(), Integer.MAX_VALUE, defer.encoded()));
       }
@@ -166,6 +170,7 @@ class ReplayTest {
 
     @Override
     public Optional<Staged> nextChunk(int channel, long stream, long after) {
+      assertThat(stream).isEqualTo(StagedChanges.deferredStream(TABLE));
       return chunks.stream().filter(chunk -> chunk.number() > after).findFirst();
     }
 
