@@ -1,13 +1,13 @@
-# After a lost source, a promotion leaves out a partitioned table that was made in the last moments
+# After a lost source, a promotion leaves out a table that was partitioned by an expression in the last moments
 
 Open. Wrong answer.
 
-**How it showed.** A partitioned table is created, by itself or as a partition, and the source is lost before the definitions are read again. The promoted database denies it and the tables above it with 42P01, and has their partitions as plain tables.
-So it does for a new partition of a table whose key has a user's type. The report lists the parents. It also lists a table that was dropped in those moments as "not replicated".
+**How it showed.** A table is created whose partition key has an expression, or a type, an operator class or a collation that is not the usual one, and the source is lost before the definitions are read again. The promoted database denies it and the tables above it with 42P01, and has their partitions as plain tables.
+So it does for a new partition of a table whose key has a user's type, and if a table that has partitions is attached to another. The report lists the parents. It also lists a table that was dropped in those moments as "not replicated".
 
-**Cause.** A partition key is only in the definitions, and so is a bound whose printing could take a lock or be outdated by a rename.
+**Cause.** Such a key is only in the definitions, and so is a bound whose printing could take a lock or be outdated by a rename.
 
-**What was tried.** [The other bounds](promotion-leaves-out-the-parent-of-a-new-partition.md) now travel with the schema change. A key could too, but it can call users' functions, and only a reading of the definitions says whose rights those need.
+**What was tried.** [The other bounds](promotion-leaves-out-the-parent-of-a-new-partition.md) and [the other keys](promotion-left-out-a-new-partitioned-table.md) now travel with the schema change. An expression can call users' functions, and only a reading of the definitions has those, and says whose rights they need.
 
 **How to avoid it.** Create the parent after the promotion, and attach the partitions. No row is lost.
 

@@ -10,7 +10,7 @@ Open. Lost data.
 **What was tried.** Copies [keep a closed table's changes and replay them](promotion-leaves-out-a-table-in-its-resync.md), also [across other schema changes](promotion-gave-up-on-a-table-that-the-wal-could-restore.md). That cannot restore a table that was rewritten:
 logical decoding does not give the new values, so they never left the source, and the later changes have no rows to apply to. Nor can it restore one on a copy that has rejected one of its changes.
 
-The list begins where the table was closed in the source's WAL. It lacks what that transaction did to the table before, and on a copy that rejected a change, what came between that change and the request for the resync. Those could be kept too, with more work.
+The list [begins at the last whole rows](a-rejected-tables-changes-were-missing-from-its-list.md). It lacks the rows that capture could not carry, and what came during an earlier resync whose rows the copy rejected too.
 Tables that need an operator keep 4 GB of changes together; beyond that the largest loses its list, and is left out.
 
 **How to avoid it.** Promote a site with `on-closed-table = "wait"`, which ends at an LSN at which every table is whole.

@@ -55,16 +55,25 @@ public record MissedStretch(
 
   /** The changes of a chunk of this stretch up to an LSN, with the columns of the last stretch. */
   public List<Committed> read(byte[] chunk, Lsn upTo, List<MissedStretch> later) {
+    ByteReader in = new ByteReader("a chunk of missed changes", chunk);
     List<Committed> changes = new ArrayList<>();
-    for (ByteReader in = new ByteReader("a chunk of missed changes", chunk); in.remaining() > 0; ) {
+    for (Committed each : changes(in, upTo)) {
+      Change change = each.change();
+      boolean asItIs = later.isEmpty() || change.kind() == Change.Kind.FRAGMENT;
+      if (!asItIs && change.row().columns() != table.columns().size()) {
+        throw in.corrupt("a change does not fit the columns of " + table.qualifiedName());
+      }
+      changes.add(asItIs ? each : new Committed(reshape(change, later), each.commit()));
+    }
+    return changes;
+  }
+
+  /** Those in the rest of a chunk, up to an LSN. */
+  public static List<Committed> changes(ByteReader in, Lsn upTo) {
+    List<Committed> changes = new ArrayList<>();
+    while (in.remaining() > 0) {
       if (FrameItem.read(in) instanceof FrameItem.Part part && upTo.covers(part.commit().lsn())) {
-        for (Change change : part.changes()) {
-          boolean asItIs = later.isEmpty() || change.kind() == Change.Kind.FRAGMENT;
-          if (!asItIs && change.row().columns() != table.columns().size()) {
-            throw in.corrupt("a change does not fit the columns of " + table.qualifiedName());
-          }
-          changes.add(new Committed(asItIs ? change : reshape(change, later), part.commit().lsn()));
-        }
+        part.changes().forEach(change -> changes.add(new Committed(change, part.commit().lsn())));
       }
     }
     return changes;

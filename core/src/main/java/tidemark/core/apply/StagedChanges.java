@@ -66,6 +66,14 @@ public interface StagedChanges {
     return deferredStream(table) - (1L << Integer.SIZE);
   }
 
+  /**
+   * The stream of the changes that a copy has <em>skipped</em> while it alone had the table closed.
+   * A promotion lists them, and never applies them. Each chunk begins with the columns' names.
+   */
+  static long skippedStream(int table) {
+    return missedStream(table) - (1L << Integer.SIZE);
+  }
+
   BarrierState barrierState(long barrier);
 
   /** The stream's first chunk with a number above {@code after}. */

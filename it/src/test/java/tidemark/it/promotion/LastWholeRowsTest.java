@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -286,6 +287,55 @@ class LastWholeRowsTest {
             .isEqualTo("3000000");
       }
     }
+  }
+
+  /** One channel rejects its part of a transaction, and the others may have written theirs. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
+  void soAreThoseFromARejectedOneOnAndThoseBeforeTheRewrite(Pairing pairing) {
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Pairing.Running running =
+          pairing.start(source, cluster -> cluster.plan(Map.of("public.rates", "0-3")))) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        for (Database copy : running.copies()) {
+          copy.execute(
+              "ALTER TABLE %s ADD CHECK (k <> 50 OR v = 1)".formatted(currentTable(copy, "rates")));
+        }
+        source.execute(
+            "BEGIN",
+            "UPDATE rates SET v = 2; DELETE FROM rates WHERE k = 7",
+            "UPDATE holds SET note = NULL WHERE k = 1; ALTER TABLE holds ALTER k TYPE int8",
+            UNREADABLE,
+            "COMMIT");
+        awaitSwept(replication, running.copies());
+        server.halt();
+
+        promote(replication.cluster(), "--source-lost");
+
+        assertThat(lastListed("rates", running.copies()))
+            .containsExactlyInAnyOrderElementsOf(
+                IntStream.rangeClosed(1, 100).mapToObj(k -> k == 7 ? "7|gone" : k + "|2").toList());
+        assertThat(lastListed("holds", running.copies())).containsExactly("1|debit");
+      }
+    }
+  }
+
+  /** For each key in a table's lists of changes, what the last one leaves of the next column. */
+  private static List<String> lastListed(String table, List<Database> copies) {
+    String query =
+        """
+        SELECT DISTINCT ON (1) columns ->> 'k',
+          CASE change WHEN 'DELETE' THEN 'gone' ELSE concat(columns ->> 'v', columns ->> 's', columns ->> 'note') END
+        FROM tidemark.%s ORDER BY 1, lsn DESC, position DESC
+        """;
+    String name = "SELECT relname FROM pg_class WHERE relkind = 'r' AND relname ~ '^missed_%s_'";
+    return copies.stream()
+        .flatMap(copy -> copy.rows(query.formatted(copy.value(name.formatted(table)))).stream())
+        .toList();
   }
 
   @SideBySide

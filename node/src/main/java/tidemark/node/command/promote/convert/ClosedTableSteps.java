@@ -59,6 +59,10 @@ final class ClosedTableSteps {
     TableLayout layout = new TableLayout(table);
     long present =
         session.number("SELECT coalesce(to_regclass(?)::oid::int8, 0)", layout.versions());
+    steps.require(
+        ConversionPhase.CONVERT,
+        "the list of the changes to " + table.qualifiedName() + where,
+        MissedListing.creation(table));
     LastWholeRows kept = new LastWholeRows(session);
     Optional<LastWholeRows.Kept> whole = kept.latest(table.id(), finalLsn);
     if (whole.isPresent()) {
@@ -75,17 +79,9 @@ final class ClosedTableSteps {
     if (present != 0 && whole.filter(rows -> rows.storage() == present).isEmpty()) {
       exposeIncomplete(layout);
     }
-    Optional<Lsn> missedSince = new MissedListing(session, finalLsn).start(table);
-    if (missedSince.isPresent()) {
-      steps.require(
-          ConversionPhase.CONVERT,
-          "the list of the changes to " + table.qualifiedName() + where,
-          MissedListing.creation(table));
-      steps.note(
-          "The changes to %s%s from LSN %s on are listed in %s."
-              .formatted(
-                  table.qualifiedName(), where, missedSince.get(), MissedListing.name(table)));
-    }
+    steps.note(
+        "The later changes to %s%s that the replica has kept are listed in %s."
+            .formatted(table.qualifiedName(), where, MissedListing.name(table)));
   }
 
   /** The rows are first put out of the way of tidying up, in case the second step fails. */
@@ -96,6 +92,14 @@ final class ClosedTableSteps {
         ConversionPhase.CONVERT,
         "keeping the rows of " + table + where,
         call("move_storage", storage, schema));
+    steps.add(
+        ConversionPhase.REFRESH,
+        "listing the later row versions of " + table + where,
+        call(
+            "list_versions_above",
+            storage,
+            Long.toString(rows.lsn().bits()),
+            MissedListing.name(layout.table())));
     steps.add(
         ConversionPhase.REFRESH,
         "the last whole rows of %s%s, whose row versions stay in schema %s"

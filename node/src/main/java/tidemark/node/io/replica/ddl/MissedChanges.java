@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import tidemark.core.apply.MissedStretch;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.ddl.SchemaChange;
@@ -17,6 +18,7 @@ import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /**
  * The changes that tables have missed since they were closed. If a table is intact, they and its
@@ -44,7 +46,7 @@ public record MissedChanges(Session session) {
       ClosureReason closure = before.closed().get(id);
       boolean begins = closure == null || closure.cause() == ClosureReason.Cause.CHANGING;
       if (begins) {
-        forget(id);
+        forget(stream);
         session.call(
             "INSERT INTO tidemark_data.stage VALUES (-1, ?, ?, 0, DEFAULT, '')",
             stream,
@@ -52,7 +54,7 @@ public record MissedChanges(Session session) {
       }
       boolean truncated = change instanceof SchemaChange.Truncate;
       if (begins || truncated || !table.hasShapeOf(earlier.get(id))) {
-        Map<Integer, Long> last = begins ? Map.of(-1, commit.bits()) : lastChunks(id);
+        Map<Integer, Long> last = begins ? Map.of(-1, commit.bits()) : lastChunks(stream);
         if (last.containsKey(-1)) {
           session.call(
               "INSERT INTO tidemark_data.stage VALUES (-2, ?, ?, 0, DEFAULT, convert_to(?, 'UTF8'))",
@@ -66,28 +68,32 @@ public record MissedChanges(Session session) {
     }
   }
 
-  private Map<Integer, Long> lastChunks(int table) throws SQLException {
+  private Map<Integer, Long> lastChunks(long stream) throws SQLException {
     return session
         .list(
             "SELECT channel, max(number) FROM tidemark_data.stage WHERE stream = ? GROUP BY channel",
             row -> Map.entry(row.getInt(1), row.getLong(2)),
-            StagedChanges.missedStream(table))
+            stream)
         .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
-  void forget(int table) throws SQLException {
-    session.call(
-        "DELETE FROM tidemark_data.stage WHERE stream = ?", StagedChanges.missedStream(table));
+  void forget(long stream) throws SQLException {
+    session.call("DELETE FROM tidemark_data.stage WHERE stream = ?", stream);
   }
 
   /** Removes the streams that have ended by an LSN below which the copy will never be reverted. */
   void forgetEnded(Catalog catalog, Lsn lsn) throws SQLException {
     session.call(
         "DELETE FROM tidemark_data.stage WHERE stream <= ? AND stream <> ALL (?)"
-            + " AND stream NOT IN (SELECT stream FROM tidemark_data.stage WHERE channel = -1 AND number > ?)",
+            + " AND stream NOT IN (SELECT stream FROM tidemark_data.stage WHERE channel = -1 AND number > ?)"
+            + " AND stream NOT IN (SELECT ? - relation::oid::int8 FROM tidemark_data.quarantine WHERE _tm_to > ?)",
         StagedChanges.missedStream(0),
-        catalog.closed().keySet().stream().mapToLong(StagedChanges::missedStream).toArray(),
+        catalog.closed().keySet().stream()
+            .flatMapToLong(id -> LongStream.of(StagedChanges.missedStream(id), StagedChanges.skippedStream(id)))
+            .toArray(),
+        lsn.bits(),
+        StagedChanges.skippedStream(0),
         lsn.bits());
   }
 
@@ -97,9 +103,10 @@ public record MissedChanges(Session session) {
    */
   public void limit(Catalog catalog, long bytes) throws SQLException {
     long[] failing =
-        catalog.closed().entrySet().stream()
+        LongStream.concat(catalog.closed().entrySet().stream()
             .filter(each -> each.getValue().cause().needsOperator())
-            .mapToLong(each -> StagedChanges.missedStream(each.getKey()))
+            .mapToLong(each -> StagedChanges.missedStream(each.getKey())),
+            new QuarantineTable(session).inForce().stream().mapToLong(each -> StagedChanges.skippedStream(each.id())))
             .toArray();
     if (failing.length > 0
         && session.queryBoolean("SELECT pg_table_size('tidemark_data.stage') > ?", bytes / 2)) {
@@ -138,17 +145,17 @@ public record MissedChanges(Session session) {
   }
 
   /** Those that have any changes. */
-  List<Integer> channels(int table) throws SQLException {
-    return lastChunks(table).keySet().stream().filter(channel -> channel >= 0).toList();
+  List<Integer> channels(long stream) throws SQLException {
+    return lastChunks(stream).keySet().stream().filter(channel -> channel >= 0).toList();
   }
 
   /** A channel's chunks are numbered from 1, without gaps. */
-  Optional<byte[]> chunk(int table, int channel, long number) throws SQLException {
+  Optional<byte[]> chunk(long stream, int channel, long number) throws SQLException {
     return session.first(
         "SELECT changes FROM tidemark_data.stage WHERE (channel, stream, number) = (?, ?, ?)",
         row -> row.getBytes(1),
         channel,
-        StagedChanges.missedStream(table),
+        stream,
         number);
   }
 }

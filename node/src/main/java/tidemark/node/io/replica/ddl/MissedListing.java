@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.apply.MissedStretch;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.log.ByteReader;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
@@ -18,7 +20,7 @@ import tidemark.node.io.replica.layout.PrivateObjects;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
- * For a table that a promotion leaves out: its {@link MissedChanges} up to the final LSN, in a
+ * For a table that a promotion leaves out: the changes that the copy has skipped, and its {@link MissedChanges}, up to the final LSN, in a
  * table that the operator can read. They have no rows to be applied to, but they are all that is
  * left.
  */
@@ -42,66 +44,83 @@ public record MissedListing(Session session, Lsn lsn) {
         .formatted(name(table), PrivateObjects.relation(name(table)));
   }
 
-  /** The commit from which this copy has them, if it has. */
-  public Optional<Lsn> start(Table table) throws SQLException {
-    return new MissedChanges(session)
-        .stretches(table.id(), lsn).stream().findFirst().map(first -> new Lsn(first.commit()));
-  }
-
   /** Moves the changes into the tables that have been made. It can be repeated. */
   public void fillAll() throws SQLException {
-    MissedChanges missed = new MissedChanges(session);
     for (Map.Entry<String, Integer> each :
         session.list(TO_FILL, row -> Map.entry(row.getString(1), row.getInt(2)))) {
-      int table = each.getValue();
       session.execute("BEGIN");
-      List<MissedStretch> stretches = missed.stretches(table, lsn);
-      if (!stretches.isEmpty() && stretches.get(0).truncated()) {
-        Lsn commit = new Lsn(stretches.get(0).commit());
-        insert(each.getKey(), List.of(new Line(commit.toString(), "TRUNCATE", Map.of())));
-      }
-      for (int channel : stretches.isEmpty() ? List.<Integer>of() : missed.channels(table)) {
-        fill(each.getKey(), table, channel, stretches);
-      }
-      missed.forget(table);
+      fillSkipped(each.getKey(), each.getValue());
+      fillMissed(each.getKey(), each.getValue());
       session.execute("COMMIT");
     }
   }
 
-  private void fill(String target, int table, int channel, List<MissedStretch> stretches)
-      throws SQLException {
-    for (long number = stretches.get(0).lastChunkBefore(channel) + 1; ; number++) {
-      Optional<byte[]> chunk = new MissedChanges(session).chunk(table, channel, number);
-      if (chunk.isEmpty()) {
-        return;
+  private void fillSkipped(String target, int table) throws SQLException {
+    MissedChanges missed = new MissedChanges(session);
+    long stream = StagedChanges.skippedStream(table);
+    for (int channel : missed.channels(stream)) {
+      long number = 1;
+      for (Optional<byte[]> chunk = missed.chunk(stream, channel, number);
+          chunk.isPresent();
+          chunk = missed.chunk(stream, channel, ++number)) {
+        ByteReader in = new ByteReader("a chunk of skipped changes", chunk.get());
+        List<String> names = in.list(ByteReader::text);
+        list(target, MissedStretch.changes(in, lsn), names);
       }
-      MissedStretch stretch = stretches.get(MissedStretch.indexOf(stretches, channel, number));
-      List<Line> lines = new ArrayList<>();
-      for (MissedStretch.Committed each : stretch.read(chunk.get(), lsn, List.of())) {
-        Change.Kind kind = each.change().kind();
-        if (kind != Change.Kind.HAND_OVER) {
-          lines.add(
-              new Line(
-                  each.commit().toString(),
-                  kind == Change.Kind.TAKE_OVER ? "INSERT" : kind.name(),
-                  columns(each.change(), stretch.table())));
-        }
-      }
-      insert(target, lines);
     }
+    missed.forget(stream);
+  }
+
+  private void fillMissed(String target, int table) throws SQLException {
+    MissedChanges missed = new MissedChanges(session);
+    long stream = StagedChanges.missedStream(table);
+    List<MissedStretch> stretches = missed.stretches(table, lsn);
+    if (!stretches.isEmpty() && stretches.get(0).truncated()) {
+      Lsn commit = new Lsn(stretches.get(0).commit());
+      insert(target, List.of(new Line(commit.toString(), "TRUNCATE", Map.of())));
+    }
+    for (int channel : stretches.isEmpty() ? List.<Integer>of() : missed.channels(stream)) {
+      long number = stretches.get(0).lastChunkBefore(channel) + 1;
+      for (Optional<byte[]> chunk = missed.chunk(stream, channel, number);
+          chunk.isPresent();
+          chunk = missed.chunk(stream, channel, ++number)) {
+        MissedStretch stretch = stretches.get(MissedStretch.indexOf(stretches, channel, number));
+        list(
+            target,
+            stretch.read(chunk.get(), lsn, List.of()),
+            stretch.table().columns().stream().map(Table.Column::name).toList());
+      }
+    }
+    missed.forget(stream);
+  }
+
+  private void list(String target, List<MissedStretch.Committed> changes, List<String> names)
+      throws SQLException {
+    List<Line> lines = new ArrayList<>();
+    for (MissedStretch.Committed each : changes) {
+      Change.Kind kind = each.change().kind();
+      if (kind != Change.Kind.HAND_OVER) {
+        lines.add(
+            new Line(
+                each.commit().toString(),
+                kind == Change.Kind.TAKE_OVER ? "INSERT" : kind.name(),
+                columns(each.change(), names)));
+      }
+    }
+    insert(target, lines);
   }
 
   /** A closed table's catalog entry may be behind its rows. Then the columns go by position. */
-  private static Map<String, Object> columns(Change change, Table table) {
+  private static Map<String, Object> columns(Change change, List<String> names) {
     if (change.kind() == Change.Kind.FRAGMENT) {
       ValueFragment part = ValueFragment.of(change);
       return Map.of("of", part.name(), "offset", part.offset(), "base64", part.bytes());
     }
     Tuple row = change.row();
-    boolean fits = row.columns() == table.columns().size();
+    boolean fits = row.columns() == names.size();
     Map<String, Object> columns = new LinkedHashMap<>();
     for (int i = 0; i < row.columns(); i++) {
-      String name = fits ? table.columns().get(i).name() : Integer.toString(i + 1);
+      String name = fits ? names.get(i) : Integer.toString(i + 1);
       if (row.isLarge(i)) {
         columns.put(name, Map.of("fragments_of", row.large(i).name()));
       } else if (!row.isUnchangedToast(i)) {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.MissedStretch;
+import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.TableWrites;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
@@ -61,7 +62,7 @@ public final class MissedReplay {
       }
       restore(copy, kept, stretches);
     }
-    for (int channel : missed.channels(table.id())) {
+    for (int channel : missed.channels(StagedChanges.missedStream(table.id()))) {
       channels.put(channel, new Channel(copy, channel, stretches));
     }
     return true;
@@ -152,7 +153,7 @@ public final class MissedReplay {
     }
 
     private void readNext() throws SQLException {
-      Optional<byte[]> next = new MissedChanges(copy).chunk(table.id(), id, ++chunk);
+      Optional<byte[]> next = new MissedChanges(copy).chunk(StagedChanges.missedStream(table.id()), id, ++chunk);
       finished = next.isEmpty();
       if (next.isPresent()) {
         int later = MissedStretch.indexOf(stretches, id, chunk) + 1;
