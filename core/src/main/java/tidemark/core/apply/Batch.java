@@ -143,7 +143,9 @@ public final class Batch {
         key ->
             new ByteWriter(1024)
                 .list(
-                    Optional.ofNullable(byId.get(change.table())).map(Table::columns).orElse(List.of()),
+                    Optional.ofNullable(byId.get(change.table()))
+                        .map(Table::columns)
+                        .orElse(List.of()),
                     (column, out) -> out.text(column.name())));
     defer(channel, stream, change, part);
   }

@@ -145,7 +145,8 @@ final class CatalogUpdater {
               state.parents(),
               known.storage().withParentsVersion(state.storage().parentsVersion()),
               known.changedBy(),
-              "", known.partitionKey()));
+              "",
+              known.partitionKey()));
     }
   }
 
@@ -263,7 +264,8 @@ final class CatalogUpdater {
             union(known.parents(), state.parents()),
             known.storage(),
             union(known.changedBy(), List.of(ddl.snapshot().transaction())),
-            "", known.partitionKey()));
+            "",
+            known.partitionKey()));
     draft.requireResync(state.id(), Cause.CONCURRENT_DDL);
   }
 
@@ -282,7 +284,12 @@ final class CatalogUpdater {
     draft.tracked.put(
         state.id(),
         new TrackedRelation(
-            state.schemaId(), state.parents(), state.storage(), changedBy, boundOf(state), partitionKeyOf(state)));
+            state.schemaId(),
+            state.parents(),
+            state.storage(),
+            changedBy,
+            boundOf(state),
+            partitionKeyOf(state)));
     if (state.kind() == Kind.PARTITIONED) {
       draft.partitioned.add(state.id());
     }

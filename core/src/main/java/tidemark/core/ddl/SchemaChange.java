@@ -231,7 +231,12 @@ public sealed interface SchemaChange extends SourceMessage {
         draft.tracked.put(
             table,
             new TrackedRelation(
-                known.schemaId(), known.parents(), storage, changedBy, known.bound(), known.partitionKey()));
+                known.schemaId(),
+                known.parents(),
+                storage,
+                changedBy,
+                known.bound(),
+                known.partitionKey()));
       } else {
         draft.requireResync(table, ClosureReason.Cause.UNPUBLISHED);
       }

@@ -45,7 +45,12 @@ public record SourceSchemaState(
    * @param partitionKey likewise, with numbers in the place of columns, as in {@code RANGE (2, 1)}
    */
   public record TrackedRelation(
-      int schemaId, List<Integer> parents, Storage storage, List<Long> changedBy, String bound, String partitionKey) {}
+      int schemaId,
+      List<Integer> parents,
+      Storage storage,
+      List<Long> changedBy,
+      String bound,
+      String partitionKey) {}
 
   /**
    * The facts that prove that the WAL has carried every change to a table's rows.

@@ -387,7 +387,8 @@ class CatalogUpdaterTest {
           key,
           List.of(),
           0,
-          "", "");
+          "",
+          "");
     }
 
     private static ColumnState column(int number, int type) {

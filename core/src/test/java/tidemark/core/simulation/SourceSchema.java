@@ -133,6 +133,7 @@ final class SourceSchema implements SourceMessage.Codec {
         List.of(new RelationState.KeyColumnState(1, "pg_catalog", "")),
         List.of(),
         0,
-        "", "");
+        "",
+        "");
   }
 }

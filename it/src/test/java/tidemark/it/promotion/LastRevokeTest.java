@@ -159,7 +159,8 @@ class LastRevokeTest {
           .containsExactly("23505", "23514", "");
       assertThat(
               whatIsLeftOut(promote(replication.cluster(), "--source-lost", "--accept-old-grants")))
-          .containsExactlyInAnyOrder("table \"public\".\"bytewise\"", "table \"public\".\"ordered\"");
+          .containsExactlyInAnyOrder(
+              "table \"public\".\"bytewise\"", "table \"public\".\"ordered\"");
       assertThat(replica.rows("SELECT FROM pg_index WHERE NOT indisvalid")).isEmpty();
       assertThat(replica.value("SELECT relowner::regrole FROM pg_class WHERE relname = 'whole'"))
           .isEqualTo("pg_monitor");

@@ -26,8 +26,9 @@ import tidemark.node.command.promote.convert.Definitions.Statement;
 
 /**
  * Adds to a reading of the definitions the partitions and the partitioned tables that it lacks.
- * Their bounds and keys have come with the schema changes. Each partition gets its parent's indexes,
- * and a new table its parent's owner too. PostgreSQL passes on the constraints and triggers.
+ * Their bounds and keys have come with the schema changes. Each partition gets its parent's
+ * indexes, and a new table its parent's owner too. PostgreSQL passes on the constraints and
+ * triggers.
  */
 final class NewPartitions {
   private static final Pattern NUMBER = Pattern.compile("\\d+");
@@ -72,7 +73,10 @@ final class NewPartitions {
     }
     Map<String, String> columns = new HashMap<>();
     table.allColumns().forEach(it -> columns.put(Integer.toString(it.number()), it.name()));
-    if (!NUMBER.matcher(now.partitionKey()).results().allMatch(it -> columns.containsKey(it.group()))) {
+    if (!NUMBER
+        .matcher(now.partitionKey())
+        .results()
+        .allMatch(it -> columns.containsKey(it.group()))) {
       return false;
     }
     String key =
@@ -82,7 +86,9 @@ final class NewPartitions {
     if (!now.parents().isEmpty()) {
       return addPartition(table, key);
     }
-    add(new Relation(table.id(), Sql.name(table), false, List.of(), key, Portability.NONE, List.of(), ""));
+    add(
+        new Relation(
+            table.id(), Sql.name(table), false, List.of(), key, Portability.NONE, List.of(), ""));
     return true;
   }
 

@@ -31,7 +31,10 @@ record TableRenames(Map<String, String> names) {
   Definitions applyTo(Definitions definitions, Set<Integer> except) {
     return names.isEmpty()
         ? definitions
-        : new Definitions(definitions.items().stream().map(item -> except.contains(item.owner()) ? item : applyTo(item)).toList());
+        : new Definitions(
+            definitions.items().stream()
+                .map(item -> except.contains(item.owner()) ? item : applyTo(item))
+                .toList());
   }
 
   private Item applyTo(Item item) {

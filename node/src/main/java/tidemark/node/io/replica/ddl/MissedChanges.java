@@ -90,7 +90,9 @@ public record MissedChanges(Session session) {
             + " AND stream NOT IN (SELECT ? - relation::oid::int8 FROM tidemark_data.quarantine WHERE _tm_to > ?)",
         StagedChanges.missedStream(0),
         catalog.closed().keySet().stream()
-            .flatMapToLong(id -> LongStream.of(StagedChanges.missedStream(id), StagedChanges.skippedStream(id)))
+            .flatMapToLong(
+                id ->
+                    LongStream.of(StagedChanges.missedStream(id), StagedChanges.skippedStream(id)))
             .toArray(),
         lsn.bits(),
         StagedChanges.skippedStream(0),
@@ -103,10 +105,12 @@ public record MissedChanges(Session session) {
    */
   public void limit(Catalog catalog, long bytes) throws SQLException {
     long[] failing =
-        LongStream.concat(catalog.closed().entrySet().stream()
-            .filter(each -> each.getValue().cause().needsOperator())
-            .mapToLong(each -> StagedChanges.missedStream(each.getKey())),
-            new QuarantineTable(session).inForce().stream().mapToLong(each -> StagedChanges.skippedStream(each.id())))
+        LongStream.concat(
+                catalog.closed().entrySet().stream()
+                    .filter(each -> each.getValue().cause().needsOperator())
+                    .mapToLong(each -> StagedChanges.missedStream(each.getKey())),
+                new QuarantineTable(session)
+                    .inForce().stream().mapToLong(each -> StagedChanges.skippedStream(each.id())))
             .toArray();
     if (failing.length > 0
         && session.queryBoolean("SELECT pg_table_size('tidemark_data.stage') > ?", bytes / 2)) {

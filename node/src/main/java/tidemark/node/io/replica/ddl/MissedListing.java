@@ -20,9 +20,9 @@ import tidemark.node.io.replica.layout.PrivateObjects;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
- * For a table that a promotion leaves out: the changes that the copy has skipped, and its {@link MissedChanges}, up to the final LSN, in a
- * table that the operator can read. They have no rows to be applied to, but they are all that is
- * left.
+ * For a table that a promotion leaves out: the changes that the copy has skipped, and its {@link
+ * MissedChanges}, up to the final LSN, in a table that the operator can read. They have no rows to
+ * be applied to, but they are all that is left.
  */
 public record MissedListing(Session session, Lsn lsn) {
   private static final String TO_FILL =

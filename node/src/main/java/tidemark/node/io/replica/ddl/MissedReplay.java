@@ -153,7 +153,8 @@ public final class MissedReplay {
     }
 
     private void readNext() throws SQLException {
-      Optional<byte[]> next = new MissedChanges(copy).chunk(StagedChanges.missedStream(table.id()), id, ++chunk);
+      Optional<byte[]> next =
+          new MissedChanges(copy).chunk(StagedChanges.missedStream(table.id()), id, ++chunk);
       finished = next.isEmpty();
       if (next.isPresent()) {
         int later = MissedStretch.indexOf(stretches, id, chunk) + 1;

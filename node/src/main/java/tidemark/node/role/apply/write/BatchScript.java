@@ -165,7 +165,7 @@ final class BatchScript {
       add(CLEAR, clear.channel());
     } else if (step instanceof StagedChanges.Defer defer
         && defer.stream() <= StagedChanges.missedStream(0)
- && defer.stream() > StagedChanges.skippedStream(0)) {
+        && defer.stream() > StagedChanges.skippedStream(0)) {
       long stream = defer.stream();
       add(
           DEFER + IF_BEGUN,
