@@ -14,7 +14,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A promotion misses a `setval` of the source's last second](promotion-misses-a-setval-of-the-last-second.md) |
 | Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
 | Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
-| Wrong answer | [After a lost source, a promotion leaves out a partitioned table that was made in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
+| Wrong answer | [After a lost source, a promotion leaves out a table that was partitioned by an expression in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Wrong answer | [Types that are kept as text compare and sort as text](types-kept-as-text-compare-as-text.md) |
 | Wrong answer | [Without a superuser `pg_dump` of a table has no rows, and `ONLY` behind an operator can show the children's rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
@@ -83,6 +83,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [Capture stood in for the source's synchronous standby](capture-stood-in-for-a-synchronous-standby.md) |
 | Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
 | Lost data | [The later changes of a table that a promotion left out were thrown away](later-changes-of-a-left-out-table-were-thrown-away.md) |
+| Lost data | [The list of a left-out table's changes lacked those from a rejected change on, and those before a rewrite](a-rejected-tables-changes-were-missing-from-its-list.md) |
 | Lost data | [The physical decoder skipped a backlog's rows after the database had moved](physical-decoder-skipped-rows-after-a-database-move.md) |
 | Lost data | [Two bad disks at once lost acknowledged frames](two-bad-disks-lose-acknowledged-frames.md) |
 | Lost data | [Two bad disks at once lost the frames of a site that lagged far behind](two-bad-disks-lose-frames-behind-a-stalled-site.md) |
@@ -119,6 +120,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A locked partition did not join the selection with its parent](a-locked-partition-did-not-join-the-selection.md) |
 | Wrong answer | [A locked signing secret hid a schema change](a-locked-signing-secret-hid-a-schema-change.md) |
 | Wrong answer | [A multirange of text was merged under another locale](a-multirange-was-merged-under-another-locale.md) |
+| Wrong answer | [A new partition's unique index was made on the table that had had its name](new-partition-lost-its-indexes-to-a-renamed-table.md) |
 | Wrong answer | [A parent answered without the rows of an extension's partition](a-parent-answered-without-an-extensions-partition.md) |
 | Wrong answer | [A planned promotion did not notice a writer that touched only sequences, or tables that are not replicated](promotion-missed-a-writer-of-sequences.md) |
 | Wrong answer | [A promoted sequence gave values that had been given before](promoted-sequence-gave-values-again.md) |
@@ -157,6 +159,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A waiting site published an LSN at which its copies disagreed](waiting-site-published-where-its-copies-disagreed.md) |
 | Wrong answer | [A waiting site went back with queues from before their successors](waiting-site-went-back-with-queues-from-before-their-successors.md) |
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that had just got a partition](promotion-leaves-out-the-parent-of-a-new-partition.md) |
+| Wrong answer | [After a lost source, a promotion left out a partitioned table that was made in the last moments](promotion-left-out-a-new-partitioned-table.md) |
 | Wrong answer | [After a promotion, look-ups missed rows that lay outside their partition's bound](promoted-partitions-held-rows-outside-their-bounds.md) |
 | Wrong answer | [After two bad disks, a copy could take up frames that were written again half way](frames-that-were-written-again-were-taken-up-half-way.md) |
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
