@@ -7,7 +7,8 @@
     </encoder>
   </appender>
   <logger name="tidemark" level="${TIDEMARK_LOG:-INFO}"/>
-  <!-- BookKeeper and ZooKeeper log each failed request, so Tidemark reports their faults itself. -->
+  <!-- BookKeeper and ZooKeeper log each failed request, so their log is off and Tidemark reports their faults itself.
+       Turn it on to see why one of them has stopped. Its cost was not measured, and no journal entry is about it. -->
   <root level="${TIDEMARK_LOG_LIBRARIES:-OFF}">
     <appender-ref ref="stderr"/>
   </root>

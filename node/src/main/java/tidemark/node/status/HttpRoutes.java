@@ -122,6 +122,9 @@ final class HttpRoutes {
     try {
       limit = parameter(request, "lag").map(Quantity::duration).orElse(READY_LAG);
       name = parameter(request, "site").orElse(now.sites().get(0).name());
+      // closed=allow keeps a site in a load balancer while a table is closed; that gain was not
+      // measured. It is off since the balancer cannot know which tables a reader wants. Use it if
+      // readers can do without one. See journal/waiting-for-closed-tables.md.
       closedAllowed = parameter(request, "closed").map(HttpRoutes::isAllow).orElse(false);
     } catch (IllegalArgumentException e) {
       return Answer.text(400, "write it as /readyz?lag=5s&site=NAME&closed=allow");

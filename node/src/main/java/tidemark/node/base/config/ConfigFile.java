@@ -96,6 +96,11 @@ public final class ConfigFile {
         new TableSelection(
             patterns("include", flags.include()), patterns("exclude", flags.exclude()));
     int decoders = root.get("decoders", TomlSection.number(0, 16)).orElse(4);
+    // "physical" checks the walsender's rows with a second decoder. It gains no speed: its p99 of
+    // 34 ms against 249 to 579 is from before every commit waited for both. It is off since it is
+    // experimental, slower (not measured), and receives the WAL of every database. Turn it on to
+    // look into a doubt about pgoutput. See journal/physical-decoder.md and
+    // journal/bugs/physical-decoders-rows-are-published-unaudited.md.
     Decoding decoding =
         root.get("decoding", value -> Decoding.parse(TomlSection.text(value)))
             .orElse(Decoding.LOGICAL);
@@ -130,6 +135,9 @@ public final class ConfigFile {
   private int captures(Optional<SourceUri> source, List<NodeConfig> members, int channels) {
     long nodes = members.stream().filter(m -> m.roles().contains(NodeConfig.Role.CAPTURE)).count();
     int most = (int) Math.max(1, Math.min(nodes, channels));
+    // Several captures drain faster: 1,626,000 rows a second with 8 against 791,000 with 3, on 50
+    // machines. It is off since PostgreSQL decodes its whole WAL for each. Raise it only for the
+    // generator, above the 440,000 rows a second of one capture. See journal/many-machines.md.
     int captures = root.get("captures", TomlSection.number(1, most)).orElse(1);
     if (captures > 1 && source.filter(DatabaseUri.class::isInstance).isPresent()) {
       root.reportProblem(
@@ -149,6 +157,9 @@ public final class ConfigFile {
 
   private Optional<Path> tls(TomlSection section) {
     Path certificates = folder.resolve(section.get("dir", TomlSection::text).orElse("certs"));
+    // [tls] encrypts the links between nodes, and admits only members. It is off since it needs
+    // certificates, and took about a fifth more CPU in one pair of runs on a busy machine. Turn it
+    // on for any cluster beyond loopback. See journal/security.md.
     return root.has("tls") ? Optional.of(certificates) : Optional.empty();
   }
 
@@ -217,6 +228,10 @@ public final class ConfigFile {
     Config.Apply apply =
         new Config.Apply(
             section.get("connections", TomlSection.number(1, 1000)).orElse(24),
+            // A skew bounds how far channels run ahead of a stalled one. Readers gain nothing,
+            // since they see whole transactions either way, so it is off and the others keep
+            // working. Set it where the applied positions must stay together. Neither gain nor cost
+            // in lag is on record. See journal/in-step.md.
             section
                 .get("skew", value -> Quantity.skew(TomlSection.text(value)))
                 .orElse(MaxSkew.UNLIMITED),

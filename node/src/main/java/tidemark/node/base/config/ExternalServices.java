@@ -25,6 +25,10 @@ public record ExternalServices(
 
   /** Empty if the file has no such section, or if a mistake in it has been reported. */
   static Optional<ExternalServices> read(TomlSection root, Path base) {
+    // [existing] saves running the queue and coordination roles; that gain was not measured. It is
+    // off since other servers do not catch up after an old disk, so the source has to keep its WAL
+    // for longer. Use it where ZooKeeper and BookKeeper are run already. See
+    // journal/bugs/existing-bookies-could-lose-frames-whose-wal-was-gone.md.
     TomlSection section = root.section("existing");
     Optional<String> zooKeeper =
         section.get(
@@ -40,6 +44,9 @@ public record ExternalServices(
             .map(URI::create);
     Optional<Path> authority = section.get("ca", TomlSection::text).map(base::resolve);
     Optional<Path> certificate = section.get("certificate", TomlSection::text).map(base::resolve);
+    // Lets a cluster with [tls] use existing servers that have none. No gain in speed was measured
+    // for it. It is off since rows then travel unencrypted. Turn it on only if the network to those
+    // servers is trusted. See journal/security.md.
     boolean plaintext = section.get("plaintext", TomlSection::flag).orElse(false);
     if (!root.has("existing")) {
       return Optional.empty();

@@ -17,6 +17,9 @@ public record LocalSettings(Optional<Path> dataDir, Optional<InetSocketAddress> 
     }
     return new LocalSettings(
         root.get("data-dir", TomlSection::text).map(folder::resolve),
+        // An address serves the status page, metrics and probes; there is no gain to measure. It is
+        // off since only the operator knows a port that may be opened. Set it for monitoring or a
+        // load balancer. See journal/why-it-waits.md.
         root.get("listen", value -> address(TomlSection.text(value))));
   }
 

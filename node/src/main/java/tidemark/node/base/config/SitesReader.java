@@ -14,6 +14,10 @@ final class SitesReader {
   /** {@code replica} is the top-level setting, which makes the first site. */
   static List<Site> read(TomlSection root, Optional<DatabaseUri> replica) {
     List<Site> sites = new ArrayList<>();
+    // "wait" publishes only LSNs at which every table is whole, so no read is refused for a closed
+    // table (none of 7,015 in a fault test) and a promotion has them all. It is off since one
+    // closed table then holds back all the others. Turn it on for a disaster-recovery site. See
+    // journal/waiting-for-closed-tables.md.
     boolean waits = waitsForClosedTables(root).orElse(false);
     replica.ifPresent(
         uri -> sites.add(Site.ofOneServer(Site.DEFAULT, uri).waitingForClosedTables(waits)));

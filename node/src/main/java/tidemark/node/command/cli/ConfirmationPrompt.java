@@ -10,6 +10,8 @@ import tidemark.core.ProblemException;
 
 /** Asks for confirmation before a step that cannot be undone. */
 final class ConfirmationPrompt {
+  // Lets a script run the command; there is no gain to measure. It is off since the step cannot be
+  // undone. Use it where nobody can answer. See journal/promotion.md and journal/full-resync.md.
   @Option(names = "--yes", description = "Do not ask.")
   private boolean yes;
 

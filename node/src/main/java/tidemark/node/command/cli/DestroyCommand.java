@@ -64,6 +64,9 @@ final class DestroyCommand implements Callable<Integer> {
   @Option(names = "--slot", paramLabel = "NAME", description = "Picks among several replicators.")
   private Optional<String> slot = Optional.empty();
 
+  // Saves a second visit by the administrator; there is no gain to measure. It is off since the
+  // functions that stay let Tidemark's role read any table. Use it if a new start follows. See
+  // journal/security.md.
   @Option(
       names = "--keep-grants",
       description = "Keep what \"tidemark grants\" made, to start again.")

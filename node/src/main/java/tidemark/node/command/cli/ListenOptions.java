@@ -21,6 +21,9 @@ final class ListenOptions {
       description = "Serve the status page, /metrics, /healthz and /readyz there.")
   private Optional<String> listen = Optional.empty();
 
+  // Saves the certificates, and the CPU of TLS (about a fifth, in one pair of runs on a busy
+  // machine). It is off since anyone who reaches a node can then read or delete the queues. Use it
+  // only on a network and machines that nobody else can use. See journal/security.md.
   @Option(names = "--insecure", description = "Allow listening beyond loopback without TLS.")
   private boolean insecure;
 

@@ -40,6 +40,9 @@ import tidemark.node.role.SameReplicatorCheck;
 final class PromoteCommand implements Callable<Integer> {
   @Mixin private ReplicatorOptions replicator;
 
+  // Promotes without waiting for the source; there is no gain to measure. It is off since commits
+  // that were not captured are lost, and the source is not stopped. Use it only when the source is
+  // gone for good. See journal/promotion.md.
   @Option(
       names = "--source-lost",
       description = "Do without the source: promote what the queues and the replica hold.")
@@ -57,6 +60,9 @@ final class PromoteCommand implements Callable<Integer> {
       description = "The site to promote, if there are several.")
   private Optional<String> site = Optional.empty();
 
+  // Gives users their rights at once; there is no gain to measure. It is off since a lost REVOKE
+  // would be undone. Use it after checking the grants that the promotion lists. See
+  // journal/bugs/promotion-made-a-grant-that-had-been-revoked.md.
   @Option(
       names = "--accept-old-grants",
       description =

@@ -61,6 +61,9 @@ final class ResyncCommand implements Callable<Integer> {
       description = "As schema.table. A partitioned table stands for all its partitions.")
   private List<String> names = List.of();
 
+  // Recovers from a lost slot, and keeps the replica's grants and users' objects; that gain was not
+  // measured. It is off since readers are refused until all is copied again. Use it when the status
+  // asks for it. See journal/full-resync.md.
   @Option(
       names = "--all",
       description =
@@ -69,6 +72,8 @@ final class ResyncCommand implements Callable<Integer> {
 
   @Mixin private ConfirmationPrompt confirmation;
 
+  // Frees the shell, and makes no resync faster (not measured). It is off so that exit code 0 means
+  // that readers get the new rows. Use it if "wait --whole" follows. See journal/resync.md.
   @Option(names = "--no-wait", description = "Return as soon as the resync has been requested.")
   private boolean noWait;
 

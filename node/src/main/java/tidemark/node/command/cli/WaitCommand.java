@@ -66,6 +66,9 @@ final class WaitCommand implements Callable<Integer> {
       description = "With --lsn, on a machine that has no configuration.")
   private Optional<String> replica = Optional.empty();
 
+  // Makes sure that every table answers; there is no gain to measure. It is off since one table
+  // that cannot be replicated would hang every script. Use it before a job that reads them all. See
+  // journal/waiting-for-closed-tables.md.
   @Option(names = "--whole", description = "Also wait until no table is closed.")
   private boolean whole;
 

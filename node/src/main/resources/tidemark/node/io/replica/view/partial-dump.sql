@@ -3,6 +3,8 @@
 -- a trigger that never fires, with a constant of this type, whose output function refuses such a dump.
 CREATE TYPE tidemark_data.dump_guard AS ENUM ('guard');
 
+-- tidemark.allow_partial_dump lets such a dump through; there is no gain to measure. It is off since the dump then has no
+-- replicated rows. Set it to dump only definitions, or your own tables. See journal/bugs/dump-of-a-table-had-no-rows.md.
 -- PL/pgSQL cannot return cstring. A name is one too: a string that ends with a zero.
 CREATE FUNCTION tidemark_data.dump_guard_out(tidemark_data.dump_guard) RETURNS name LANGUAGE plpgsql STABLE STRICT AS $$
 BEGIN
