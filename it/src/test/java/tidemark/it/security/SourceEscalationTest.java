@@ -21,6 +21,8 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.SchemaProbe;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.SourceNotes;
 import tidemark.node.io.source.TableResyncSource;
 import tidemark.node.io.source.objects.DelegatedInstall;
 import tidemark.node.io.source.objects.SourceCleanup;
@@ -169,6 +171,26 @@ class SourceEscalationTest {
         assertStillOrdinary();
         assertThat(refusal).hasMessageContaining("is gone from the source");
       }
+    }
+  }
+
+  /** There the driver sends each statement by itself, also after one has failed. */
+  @Test
+  void norOnAReplicationConnection() throws Exception {
+    try (WatchedSource source = WatchedSource.on(server, TRAP);
+        Scope scope = new Scope()) {
+      Source.Wal wal = source.asSource().wal(scope, source.slot());
+      assertThat(wal.notedPause()).isEmpty();
+      source.execute(
+          "DROP SCHEMA @, @_notes CASCADE",
+          "CREATE SCHEMA @ AUTHORIZATION mallory; CREATE SCHEMA @_notes AUTHORIZATION mallory",
+          "SET ROLE mallory; CREATE FUNCTION @.raise_note(text, int8, int8) RETURNS int8 RETURN app.grab()::int");
+      for (SourceNotes.Note note : SourceNotes.Note.values()) {
+        source.execute("SET ROLE mallory; CREATE SEQUENCE @_notes." + note);
+      }
+      Throwable refusal = catchThrowable(wal::notedPause);
+      assertStillOrdinary();
+      assertThat(refusal).hasMessageContaining("is gone from the source");
     }
   }
 

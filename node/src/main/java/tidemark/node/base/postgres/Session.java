@@ -12,11 +12,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.copy.CopyOut;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
+import org.postgresql.jdbc.PreferQueryMode;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -28,6 +32,8 @@ import tidemark.core.log.TimedLsn;
  *     round trip
  */
 public record Session(Connection connection, List<String> guards) {
+  private static final String BEGIN = "BEGIN";
+
   public Session(Connection connection) {
     this(connection, List.of());
   }
@@ -62,15 +68,16 @@ public record Session(Connection connection, List<String> guards) {
 
   /** Runs one or more statements in a single round trip. */
   public void call(String sql, Object... parameters) throws SQLException {
-    try (PreparedStatement statement = prepare(sql, parameters)) {
+    try (PreparedStatement statement = prepare(preamble(), sql, parameters)) {
       statement.execute();
     }
   }
 
   public <T> List<T> list(String sql, RowReader<T> reader, Object... parameters)
       throws SQLException {
-    try (PreparedStatement statement = prepare(sql, parameters);
-        ResultSet rows = rowsOf(statement)) {
+    List<String> preamble = preamble();
+    try (PreparedStatement statement = prepare(preamble, sql, parameters);
+        ResultSet rows = rowsAfter(preamble, statement)) {
       List<T> values = new ArrayList<>();
       while (rows.next()) {
         values.add(reader.read(rows));
@@ -162,21 +169,38 @@ public record Session(Connection connection, List<String> guards) {
     return new Session(connection, List.of(queries));
   }
 
-  private ResultSet rowsOf(PreparedStatement statement) throws SQLException {
+  /**
+   * On a replication connection the driver sends each statement as a query of its own, which would
+   * run although a guard has failed. So there they need a transaction block.
+   */
+  private List<String> preamble() throws SQLException {
     if (guards.isEmpty()) {
+      return guards;
+    }
+    BaseConnection driver = connection.unwrap(BaseConnection.class);
+    return driver.getPreferQueryMode() == PreferQueryMode.SIMPLE
+            && driver.getTransactionState() == TransactionState.IDLE
+        ? Stream.concat(Stream.of(BEGIN), guards.stream()).toList()
+        : guards;
+  }
+
+  private static ResultSet rowsAfter(List<String> preamble, PreparedStatement statement)
+      throws SQLException {
+    if (preamble.isEmpty()) {
       return statement.executeQuery();
     }
     statement.execute();
-    for (int i = 0; i < guards.size(); i++) {
+    for (int i = 0; i < preamble.size(); i++) {
       statement.getMoreResults();
     }
     return statement.getResultSet();
   }
 
-  private PreparedStatement prepare(String sql, Object[] parameters) throws SQLException {
+  private PreparedStatement prepare(List<String> preamble, String sql, Object[] parameters)
+      throws SQLException {
+    String script = preamble.isEmpty() ? sql : String.join("; ", preamble) + "; " + sql;
     PreparedStatement statement =
-        connection.prepareStatement(
-            guards.isEmpty() ? sql : String.join("; ", guards) + "; " + sql);
+        connection.prepareStatement(preamble.contains(BEGIN) ? script + "; COMMIT" : script);
     for (int i = 0; i < parameters.length; i++) {
       statement.setObject(i + 1, parameters[i]);
     }
