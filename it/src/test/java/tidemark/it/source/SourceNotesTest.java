@@ -6,6 +6,7 @@ import static tidemark.it.fixture.Replication.refusal;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,50 @@ class SourceNotesTest {
       assertThatThrownBy(() -> notes(scope, source).raise(Note.READ_LIMIT, new Lsn(7)))
           .hasMessageContaining("read_limit is locked on the source")
           .hasMessageContaining(pid);
+    }
+  }
+
+  /** A capture that has been replaced can still be at work. */
+  @Test
+  void aLowerValueNeverOverwritesAHigherOne() throws SQLException {
+    String keepRaising =
+        """
+        DO $$ BEGIN
+          FOR n IN 1..30000 LOOP
+            WHILE true LOOP
+              BEGIN
+                %s;
+                EXIT;
+              EXCEPTION WHEN lock_not_available THEN NULL;
+              END;
+            END LOOP;
+          END LOOP;
+        END $$""";
+    try (WatchedSource source = WatchedSource.on(server)) {
+      CompletableFuture<Void> replaced =
+          CompletableFuture.runAsync(
+              () ->
+                  source.execute(
+                      keepRaising.formatted("PERFORM @.raise_note('commit_limit', 1, 0)")),
+              task -> new Thread(task).start());
+      try {
+        source.execute(
+            keepRaising.formatted(
+                "ASSERT @.raise_note('commit_limit', n, 0) >= n - 1, 'the note has fallen'"));
+      } finally {
+        replaced.join();
+      }
+    }
+  }
+
+  @Test
+  void theyCanBeRaisedAfterAScriptHasDroppedAllViews() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server);
+        Scope scope = new Scope()) {
+      source.execute("DROP VIEW @.note_lock");
+      SourceNotes notes = notes(scope, source);
+      notes.raise(Note.READ_LIMIT, new Lsn(7));
+      assertThat(notes.read(Note.READ_LIMIT)).isEqualTo(new Lsn(7));
     }
   }
 

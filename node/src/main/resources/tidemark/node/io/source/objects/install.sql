@@ -149,24 +149,36 @@ CREATE SEQUENCE {name}_notes.waited_until MINVALUE 0;
 GRANT USAGE ON SCHEMA {name}_notes TO PUBLIC;
 GRANT SELECT ON ALL SEQUENCES IN SCHEMA {name}_notes TO PUBLIC;
 
+-- A sequence cannot be locked, and anyone could take an advisory lock.
+CREATE VIEW {name}.note_lock AS SELECT;
+
 -- Returns the note $1 as it was. Raises it to $2 unless that is 0, or the note was below $3.
 CREATE FUNCTION {name}.raise_note(text, int8, int8) RETURNS int8
   LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '250ms' AS $body$
 DECLARE
   note regclass := format('{name}_notes.%I', $1);
-  was int8 := pg_sequence_last_value(note);
+  was int8;
 BEGIN
+  PERFORM pg_sequence_last_value(note); -- Waits for whoever has locked this note, before it locks them all.
   -- Once the notes' schema has been dropped, others can make one of its name.
   IF (SELECT pg_has_role(relowner, current_user, 'MEMBER') FROM pg_class WHERE oid = note) IS NOT TRUE THEN
     RAISE 'the sequence % is not Tidemark''s', note USING ERRCODE = '42501';
   END IF;
-  IF was IS NULL THEN  -- Never raised, and so 0; or someone has reset it.
-    EXECUTE format('SELECT last_value FROM %s', note) INTO was;
-  END IF;
-  IF $2 > 0 AND was >= $3 THEN
-    PERFORM setval(note, greatest(was, $2));
-  END IF;
-  RETURN was;
+  BEGIN
+    IF $2 > 0 AND to_regclass('{name}.note_lock') IS NOT NULL THEN
+      LOCK {name}.note_lock IN SHARE UPDATE EXCLUSIVE MODE;
+    END IF;
+    was := pg_sequence_last_value(note);
+    IF was IS NULL THEN  -- Never raised, and so 0; or someone has reset it.
+      EXECUTE format('SELECT last_value FROM %s', note) INTO was;
+    END IF;
+    IF $2 > 0 AND was >= $3 THEN
+      PERFORM setval(note, greatest(was, $2));
+    END IF;
+    RAISE SQLSTATE 'TM000'; -- Releases the lock before the commit's flush. A rollback does not undo setval.
+  EXCEPTION WHEN SQLSTATE 'TM000' THEN
+    RETURN was;
+  END;
 END $body$;
 
 -- The event triggers --------------------------------------------------------------------------------------------------

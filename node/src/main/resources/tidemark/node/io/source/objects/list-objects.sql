@@ -10,6 +10,7 @@ SELECT coalesce(obj_description(n.oid, 'pg_namespace'), ''),
     WHERE pronamespace = n.oid
     UNION ALL SELECT 'function ' || oid::regproc FROM pg_proc WHERE pronamespace = n.oid
     UNION ALL SELECT 'materialized view ' || oid::regclass FROM pg_class WHERE relnamespace = n.oid AND relkind = 'm'
+    UNION ALL SELECT 'view ' || oid::regclass FROM pg_class WHERE relnamespace = n.oid AND relkind = 'v'
     UNION ALL SELECT 'sequence ' || oid::regclass FROM pg_class WHERE relnamespace = to_regnamespace(name || '_notes')
     UNION ALL SELECT 'schema ' || nspname FROM pg_namespace WHERE nspname IN (name, name || '_notes')
     UNION ALL SELECT 'the replica identity that was given to table ' || c.oid::regclass
