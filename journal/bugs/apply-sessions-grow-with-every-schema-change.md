@@ -15,6 +15,6 @@ replaced after a `DROP COLUMN`, since checking a body compiles it. It, the publi
 The old connection must still answer after the new one is open, so no restart of the server goes unnoticed. The collector does not check bodies, and catalogs are read with parameters.
 
 **Cost.** A new connection, and planning its tables again, for each such number of changes. A node has one more connection to a copy for that moment.
-If the server refuses it, the node opens all its connections again.
+If the server refuses it, [the old one goes on](a-full-server-stopped-apply-after-some-schema-changes.md).
 
 **Test.** `LongSessionsTest`, `StalePlansTest`

@@ -2,6 +2,7 @@ package tidemark.core.apply;
 
 import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import tidemark.core.schema.Table;
 
@@ -15,16 +16,21 @@ public final class StalePlans {
 
   private final Set<Integer> written = new HashSet<>();
   private Map<Integer, Table> tables = Map.of();
+  private OptionalLong lastNumber = OptionalLong.empty();
   private long stale;
 
   public void written(Set<Integer> ids) {
     written.addAll(ids);
   }
 
-  /** A change that shows in no table may still have replaced functions, so each counts. */
-  public void catalogChanged(Map<Integer, Table> now) {
+  /**
+   * Catalogs are numbered in turn. Each that has been passed counts, since it may have replaced
+   * functions that a later one replaced again, or without showing in a table.
+   */
+  public void catalogChanged(long number, Map<Integer, Table> now) {
     long changed = tables.values().stream().filter(old -> !old.equals(now.get(old.id()))).count();
-    stale += Math.max(1, changed);
+    stale += Math.max(number - lastNumber.orElse(number - 1), changed);
+    lastNumber = OptionalLong.of(number);
     tables = now;
     written.retainAll(now.keySet());
   }

@@ -15,9 +15,9 @@ class StalePlansTest {
   @Test
   void oneChangeOfManyTablesCountsForEach() {
     write(30);
-    plans.catalogChanged(catalog);
+    plans.catalogChanged(1, catalog);
     assertThat(plans.areTooMany()).isFalse();
-    plans.catalogChanged(Map.of());
+    plans.catalogChanged(2, Map.of());
     assertThat(plans.areTooMany()).isTrue();
   }
 
@@ -26,8 +26,17 @@ class StalePlansTest {
     write(100);
     for (int changes = 0; changes < 100; changes++) {
       assertThat(plans.areTooMany()).isFalse();
-      plans.catalogChanged(catalog);
+      plans.catalogChanged(changes, catalog);
     }
+    assertThat(plans.areTooMany()).isTrue();
+  }
+
+  @Test
+  void manyChangesInOneBatchCountForEach() {
+    write(1);
+    plans.catalogChanged(500, catalog);
+    assertThat(plans.areTooMany()).isFalse();
+    plans.catalogChanged(580, catalog);
     assertThat(plans.areTooMany()).isTrue();
   }
 

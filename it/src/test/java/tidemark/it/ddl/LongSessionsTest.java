@@ -52,6 +52,24 @@ class LongSessionsTest {
 
   @SideBySide
   @Test
+  void aServerThatAdmitsNoOneStopsNothing() {
+    try (Replication replication =
+        Replication.withoutSuperuser("CREATE TABLE t (id int PRIMARY KEY)")) {
+      Database replica = replication.replica();
+      replication.assertSameAfter("ALTER TABLE t ADD c0 int", "INSERT INTO t VALUES (0)");
+      replica.execute("ALTER ROLE keeper_of_%s CONNECTION LIMIT 0".formatted(replica.name()));
+      List<String> first = replica.rows(BACKENDS);
+      for (int i = 1; i <= 45; i++) {
+        replication.source().execute("ALTER TABLE t ADD c%d int".formatted(i));
+        replication.source().execute("INSERT INTO t VALUES (%d)".formatted(i));
+        replication.catchUp();
+      }
+      assertThat(replica.rows(BACKENDS)).containsAll(first);
+    }
+  }
+
+  @SideBySide
+  @Test
   void theOtherSessionsKeepNothingOfAChange() throws SQLException {
     Database source = Servers.newDatabase();
     source.execute("CREATE TABLE t (id int PRIMARY KEY, v int)");

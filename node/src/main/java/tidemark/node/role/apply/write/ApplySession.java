@@ -11,6 +11,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
@@ -35,6 +37,8 @@ import tidemark.node.io.replica.layout.HandoverTable;
  * commit flushes all of them, before anything can be seen.
  */
 public final class ApplySession implements StagedChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(ApplySession.class);
+
   /** If a lock wait exceeds this, the batch fails and the blocked channel waits by itself. */
   private static final String SHORT_WAIT = "250ms";
 
@@ -58,8 +62,8 @@ public final class ApplySession implements StagedChanges {
   private final LargeItemPermit largeItem;
   private Scope connection;
   private volatile Session session;
-  private StalePlans stalePlans;
-  private long plannedFor;
+  private StalePlans stalePlans = new StalePlans();
+  private long plannedFor = Long.MIN_VALUE;
 
   /** Caches the state of barriers, so that all channels of a batch see the same. */
   private final Map<Long, BarrierState> barrierStates = new HashMap<>();
@@ -84,36 +88,44 @@ public final class ApplySession implements StagedChanges {
     this.replica = replica;
     this.epoch = epoch;
     this.scope = scope;
-    connect();
+    connection = scope.own(new Scope());
+    session = connect(connection);
     limit = BatchLimit.ofLocks(LockBudget.locksOfBatch(session, connections));
     session.withNetworkTimeout(Duration.ZERO);
   }
 
-  private void connect() throws SQLException, CopyNotBuiltException {
-    connection = scope.own(new Scope());
-    stalePlans = new StalePlans();
-    plannedFor = Long.MIN_VALUE;
-    session = replica.openForKeys(connection, "apply " + epoch);
-    session.execute("SET synchronous_commit = off; SET lock_timeout = '" + SHORT_WAIT + "'");
+  private Session connect(Scope owner) throws SQLException, CopyNotBuiltException {
+    Session opened = replica.openForKeys(owner, "apply " + epoch);
+    opened.execute("SET synchronous_commit = off; SET lock_timeout = '" + SHORT_WAIT + "'");
+    return opened;
   }
 
   /**
    * Between batches, moves to a new backend if this one has too many {@link StalePlans}. The old
    * one must outlive the new one's start: a restart of the server may have taken back commits, and
-   * must not go unnoticed.
+   * must not go unnoticed. If the server is full, the old one goes on until as many more are stale.
    */
   public void renewIfDue() throws SQLException, CopyNotBuiltException {
     if (!stalePlans.areTooMany() || !RENEWING.tryAcquire()) {
       return;
     }
+    stalePlans = new StalePlans();
+    plannedFor = Long.MIN_VALUE;
+    Scope next = scope.own(new Scope());
     try {
-      Scope oldConnection = connection;
-      Session old = session.withNetworkTimeout(Replica.NETWORK_TIMEOUT);
-      connect();
-      session.withNetworkTimeout(Duration.ZERO);
-      old.ping();
-      old.connection().close();
-      scope.release(oldConnection);
+      Session renewed;
+      try {
+        renewed = connect(next).withNetworkTimeout(Duration.ZERO);
+      } catch (SQLException e) {
+        LOG.debug("an apply session keeps its backend", e);
+        scope.release(next);
+        return;
+      }
+      session.withNetworkTimeout(Replica.NETWORK_TIMEOUT).ping();
+      session.connection().close();
+      scope.release(connection);
+      connection = next;
+      session = renewed;
     } finally {
       RENEWING.release();
     }
@@ -169,7 +181,7 @@ public final class ApplySession implements StagedChanges {
       // PostgreSQL does not notice that a type in a prepared statement has been made anew.
       plannedFor = barriers.current().number();
       session.execute("DISCARD PLANS");
-      stalePlans.catalogChanged(barriers.current().tables());
+      stalePlans.catalogChanged(plannedFor, barriers.current().tables());
     }
     stalePlans.written(batch.firstCommits().keySet());
 
