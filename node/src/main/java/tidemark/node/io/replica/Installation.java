@@ -35,6 +35,12 @@ public final class Installation {
    */
   public record Stored(String id, int attempt, Optional<String> setup) {}
 
+  /**
+   * For a row of {@code pg_stat_activity}. Any role can give its session one of Tidemark's names.
+   */
+  public static final String HAS_OUR_RIGHTS =
+      "pg_has_role(usesysid, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')";
+
   /** The number of polls to wait for readers: about five seconds. */
   private static final int GRACE_POLLS = 250;
 
@@ -113,7 +119,8 @@ public final class Installation {
   public boolean isBeingFed() throws SQLException {
     return session.queryBoolean(
         "SELECT count(*) > 0 FROM pg_stat_activity"
-            + " WHERE datname = current_database() AND application_name = 'tidemark publish'");
+            + " WHERE datname = current_database() AND application_name = 'tidemark publish' AND "
+            + HAS_OUR_RIGHTS);
   }
 
   /**

@@ -38,7 +38,9 @@ public final class Replica {
    * gate's sessions end as soon as they have seen those queues.
    */
   private static final String FED_BY_ANOTHER =
-      "EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark publish' AND pid <> pg_backend_pid() AND backend_start < now() - interval '3 s')";
+      "EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark publish' AND pid <> pg_backend_pid() AND backend_start < now() - interval '3 s' AND "
+          + Installation.HAS_OUR_RIGHTS
+          + ")";
 
   private final Copy copy;
   private final String replicator;

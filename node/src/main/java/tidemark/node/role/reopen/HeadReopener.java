@@ -60,8 +60,9 @@ public final class HeadReopener {
       SELECT lsn, micros, epoch, gate_token, replicator, queues FROM tidemark.consistent, tidemark_data.head
       WHERE epoch > 0 AND pg_sequence_last_value('tidemark.lease_end') = 9e18 AND now() - pg_postmaster_start_time() > interval '1 s'
         AND NOT EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in))
-        AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark head')
-      """;
+        AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark head' AND %s)
+      """
+          .formatted(Installation.HAS_OUR_RIGHTS);
 
   private record Head(
       TimedLsn consistent, long epoch, long gateToken, String replicator, long queues) {}

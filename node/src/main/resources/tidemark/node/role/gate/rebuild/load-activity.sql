@@ -9,4 +9,5 @@ FROM pg_stat_activity a
   LEFT JOIN pg_stat_progress_create_index i USING (pid)
   LEFT JOIN pg_stat_progress_analyze z USING (pid)
   LEFT JOIN (SELECT pid, count(*) AS locks FROM pg_locks GROUP BY pid) l USING (pid)
-WHERE a.datname = current_database() AND application_name IN ('tidemark setup', 'tidemark load', 'tidemark close')
+WHERE a.datname = current_database() AND usename = session_user
+  AND application_name IN ('tidemark setup', 'tidemark load', 'tidemark close')
