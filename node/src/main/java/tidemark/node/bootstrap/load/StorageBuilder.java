@@ -61,11 +61,7 @@ final class StorageBuilder {
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND "
             + ForeignServer.READERS_SESSIONS);
     Set<Integer> keptIds = new HashSet<>(kept.stream().map(Table::id).toList());
-    loader.executeEach(
-        loader.fenced(
-            session ->
-                views()
-                    .revokeWhereNamesMoved(session, new CatalogVersions(session).shownOrEmpty())));
+    revokeWhereNamesMoved();
     removeAllBut(keptIds);
     if (kept.stream().noneMatch(Table::mayUseOwnTypes)) {
       createTypes(mayHaveTypes);
@@ -176,6 +172,27 @@ final class StorageBuilder {
         throw e;
       }
       return Optional.of(Database.firstLine(e));
+    }
+  }
+
+  /** A reader may pass a privilege on meanwhile, so this looks again until none is left. */
+  private void revokeWhereNamesMoved() throws SQLException {
+    for (List<String> last = List.of(); ; ) {
+      List<String> left =
+          loader.fenced(
+              session ->
+                  views()
+                      .revokeWhereNamesMoved(session, new CatalogVersions(session).shownOrEmpty()));
+      if (left.isEmpty()) {
+        return;
+      } else if (left.equals(last)) {
+        throw new SQLException(
+            "another table or column takes a name on the replica, and this leaves its privileges; drop the view: "
+                + left.get(0),
+            "57000");
+      }
+      loader.executeEach(left);
+      last = left;
     }
   }
 }

@@ -102,9 +102,12 @@ public record FreedNames(Session session) {
    * over, with the privileges, and anyone may select from a placeholder.
    */
   public void revokeFromPublic() throws SQLException {
-    for (String view : session.texts("SELECT view::regclass FROM tidemark_data.freed_names")) {
-      session.execute(
-          "REVOKE SELECT ON %1$s FROM PUBLIC; COMMENT ON VIEW %1$s IS NULL".formatted(view));
+    for (String statement :
+        session.texts(
+            "SELECT format('SELECT tidemark_data.on_view(%s, %L, %L)', view, name,"
+                + " format('REVOKE SELECT ON %1$s FROM PUBLIC; COMMENT ON VIEW %1$s IS NULL', name))"
+                + " FROM tidemark_data.freed_names, format('%I.%I', nspname, relname) name")) {
+      session.execute(statement);
     }
   }
 

@@ -183,7 +183,8 @@ public final class ReaderViews {
         script.addAll(
             session.texts(
                 Sql.load(ReaderViews.class, "revoke-grants.sql"),
-                old.getValue().qualified(),
+                old.getValue().schema(),
+                old.getValue().name(),
                 moved,
                 isAnotherTable));
       }

@@ -119,3 +119,20 @@ BEGIN
       USING ERRCODE = '42P06';
   END IF;
 END $$;
+
+-- Runs statements that call a view by this name, and fails unless that has been its name throughout.
+CREATE FUNCTION tidemark_data.on_view(view oid, name text, statements text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  before record;
+BEGIN
+  SELECT n.oid, n.xmin, format('%I.%I', nspname, relname) = name AS has_name INTO before
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = view;
+  IF NOT FOUND THEN
+    RETURN;
+  ELSIF before.has_name THEN
+    EXECUTE statements;
+  END IF;
+  IF NOT EXISTS (SELECT FROM pg_namespace WHERE oid = before.oid AND xmin = before.xmin AND before.has_name) THEN
+    RAISE 'the schema of % was altered on the replica while its privileges were being revoked', name USING ERRCODE = '40001';
+  END IF;
+END $$;
