@@ -7,9 +7,9 @@ Fixed. Security.
 
 **Cause.** Whatever a role of that name owned counted as Tidemark's. But Tidemark creates it only on a copy, and only as a superuser.
 
-**Fix.** The role counts only if it has `pg_read_all_data`, as Tidemark's has, and `CREATEROLE` alone cannot grant that.
-A superuser's installation refuses a role of that name that lacks it.
+**Fix.** The role counts only if it has the setting `tidemark.owns_views`, which only a superuser can give. Asking for `pg_read_all_data` was not enough:
+a role may be allowed to hand that out, or rename one that has it. A superuser's installation refuses a role of that name that lacks the setting.
 
-**Cost.** None. A role with `CREATEROLE` that may also hand out `pg_read_all_data` has to be trusted, as the documents now say.
+**Cost.** A role `tidemark_views` that is made by hand, as for a restore into another server, needs that setting.
 
-**Test.** `ReplicaUsersViewsTest.norDoesARoleBecomeTrustedByItsName`
+**Test.** `ReplicaUsersViewsTest.norDoesARoleBecomeTrustedByItsName`, `norDoesItGetTheViews`

@@ -147,10 +147,11 @@ class ReplicaUsersViewsTest {
       assertThat(refusal(head, portion)).isEmpty();
 
       String placeholder =
-          "SET application_name = 'tidemark head'; DROP VIEW b.t;"
+          "SET tidemark.own_session = on; DROP VIEW b.t;"
               + " CREATE VIEW b.t AS SELECT * FROM tidemark_data.refusal() AS (id int, pay int);";
-      assertThat(refusal(head, placeholder + "GRANT SELECT ON b.t TO PUBLIC; " + portion))
-          .isEqualTo("40001");
+      String granted = "BEGIN; " + placeholder + "GRANT SELECT ON b.t TO PUBLIC; ";
+      assertThat(refusal(head, granted + "ROLLBACK")).isEmpty();
+      assertThat(refusal(head, granted + portion)).isEqualTo("40001");
       String swappedBeforeTheGrant =
           """
           CREATE FUNCTION swap() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$;
@@ -205,15 +206,35 @@ class ReplicaUsersViewsTest {
       Database head = running.replication().replica();
       head.execute(
           """
-          CREATE ROLE clerk CREATEROLE; ALTER SCHEMA public OWNER TO clerk; SET ROLE clerk;
-          CREATE ROLE tidemark_views ROLE clerk; GRANT ALL ON SCHEMA public TO tidemark_views;
+          CREATE ROLE clerk CREATEROLE; GRANT pg_read_all_data TO clerk WITH ADMIN OPTION;
+          ALTER SCHEMA public OWNER TO clerk; SET ROLE clerk;
+          CREATE ROLE tidemark_views IN ROLE pg_read_all_data ROLE clerk; GRANT ALL ON SCHEMA public TO tidemark_views;
           CREATE FUNCTION trap() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE 'runs as %', current_user; END $$;
           DROP VIEW salaries; SET ROLE tidemark_views; CREATE VIEW salaries AS SELECT trap() AS id, 100 AS pay
           """);
+      assertThat(
+              refusal(
+                  head, "SET ROLE clerk; ALTER ROLE tidemark_views SET tidemark.owns_views = on"))
+          .isEqualTo("42501");
       ChildProcess verify = running.replication().cluster().command("verify");
       assertThat(finish(verify, 1)).doesNotContain("runs as");
       assertThat(head.value("SELECT tidemark.has_trusted_owner('salaries'::regclass)::text"))
           .isEqualTo("false");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void norDoesItGetTheViews() {
+    try (Postgres server = Site.smallServer()) {
+      Database replica = server.createDatabase("bank");
+      replica.execute("CREATE ROLE tidemark_views IN ROLE pg_read_all_data");
+      try (Replication replication = Replication.between(Servers.newDatabase(), replica)) {
+        eventually(
+            () ->
+                assertThat(replication.run().log())
+                    .contains("the role tidemark_views on the replica is not Tidemark's"));
+      }
     }
   }
 

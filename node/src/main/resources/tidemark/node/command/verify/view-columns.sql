@@ -8,5 +8,5 @@ SELECT ARRAY(
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE nspname = ?::name AND relname = ?::name AND relkind = 'v'
   AND (
-    relowner = to_regrole('tidemark_views') AND pg_has_role(relowner, 'pg_read_all_data', 'USAGE')
+    relowner IN (SELECT setrole FROM pg_db_role_setting WHERE 'tidemark.owns_views=on' = ANY (setconfig))
       OR pg_has_role(relowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE'))

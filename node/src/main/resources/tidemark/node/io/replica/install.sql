@@ -386,19 +386,32 @@ END $$;
 -- SELECT ... FOR SHARE would skip each row that a worker changes meanwhile, and hold the workers up. PostgreSQL refuses
 -- it if the view's owner may not update the table. Any role can give up that privilege (table.sql) but a superuser,
 -- whose views therefore go to a role that can only read, and that no one logs in as.
+-- It is known by its setting; see has_trusted_owner().
+CREATE FUNCTION tidemark_data.has_views_role() RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_db_role_setting
+    WHERE pg_get_userbyid(setrole) = 'tidemark_views' AND 'tidemark.owns_views=on' = ANY (setconfig));
+END $$;
+
 DO $$ BEGIN
   IF current_setting('is_superuser')::bool AND to_regrole('tidemark_views') IS NULL THEN
     CREATE ROLE tidemark_views NOLOGIN IN ROLE pg_read_all_data;
-  ELSIF current_setting('is_superuser')::bool AND NOT pg_has_role(to_regrole('tidemark_views'), 'pg_read_all_data', 'USAGE') THEN
-    RAISE 'the role tidemark_views on the replica is not Tidemark''s; rename or drop it' USING ERRCODE = '42501';
+    ALTER ROLE tidemark_views SET tidemark.owns_views = on;
   END IF;
 EXCEPTION WHEN duplicate_object OR unique_violation THEN
   NULL; -- Another database of this server is being installed too.
 END $$;
 
+DO $$ BEGIN
+  IF current_setting('is_superuser')::bool AND NOT tidemark_data.has_views_role() THEN
+    RAISE 'the role tidemark_views on the replica is not Tidemark''s; rename or drop it' USING ERRCODE = '42501';
+  END IF;
+END $$;
+
 CREATE FUNCTION tidemark_data.forbid_row_locks(view regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF current_setting('is_superuser')::bool AND to_regrole('tidemark_views') IS NOT NULL THEN
+  IF current_setting('is_superuser')::bool AND tidemark_data.has_views_role() THEN
     EXECUTE format('ALTER VIEW %s OWNER TO tidemark_views', view);
   END IF;
 END $$;

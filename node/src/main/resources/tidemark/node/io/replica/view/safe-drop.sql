@@ -2,12 +2,12 @@
 -- SafeDrop).
 
 -- Whether only a role with Tidemark's rights can have made this relation. Null if the snapshot does not have it.
--- Any role with CREATEROLE can make one named tidemark_views, but cannot let it read everything.
+-- Any role with CREATEROLE can make one named tidemark_views, but only a superuser can give it this setting.
 CREATE FUNCTION tidemark.has_trusted_owner(relation oid) RETURNS bool
   LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (
-    SELECT pg_get_userbyid(relowner) = 'tidemark_views' AND pg_has_role(relowner, 'pg_read_all_data', 'USAGE')
+    SELECT relowner IN (SELECT setrole FROM pg_db_role_setting WHERE 'tidemark.owns_views=on' = ANY (setconfig))
       OR pg_has_role(relowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')
     FROM pg_class WHERE oid = relation);
 END $$;
