@@ -4,7 +4,9 @@ import java.sql.SQLException;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.AdvisoryLocks;
 
 /**
  * An advisory lock on the replica, by which a second {@code run} detects the first. Safety does not
@@ -24,11 +26,10 @@ public final class ReplicaAdvisoryLock {
    */
   public static void take(Scope scope, DatabaseUri replica, boolean resuming) {
     try {
-      boolean taken =
-          Database.replica(replica)
-              .open(scope, "run")
-              .queryBoolean("SELECT pg_try_advisory_lock(?)", LOCK);
-      if (!taken && !resuming) {
+      Session session = Database.replica(replica).open(scope, "run");
+      if (!session.queryBoolean("SELECT pg_try_advisory_lock(?)", LOCK)
+          && !resuming
+          && session.queryBoolean("SELECT " + AdvisoryLocks.heldByInstaller("?"), LOCK)) {
         throw refusal(replica);
       }
     } catch (SQLException e) {

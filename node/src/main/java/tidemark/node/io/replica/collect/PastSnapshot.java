@@ -1,6 +1,7 @@
 package tidemark.node.io.replica.collect;
 
 import com.google.common.collect.Sets;
+import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.AdvisoryLocks;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.layout.TableLayout;
 
@@ -19,13 +21,20 @@ import tidemark.node.io.replica.layout.TableLayout;
  * when the copy has published the LSN but not yet removed the row versions for it. On a single
  * server that window lasts under a second, so an advisory lock asks the {@link OldVersionCollector}
  * to stay back meanwhile.
+ *
+ * <p>No one waits for such a lock, since any reader could hold it. Each has a random second key,
+ * and the other side looks for its first key in {@code pg_locks}.
  */
 public final class PastSnapshot {
-  /** "tm past" in ASCII. */
-  private static final long LOCK = 0x746d2070617374L;
+  /** "tmpa" in ASCII. Held until the snapshot is taken. */
+  private static final int WAITING = 0x746d7061;
 
   /** Held for as long as rows are read by their physical position. */
-  private static final long PLACES_LOCK = LOCK + 1;
+  private static final int READING = WAITING + 1;
+
+  private static final int COMPACTING = WAITING + 2;
+
+  private static final SecureRandom KEYS = new SecureRandom();
 
   private static final long POLL_MILLIS = 10;
 
@@ -42,23 +51,43 @@ public final class PastSnapshot {
   private record Window(Lsn collected, Lsn consistent) {}
 
   private final Session holder;
+  private final int waitingKey;
 
   /** To be made before the LSN is chosen. The session is this snapshot's own from here on. */
   public PastSnapshot(Session holder) throws SQLException {
     this.holder = holder;
-    holder.call("SELECT pg_advisory_lock_shared(?), pg_advisory_lock_shared(?)", LOCK, PLACES_LOCK);
+    waitingKey = lock(holder, WAITING);
+    lock(holder, READING);
+    holder.execute(
+        "DO $$ BEGIN WHILE %s LOOP PERFORM pg_sleep(0.01); END LOOP; END $$"
+            .formatted(AdvisoryLocks.heldByStorageUser(COMPACTING)));
+  }
+
+  /** Returns the second key. */
+  private static int lock(Session session, int firstKey) throws SQLException {
+    while (true) {
+      int key = KEYS.nextInt();
+      if (session.queryBoolean("SELECT pg_try_advisory_lock(?, ?)", firstKey, key)) {
+        return key;
+      }
+    }
   }
 
   /**
    * Whether compaction may move rows: true if no such snapshot exists. None can then begin until
    * the session releases its advisory locks.
    */
-  static boolean tryExcludeSnapshots(Session collector) throws SQLException {
-    return collector.queryBoolean("SELECT pg_try_advisory_lock(?)", PLACES_LOCK);
+  public static boolean tryExcludeSnapshots(Session collector) throws SQLException {
+    int key = lock(collector, COMPACTING);
+    if (collector.queryBoolean("SELECT " + AdvisoryLocks.heldByStorageUser(READING))) {
+      collector.call("SELECT pg_advisory_unlock(?, ?)", COMPACTING, key);
+      return false;
+    }
+    return true;
   }
 
   static boolean isWanted(Session collector) throws SQLException {
-    return collector.queryBoolean("SELECT NOT pg_try_advisory_xact_lock(?)", LOCK);
+    return collector.queryBoolean("SELECT " + AdvisoryLocks.heldByStorageUser(WAITING));
   }
 
   /** Waits for the LSN for as long as the copy moves towards it. */
@@ -82,7 +111,7 @@ public final class PastSnapshot {
     await(lsn, timeout);
     holder.execute(Sql.BEGIN_SNAPSHOT);
     Window window = window();
-    holder.call("SELECT pg_advisory_unlock_shared(?)", LOCK);
+    holder.call("SELECT pg_advisory_unlock(?, ?)", WAITING, waitingKey);
     if (!lsn.covers(window.collected()) || !window.consistent().covers(lsn)) {
       throw new SQLException("the copy no longer has its rows as they were at " + lsn, "40001");
     }

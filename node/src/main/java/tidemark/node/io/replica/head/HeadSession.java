@@ -30,6 +30,7 @@ import tidemark.node.base.postgres.ServerWatch;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.AdvisoryLocks;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.ReplicaSuitability;
@@ -44,6 +45,15 @@ import tidemark.node.io.replica.view.PlaceholderViews;
 
 /** The gate's connection to one head. */
 public final class HeadSession {
+  /** If a reader has the lock, one of two installations fails, and is tried again. */
+  private static final String AWAIT_OTHER_INSTALLER =
+      """
+      SELECT CASE WHEN to_regclass('tidemark_data.head') IS NOT NULL THEN NULL WHEN pg_try_advisory_xact_lock(key) THEN NULL
+        WHEN %s THEN pg_advisory_xact_lock(key)::text END
+      FROM hashtext('tidemark head') key
+      """
+          .formatted(AdvisoryLocks.heldByInstaller("key"));
+
   private static final Logger LOG = LoggerFactory.getLogger(HeadSession.class);
   private static final Duration NETWORK_TIMEOUT_WITH_A_SPARE = Duration.ofMillis(1500);
   private static final Duration NETWORK_TIMEOUT = Duration.ofMinutes(1);
@@ -134,10 +144,7 @@ public final class HeadSession {
   /** Leaves its transaction open. */
   private static void beginByInstalling(Session session, DatabaseUri uri, HeadLayout layout)
       throws SQLException {
-    session.execute(
-        "BEGIN;"
-            // Any reader can hold this lock, so a head that has readers does without.
-            + " SELECT pg_advisory_xact_lock(hashtext('tidemark head')) WHERE to_regclass('tidemark_data.head') IS NULL");
+    session.execute("BEGIN; " + AWAIT_OTHER_INSTALLER);
     if (!session.hasRelation("tidemark_data.head")
         && new ReplicaSuitability(session).contents().isEmpty()) {
       new SiteLocaleCheck(layout.site()).admit(uri, session);
