@@ -12,4 +12,4 @@ server to shut down. This is inferred from the log and the code.
 
 **Cost.** None.
 
-**Test.** `QueueWriterTest.aZooKeeperThatHasGoneBack…` meets this race now and then; no test forces it.
+**Test.** `EmbeddedBookieTest.aBookieThatIsInterruptedWhileItBindsGivesItsPortUp`.

@@ -68,6 +68,30 @@ class EmbeddedBookieTest {
     }
   }
 
+  @Test
+  void aBookieThatIsInterruptedWhileItBindsGivesItsPortUp() throws Exception {
+    Thread starting = Thread.currentThread();
+    ServerConfiguration interrupting =
+        new ServerConfiguration() {
+          /** BookKeeper asks for this just before it binds. */
+          @Override
+          public int getServerSockLinger() {
+            starting.interrupt();
+            return super.getServerSockLinger();
+          }
+        };
+    try (Scope scope = new Scope()) {
+      try {
+        open(scope, interrupting).start(LedgerClient.key());
+      } finally {
+        assertThat(Thread.interrupted()).isTrue();
+      }
+    }
+
+    assertThatIOException()
+        .isThrownBy(() -> new Socket(InetAddresses.forString("127.0.0.1"), port).close());
+  }
+
   /** A thread that was left over could discard the journal of the next bookie in this process. */
   @Test
   void aBookieThatFailsToStartLeavesNoThreadBehind() throws Exception {
@@ -152,8 +176,12 @@ class EmbeddedBookieTest {
   }
 
   private EmbeddedBookie open(Scope scope) throws Exception {
+    return open(scope, new ServerConfiguration());
+  }
+
+  private EmbeddedBookie open(Scope scope, ServerConfiguration settings) throws Exception {
     MetadataDrivers.registerBookieDriver("standalone", Standalone.class, true);
-    ServerConfiguration settings = new ServerConfiguration().setBookieId("test");
+    settings.setBookieId("test");
     settings.setMetadataServiceUri("standalone://none/ledgers");
     try (ServerSocket free = new ServerSocket(0)) {
       port = free.getLocalPort();

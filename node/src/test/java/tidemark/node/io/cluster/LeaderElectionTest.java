@@ -160,6 +160,14 @@ class LeaderElectionTest {
     assertThat(next.nextEpoch()).isEqualTo(epoch + 1);
   }
 
+  @Test
+  void epochsThatFollowAClockGoOnRisingWhenItIsSetBack() throws Exception {
+    Leadership leader = start("a", true).lead().get();
+
+    assertThat(leader.nextEpoch(5000)).isEqualTo(5000);
+    assertThat(leader.nextEpoch(1000)).isEqualTo(5001);
+  }
+
   private Node start(String name, boolean listens) {
     NodeConfig self = config.member(name);
     Node node =
