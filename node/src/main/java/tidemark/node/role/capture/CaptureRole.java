@@ -17,7 +17,6 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
-import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.ClusterBootstrap;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
@@ -130,8 +129,9 @@ public final class CaptureRole {
     SequenceWatch.start(scope, config, setup.queues());
     UnreadDdl unreadDdl = new UnreadDdl(setup.slot().name());
     DefinitionWatch.start(scope, config, setup.queues(), unreadDdl);
-    Task discardQueues = () -> bootstrap.discard(setup, zooKeeper, leadership);
-    ResyncRecord resyncRecord = new ResyncRecord(zooKeeper, leadership, setup, discardQueues);
+    QueueReplacement replacement =
+        new QueueReplacement(() -> bootstrap.discard(setup, zooKeeper, leadership));
+    ResyncRecord resyncRecord = new ResyncRecord(zooKeeper, leadership, setup, replacement);
     EarlyClosureRecord earlyClosures =
         new EarlyClosureRecord(zooKeeper, leadership, setup.slot().name());
     CaptureAttempt attempt;
@@ -149,13 +149,13 @@ public final class CaptureRole {
     } catch (SchemaHistory.ForgottenException e) {
       // The queues have come back with an old disk. The source has kept all that is not applied.
       if (!config.areFramesRedundant() && electionId.partitionNumber() == 0) {
-        discardQueues.run();
+        replacement.begin("the queues' data is older than the record of the schema");
       }
       throw e;
     } catch (ExecutionException e) {
       // Without its manifests no queue is of any use.
       if (ledgers.isOnNoBookie(e) && electionId.partitionNumber() == 0) {
-        discardQueues.run();
+        replacement.begin("the queues' frames are on no queue node");
       }
       throw e;
     }
@@ -164,7 +164,7 @@ public final class CaptureRole {
       attempt.captureLoop().setFloor(setup.madeAt());
     }
     if (electionId.partitionNumber() == 0) {
-      new OldQueuesCheck(config, setup, source, discardQueues).start(scope, attempt);
+      new OldQueuesCheck(config, setup, source, replacement).start(scope, attempt);
     }
     attempt.report(scope, config, self);
     SourceDivergenceCheck divergenceCheck =

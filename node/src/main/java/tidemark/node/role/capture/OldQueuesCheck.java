@@ -14,7 +14,6 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
-import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.ClusterBootstrap;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.replica.Installation;
@@ -34,13 +33,13 @@ final class OldQueuesCheck {
   private final Config config;
   private final Setup setup;
   private final Source source;
-  private final Task discard;
+  private final QueueReplacement replacement;
 
-  OldQueuesCheck(Config config, Setup setup, Source source, Task discard) {
+  OldQueuesCheck(Config config, Setup setup, Source source, QueueReplacement replacement) {
     this.config = config;
     this.setup = setup;
     this.source = source;
-    this.discard = discard;
+    this.replacement = replacement;
   }
 
   /** To be called before the attempt reports, since the replica may then take its frames. */
@@ -160,8 +159,6 @@ final class OldQueuesCheck {
   }
 
   private void replaceQueues() throws Exception {
-    discard.run();
-    throw new IOException(
-        "the queues' data is older than the replica, so they are rebuilt from the source");
+    throw replacement.because("the queues' data is older than the replica");
   }
 }

@@ -6,7 +6,6 @@ import tidemark.core.capture.ResyncedRows;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.XidSnapshot;
-import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
@@ -16,13 +15,14 @@ final class ResyncRecord {
   private static final String PATH = "/resynced";
 
   private final Leadership leadership;
-  private final Task discardQueues;
+  private final QueueReplacement replacement;
   private final Lsn madeAt;
   private volatile ResyncedRows stored;
 
-  ResyncRecord(ZooKeeperSession zooKeeper, Leadership leadership, Setup setup, Task discardQueues)
+  ResyncRecord(
+      ZooKeeperSession zooKeeper, Leadership leadership, Setup setup, QueueReplacement replacement)
       throws Exception {
-    this.discardQueues = discardQueues;
+    this.replacement = replacement;
     this.leadership = leadership;
     madeAt = setup.madeAt();
     stored =
@@ -52,9 +52,7 @@ final class ResyncRecord {
   }
 
   private void discard() throws Exception {
-    discardQueues.run();
-    throw new IOException(
-        "the queues' data is older than a resync, so they are rebuilt from the source");
+    throw replacement.because("the queues' data is older than a resync");
   }
 
   /** Records that a resync's rows are safe, and returns the message that may now end it. */
