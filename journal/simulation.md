@@ -33,7 +33,7 @@ A third kind, `RESTORES`, was added later. It has the sites of `CLUSTER`. Its qu
 source's, and its sites begin or cease to wait for closed tables.
 
 `REBUILDS` has two or three shards, loads that take up to 16 s, and a source that writes for 48 or 96 s. Shards are lost, also during a resync, moved rows are
-dropped, and loads hang.
+dropped, and loads hang. In `SPARES` one spare copy is filled from the source while its peer is slow, and nothing else fails.
 
 The seed also chooses 1 to 6 channels, 1 to 3 candidates for the gate and for capture, the sizes of buffers and batches, the in-step skew, whether a
 site waits for closed tables, and which kinds of fault occur.
@@ -63,6 +63,7 @@ The invariants assume a reader who asks every server at every instant.
 | `AnswersAfterRestart` | A site that has what it published answers within 5 s of being up, whatever its backlog, if the gate or the copies have not restarted too |
 | `AnswersWhenCutOff` | So does a site with one server or one head that has lost the gate |
 | `RebuildsEnd` | Unless another disk is lost, no shard is filled from the source apart from the others twice before its site answers again |
+| `IntactShardsStay` | In `SPARES`, where one spare copy is filled from the source beside a slow peer, no copy of another shard is emptied |
 | `CatchesUp` | After the faults every copy catches up, every table and site opens, and the queues and staging tables are empty |
 
 `Rare` lists the situations that the runs must reach, or the suite fails.

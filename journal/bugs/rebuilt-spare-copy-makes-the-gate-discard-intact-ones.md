@@ -14,4 +14,4 @@ since a sender that is below its floor may be slow too (`SiteState.skippedBy`).
 
 **Cost.** A shard waits for a slow copy of another, until that has handed the row over, has been away for 10 s, or has lost its frames.
 
-**Test.** `SiteStateTest.aRowIsBelowTheFloorOnlyIfNoCopyOfTheOtherShardCanStillHandItOver`.
+**Test.** `SiteStateTest.aRowIsBelowTheFloorOnlyIfNoCopyOfTheOtherShardCanStillHandItOver`, and `IntactShardsStay` in the simulation's `SPARES`.

@@ -8,7 +8,8 @@ and warned of the old slot, which stayed.
 **Cause.** All that knew the old replicator's id is gone. The source has only the replica's address, and two replicas can have one, such as `localhost`.
 
 **What was tried.** Nothing was built. Neither the replica's address nor the one that the source sees proves that the slot is ours: both repeat behind NAT. To drop
-the slot of another replica that is down for a moment would cost that one a full resync.
+the slot of another replica that is down for a moment would cost that one a full resync, and to advance the slot costs the same. No record that is made beforehand helps:
+a machine that returns empty has lost all that it could prove itself with, and so looks just like a second one.
 
 **How to avoid it.** Run the `tidemark destroy` command that the warning gives. Set `max_slot_wal_keep_size` on the source.
 

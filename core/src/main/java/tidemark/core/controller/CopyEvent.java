@@ -17,6 +17,8 @@ public sealed interface CopyEvent extends Event {
    * The session is open.
    *
    * @param floor the copy has no state from before this LSN
+   * @param rebuiltAt the floor that a rebuild gave it, until row versions have been removed up to
+   *     there, which shows that the site has published it; otherwise zero
    * @param current whether it is still {@linkplain CopyAction.MarkCurrent marked as current}
    * @param unwaited the highest LSN that it has had under a gate whose site did not wait for closed
    *     tables, or has been marked with
@@ -26,6 +28,7 @@ public sealed interface CopyEvent extends Event {
       TimedLsn consistent,
       QueueCursors cursors,
       Lsn floor,
+      Lsn rebuiltAt,
       boolean current,
       Lsn unwaited)
       implements Answer {}

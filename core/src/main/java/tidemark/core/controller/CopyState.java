@@ -87,6 +87,9 @@ final class CopyState {
   /** The copy has no state from before this LSN. */
   private Lsn floor = Lsn.ZERO;
 
+  /** See {@link CopyEvent.Connected}. */
+  private Lsn rebuiltAt = Lsn.ZERO;
+
   /** The head epoch that it has confirmed in this session. */
   private long fence;
 
@@ -232,6 +235,7 @@ final class CopyState {
     empty = false;
     trusted = false;
     floor = found.floor();
+    rebuiltAt = found.rebuiltAt();
     unwaited = unwaited.max(found.unwaited());
     published(found.consistent(), nowNanos);
     setCursors(found.cursors());
@@ -400,7 +404,7 @@ final class CopyState {
                 awaitsRow
                     && problems.keySet().stream()
                         .anyMatch(c -> !resolved(c).lsn().covers(siteFloor));
-            case FLOOR_UNPUBLISHED -> !published.covers(floor);
+            case FLOOR_UNPUBLISHED -> !published.covers(rebuiltAt);
             case RECENTLY_AWAY -> isRecentlyAway(nowNanos);
             case STALLED -> watchdog.isStalledFor(giveUp, nowNanos);
             case ABANDONED -> watchdog.isAbandoned();

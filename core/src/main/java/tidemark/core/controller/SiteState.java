@@ -25,6 +25,8 @@ import tidemark.core.schema.Catalog;
 final class SiteState {
   private static final long SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
 
+  private static final long SETTLE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private record Sample(long nanos, Lsn consistent) {}
 
   private final ClusterSpec cluster;
@@ -50,6 +52,14 @@ final class SiteState {
 
   /** Never falls. */
   private TimedLsn highestPublished = TimedLsn.ZERO;
+
+  /**
+   * The same a second or two ago. When a moved row comes late, one copy gets it first and the site
+   * publishes it, while the other's last report still says that it waits.
+   */
+  private Lsn settled = Lsn.ZERO;
+
+  private Sample settling;
 
   /**
    * Whether the site has been open in this term, so that {@link #highestPublished} covers all that
@@ -99,6 +109,7 @@ final class SiteState {
   SiteState(ClusterSpec cluster, ClusterSpec.Site spec, long nowNanos) {
     this.cluster = cluster;
     this.spec = spec;
+    settling = new Sample(nowNanos, Lsn.ZERO);
     catalogs = new PublishedCatalogs(cluster.firstCatalog(), spec.waitsForClosedTables());
     copies =
         spec.copies().stream()
@@ -252,6 +263,10 @@ final class SiteState {
       storedUnwaited = highestProposed;
       step.add(new Action.StoreUnwaited(name(), storedUnwaited));
     }
+    if (step.since(settling.nanos()) > SETTLE_NANOS) {
+      settled = settling.consistent();
+      settling = new Sample(step.now(), highestPublished.lsn());
+    }
     if (history.isEmpty() || step.since(history.getLast().nanos()) > SAMPLE_NANOS) {
       history.add(new Sample(step.now(), consistent.lsn()));
       observeClosedTables();
@@ -378,7 +393,7 @@ final class SiteState {
     for (CopyState copy : copies) {
       // Rows that key updates have moved below this LSN may be gone: another shard has skipped
       // them, or they have been removed.
-      Lsn floor = published;
+      Lsn floor = settled;
       for (int shard = 0; shard < skipped.size(); shard++) {
         floor = shard == copy.shard().number() ? floor : floor.max(skipped.get(shard));
       }

@@ -27,9 +27,9 @@ public record CopyReport(
     FRAMES_TRIMMED,
     /** It has waited for seconds for a row from another channel, and has no other trouble. */
     AWAITS_ROW,
-    /** That row is from below another shard's floor, or below what the site has published. */
+    /** That row is from below another shard's floor, or below what the site has long published. */
     AWAITS_ROW_BELOW_FLOOR,
-    /** Its floor is above all that the gate knows its site to have published. */
+    /** A rebuild gave it a floor that its site is not known to have published. */
     FLOOR_UNPUBLISHED,
     /** It has been away so briefly that it is worth waiting for, to spare the source. */
     RECENTLY_AWAY,

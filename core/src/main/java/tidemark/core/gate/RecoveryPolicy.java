@@ -44,9 +44,10 @@ import tidemark.core.routing.Shard;
  *
  * <p>Rebuilds can also cause each other. A shard that is filled from the source owes the others the
  * rows that key updates have moved before its snapshot, and one of those that is then filled alone
- * owes rows in its turn. So until a site has published what was filled last, a shard that still has
- * rows goes to the source only together with all others. That follows from the copies' floors, and
- * so holds under a new gate, and after the frames that showed the missing row have been trimmed.
+ * owes rows in its turn. So until a site has published what was filled last, another shard that
+ * still has rows goes to the source only together with all others. That follows from the copies'
+ * floors, and so holds under a new gate, and after the frames that showed the missing row have been
+ * trimmed.
  */
 public final class RecoveryPolicy {
   /** Why the queues cannot bring a copy up to date. */
@@ -182,8 +183,14 @@ public final class RecoveryPolicy {
     return lack.equals(Optional.of(Lack.HANDOVER))
         || (lack.equals(Optional.of(Lack.FRAMES))
             && copies.stream()
-                .anyMatch(
-                    other -> other.site().equals(copy.site()) && other.has(FLOOR_UNPUBLISHED)));
+                .anyMatch(other -> other.site().equals(copy.site()) && other.has(FLOOR_UNPUBLISHED))
+            && !otherShards(copy).stream().allMatch(this::skipsNothing));
+  }
+
+  /** Whether one of its copies follows, and has all that came after the site's published LSN. */
+  private boolean skipsNothing(List<CopyReport> shard) {
+    return shard.stream()
+        .anyMatch(copy -> isIntact(copy) && holdsQueues(copy) && !copy.has(FLOOR_UNPUBLISHED));
   }
 
   /** One copy of every shard. Empty while a shard has none that is free and answers. */

@@ -68,7 +68,7 @@ class HeadPublisherTest {
     QueueCursors cursors = new QueueCursors(List.of(0L), List.of(0L));
     copy.connected(
         new CopyEvent.Connected(
-            copy.name(), at(consistent), cursors, new Lsn(floor), false, Lsn.ZERO),
+            copy.name(), at(consistent), cursors, new Lsn(floor), Lsn.ZERO, false, Lsn.ZERO),
         0);
     copy.setViews(new ShardViews("", ""));
     assertThat(site.readsCopyWithOtherSchema()).isNotEqualTo(site.hasPublishedViews(copy));

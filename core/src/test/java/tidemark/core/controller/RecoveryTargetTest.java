@@ -136,7 +136,8 @@ class RecoveryTargetTest {
   }
 
   private List<Action> connect(long lsn, boolean current) {
-    return post(new CopyEvent.Connected(COPY, at(lsn), CURSORS, Lsn.ZERO, current, Lsn.ZERO));
+    return post(
+        new CopyEvent.Connected(COPY, at(lsn), CURSORS, Lsn.ZERO, Lsn.ZERO, current, Lsn.ZERO));
   }
 
   private void captured(long attempt, long lsn) {

@@ -115,6 +115,8 @@ class SiteStateTest {
 
   private static void connect(CopyState copy, long lsn, long floor) {
     copy.connected(
-        new CopyEvent.Connected(copy.name(), at(lsn), CURSORS, new Lsn(floor), false, Lsn.ZERO), 0);
+        new CopyEvent.Connected(
+            copy.name(), at(lsn), CURSORS, new Lsn(floor), Lsn.ZERO, false, Lsn.ZERO),
+        0);
   }
 }

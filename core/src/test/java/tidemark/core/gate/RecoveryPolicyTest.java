@@ -84,6 +84,17 @@ class RecoveryPolicyTest {
   }
 
   @Test
+  void anIntactShardStaysUnlessItMayHaveSkippedRows() {
+    CopyReport trimmed = copy("main", 0, FOLLOWING, 100, FRAMES_TRIMMED);
+    CopyReport trimmedAgain = copy("main", 0, FOLLOWING, 100, FRAMES_TRIMMED, FLOOR_UNPUBLISHED);
+    CopyReport intact = copy("main", 1, FOLLOWING, 200);
+    CopyReport newSpare = copy("main", 1, FOLLOWING, 200, FLOOR_UNPUBLISHED);
+
+    assertThat(fromSource(trimmed, intact, newSpare)).containsExactly(trimmed);
+    assertThat(fromSource(trimmedAgain, intact)).containsExactly(trimmedAgain);
+  }
+
+  @Test
   void aShardThatWasJustFilledIsNotFilledAgainWhileAnotherIs() {
     CopyReport trimmed = copy("main", 0, FOLLOWING, 100, FRAMES_TRIMMED, FLOOR_UNPUBLISHED);
 

@@ -44,12 +44,7 @@ final class CopyRebuild {
     if (action instanceof RebuildAction.CaptureState state) {
       onCaptureState.accept(state.outcome());
     } else {
-      if (action instanceof RebuildAction.FromSource step) {
-        Lsn published =
-            gate.controller.snapshot(gate.nanos()).sites().get(copy.site.number).consistent().lsn();
-        cluster
-            .trimming()
-            .filledTogether(step.copies().stream().map(cluster::copy).toList(), published);
+      if (action instanceof RebuildAction.FromSource) {
         cluster.source().snapshotFollows(gate.controller.gate().lsn());
       }
       work = new Node(gate);
@@ -106,7 +101,8 @@ final class CopyRebuild {
 
   /** A schema change on the peer can end its snapshot. Here that is left to chance. */
   private void finishOrGiveWay(Connection target, Runnable fill) {
-    if (!isSlow() && gate.world.percent(GIVE_WAY_PERCENT)) {
+    if (cluster.scenario().kind() == Scenario.Kind.SPARES
+        || (!isSlow() && gate.world.percent(GIVE_WAY_PERCENT))) {
       gate.world.reach(Rare.REBUILD_GAVE_WAY);
       work.kill();
       gate.post(new RebuildEvent.GaveWay(name));

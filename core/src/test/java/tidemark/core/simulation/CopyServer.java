@@ -40,6 +40,7 @@ final class CopyServer extends Server {
     /** Higher than that only while the site waits for closed tables. */
     DURABLE,
     COLLECTED,
+    REBUILT_AT,
     UNWAITED,
     QUEUES,
     FENCE,
@@ -147,6 +148,7 @@ final class CopyServer extends Server {
 
   private void attach(Lsn floor) {
     lsns.put(Column.COLLECTED, new TimedLsn(floor, 0));
+    lsns.put(Column.REBUILT_AT, new TimedLsn(replacements < 2 ? Lsn.ZERO : floor, 0));
     lsns.remove(Column.UNWAITED);
     numbers.put(Column.QUEUES, cluster.queues().id());
     numbers.put(Column.ATTEMPT, world.nextId());
@@ -285,6 +287,10 @@ final class CopyServer extends Server {
     return lsns.getOrDefault(Column.UNWAITED, TimedLsn.ZERO).lsn();
   }
 
+  Lsn rebuiltAt() {
+    return lsns.getOrDefault(Column.REBUILT_AT, TimedLsn.ZERO).lsn();
+  }
+
   void markCurrent() {
     servingSince = starts();
     revision++;
@@ -298,6 +304,9 @@ final class CopyServer extends Server {
       if (!floor().covers(bound)) {
         disk.put(lsns, Column.COLLECTED, new TimedLsn(bound, 0));
         revision++;
+      }
+      if (!rebuiltAt().equals(Lsn.ZERO) && bound.covers(rebuiltAt())) {
+        disk.put(lsns, Column.REBUILT_AT, TimedLsn.ZERO);
       }
       rows.collect(bound);
       stage.collect(handovers.min(consistent().lsn()));

@@ -99,6 +99,7 @@ final class CopySession {
                   consistent,
                   copy.cursors(),
                   copy.floor(),
+                  copy.rebuiltAt(),
                   copy.isMarkedCurrent(),
                   copy.unwaited()));
         });

@@ -33,6 +33,9 @@ final class Faults {
       kinds.add(this::loseMovedRows);
       rebuildFaults().stream().filter(kind -> world.percent(40)).forEach(kinds::add);
       meanGapMillis = world.oneOf(5000, 20_000);
+    } else if (cluster.scenario().kind() == Scenario.Kind.SPARES) {
+      kinds.add(this::emptySpareBesideSlowCopy);
+      meanGapMillis = 1000;
     } else if (isCluster && world.percent(20)) {
       kinds.add(world.oneOf(sequences())); // Other faults would mostly spoil it.
       meanGapMillis = 4000;
@@ -299,6 +302,15 @@ final class Faults {
     trace("hangs the loads of", copy, 30_000);
     copy.hangLoads(30_000);
     replaceDisk(copy, true);
+  }
+
+  /** Only once. The other shards then wait for rows from below the spare's floor. */
+  private void emptySpareBesideSlowCopy() {
+    List<CopyServer> shard = cluster.sites().get(0).copiesOf(0);
+    if (shard.get(1).isOriginal()) {
+      stall(shard.get(0), 9000);
+      replaceDisk(shard.get(1), true);
+    }
   }
 
   private void stall() {

@@ -2,10 +2,8 @@ package tidemark.core.simulation;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 
@@ -28,14 +26,6 @@ final class NoNeededFrameTrimmed implements Promise {
   /** All shards of its site may have to be filled from one snapshot. */
   void awaitedRow(CopyServer copy) {
     excused.addAll(copy.site.copies);
-  }
-
-  /** So they may for a copy that was left behind, while the site has yet to pass a floor. */
-  void filledTogether(List<CopyServer> copies, Lsn published) {
-    if (excused.contains(copies.get(0))
-        && copies.get(0).site.copies.stream().anyMatch(copy -> !published.covers(copy.floor()))) {
-      excused.addAll(copies);
-    }
   }
 
   /** The bytes that capture is told are finished no longer count against the queues' cap. */

@@ -66,10 +66,12 @@ record Scenario(
     /** As {@link #PIPELINE}, with DDL in savepoints that may be rolled back. */
     SAVEPOINTS,
     /** A few losses of shards and moved rows, with slow rebuilds, under load that outlasts them. */
-    REBUILDS;
+    REBUILDS,
+    /** One spare copy is filled from the source while its peer is slow, and nothing else fails. */
+    SPARES;
 
     boolean isCluster() {
-      return this == CLUSTER || this == RESTORES || this == REBUILDS;
+      return this == CLUSTER || this == RESTORES || this == REBUILDS || this == SPARES;
     }
   }
 
@@ -79,7 +81,8 @@ record Scenario(
   static Scenario draw(World world, Kind kind) {
     boolean cluster = kind.isCluster();
     boolean restores = kind == Kind.RESTORES;
-    boolean rebuilds = kind == Kind.REBUILDS;
+    boolean spares = kind == Kind.SPARES;
+    boolean rebuilds = kind == Kind.REBUILDS || spares;
     int shards = cluster ? world.oneOf(rebuilds ? 3 : 1, 2, 2) : 1;
     int channels =
         cluster
@@ -114,7 +117,7 @@ record Scenario(
     return new Scenario(
         kind,
         drawPlan(world, channels, shards),
-        sites,
+        spares ? List.of(new SiteLayout(shards, 2, 1, false)) : sites,
         world.oneOf(1, 2, 2, 2, 3),
         world.between(1, 2),
         world.percent(cluster ? 70 : 20),
@@ -129,7 +132,9 @@ record Scenario(
         cluster ? world.oneOf(0, 0, 1) : 3,
         rebuilds ? 600 : world.oneOf(40, 120, 300),
         world.oneOf(0, restores ? 6 : 0, 2, 6),
-        cluster ? world.oneOf(8000, 16_000) * (rebuilds ? 6 : 1) : world.oneOf(500, 1500),
+        cluster
+            ? world.oneOf(8000, 16_000) * (kind == Kind.REBUILDS ? 6 : 1)
+            : world.oneOf(500, 1500),
         !cluster && world.percent(2));
   }
 
@@ -139,7 +144,7 @@ record Scenario(
    */
   private static Duration drawGiveUp(World world, Kind kind) {
     return switch (kind) {
-      case PIPELINE, SAVEPOINTS -> NEVER;
+      case PIPELINE, SAVEPOINTS, SPARES -> NEVER;
       case CLUSTER -> world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER;
       case RESTORES, REBUILDS -> Duration.ofSeconds(world.oneOf(1, 3, 20));
     };

@@ -49,6 +49,7 @@ final class Simulation {
             new ClosedTables(),
             cluster.trimming(),
             cluster.rebuildsEnd(),
+            new IntactShardsStay(),
             new AnswersAfterRestart(),
             new AnswersWhenCutOff(),
             catchesUp);

@@ -28,6 +28,7 @@ class SimulationTest {
       case RESTORES -> 600;
       case SAVEPOINTS -> 1000;
       case REBUILDS -> 150;
+      case SPARES -> 100;
     };
   }
 
@@ -77,6 +78,13 @@ class SimulationTest {
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void aSeedThatFoundABugKeepsEveryPromise(long seed) {
     runOrFail(Scenario.Kind.RESTORES, seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2036, 2777, 3440, 6813, 7698})
+  @DisabledIfSystemProperty(named = SEED, matches = ".+")
+  void aSeedThatLostAnIntactShardKeepsEveryPromise(long seed) {
+    runOrFail(Scenario.Kind.CLUSTER, seed);
   }
 
   private static Simulation.Outcome runOrFail(Scenario.Kind kind, long seed) {

@@ -86,6 +86,35 @@ class OneMachineTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aCopyRemembersItsRebuildUntilTheSiteHasPublishedIt() throws SQLException {
+    String rebuiltAt = "SELECT rebuilt_at > 0 FROM tidemark_data.shard";
+    try (Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
+        Replication replication = replicate(site, each -> each.set("apply.retention", "1s"))) {
+      replication.assertSame();
+      Database intact = site.copiesOf(0).get(0).database();
+      Database rebuilt = site.copiesOf(1).get(0).database();
+      String lock = "BEGIN; LOCK %s IN SHARE MODE".formatted(Copies.currentTable(intact, "items"));
+      try (OpenTransaction holder = OpenTransaction.on(intact, lock)) {
+        replication.source().execute("INSERT INTO items SELECT generate_series(2, 100)");
+        int seen = replication.run().log().length();
+        lose(site.copiesOf(1));
+        eventually(
+            () ->
+                assertThat(replication.run().log().substring(seen))
+                    .contains("copy main/1/0 is built"));
+
+        assertThat(rebuilt.rows(rebuiltAt)).containsExactly("t");
+        assertThat(intact.rows(rebuiltAt)).containsExactly("f");
+        holder.execute("COMMIT");
+      }
+
+      replication.assertSame();
+      eventually(() -> assertThat(rebuilt.rows(rebuiltAt)).containsExactly("f"));
+    }
+  }
+
   /** A lock keeps shard 0 from the key update until shard 1 has been rebuilt past it. */
   @SideBySide
   @Test

@@ -261,10 +261,11 @@ public final class Installation {
     session.call(
         "INSERT INTO tidemark_data.channel SELECT * FROM unnest(?::text[]::tidemark_data.channel[]);"
             + " INSERT INTO tidemark.consistent VALUES (?, ?);"
-            + " UPDATE tidemark_data.shard SET collected = ?; COMMIT",
+            + " UPDATE tidemark_data.shard SET collected = ?, rebuilt_at = ?; COMMIT",
         rows,
         any.resolved().lsn().bits(),
         any.resolved().micros(),
+        floor.bits(),
         floor.bits());
   }
 
@@ -323,6 +324,11 @@ public final class Installation {
    */
   public Lsn floor() throws SQLException {
     return new Lsn(session.number("SELECT collected FROM tidemark_data.shard"));
+  }
+
+  /** The floor that a rebuild gave it, until the collector has got there; otherwise zero. */
+  public Lsn rebuiltAt() throws SQLException {
+    return new Lsn(session.number("SELECT rebuilt_at FROM tidemark_data.shard"));
   }
 
   /** The cursors of the copy's channels. */

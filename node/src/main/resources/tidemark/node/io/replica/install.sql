@@ -21,9 +21,10 @@ CREATE TABLE tidemark_data.uncatalogued_type (name text NOT NULL);
 -- set while objects that were kept are yet to be dropped. If the head with that epoch is the site's only one,
 -- "only_head" has its EndlessLease, and "reopens" its address if apply nodes may reopen it. On a single server,
 -- "site_nodes" are those that may; see site_node. Only an operator makes that empty, to say that the former ones are gone.
+-- "rebuilt_at" is what a rebuild set "collected" to, until the collector gets there: the site may not have published it.
 CREATE TABLE tidemark_data.shard AS
   SELECT 0::int8 AS collected, 0::int8 AS fence, NULL::timestamptz AS fenced_at_start, NULL::oid[] AS fenced_in,
-    0::int8 AS examined, false AS sweep_is_due,
+    0::int8 AS examined, false AS sweep_is_due, 0::int8 AS rebuilt_at,
     NULL::text AS only_head, NULL::text AS reopens, NULL::text[] AS site_nodes;
 
 -- For each closed table, the storage that has all its rows as of an earlier LSN (see LastWholeRows).

@@ -202,7 +202,11 @@ public final class OldVersionCollector {
    * readers who need that version.
    */
   private void raiseFloor(Lsn floor) throws SQLException {
-    session.call("UPDATE tidemark_data.shard SET collected = greatest(collected, ?)", floor.bits());
+    session.call(
+        "UPDATE tidemark_data.shard SET collected = greatest(collected, ?),"
+            + " rebuilt_at = CASE WHEN rebuilt_at > ? THEN rebuilt_at ELSE 0 END",
+        floor.bits(),
+        floor.bits());
   }
 
   private void sweep(Catalog catalog, Lsn retired, Lsn forgotten) throws SQLException {

@@ -161,6 +161,7 @@ public final class CopyConnection {
             first.consistent(),
             first.cursors(),
             session.floor(),
+            session.rebuiltAt(),
             session.isCurrent(),
             session.unwaited()));
     return session;

@@ -245,6 +245,10 @@ public final class PublishSession {
     return new Installation(session).floor();
   }
 
+  public Lsn rebuiltAt() throws SQLException {
+    return new Installation(session).rebuiltAt();
+  }
+
   /**
    * Records that the copy has all that its site has published. On a single server, that lets
    * readers in.

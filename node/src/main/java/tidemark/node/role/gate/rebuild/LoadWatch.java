@@ -21,12 +21,25 @@ final class LoadWatch {
   private static final String ACTIVITY = Sql.load(LoadWatch.class, "load-activity.sql");
   private static final long PAUSE_MILLIS = 500;
 
-  private record Activity(boolean inStatement, boolean computes, String progress) {}
+  private record Activity(boolean inStatement, boolean computes, boolean runs, String progress) {}
 
-  private LoadWatch() {}
+  private final Duration limit;
 
-  /** Calls {@code hangs} again and again while no target has got anywhere for this long. */
-  static void start(Scope scope, List<Copy> targets, Duration limit, Runnable hangs) {
+  /**
+   * The limit while a statement shows neither progress nor a wait. It may be stuck in a call to the
+   * file system, or only have much to compute. So this doubles for the try after one that met it.
+   */
+  private volatile Duration nextRunLimit;
+
+  /** One watch serves all tries at a rebuild. */
+  LoadWatch(Duration limit) {
+    this.limit = limit;
+    nextRunLimit = limit;
+  }
+
+  /** Calls {@code hangs} again and again while no target has got anywhere for too long. */
+  void start(Scope scope, List<Copy> targets, Runnable hangs) {
+    Duration runLimit = nextRunLimit;
     scope.spawn(
         "watching the load",
         () -> {
@@ -37,7 +50,7 @@ final class LoadWatch {
               for (Copy target : targets) {
                 sessions.add(Database.replica(target.uri()).open(connections, "watch"));
               }
-              keepWatching(sessions, limit, hangs);
+              keepWatching(sessions, runLimit, hangs);
             } catch (SQLException e) {
               LOG.debug("the load cannot be watched", e); // ServerWatch notices a silent server.
             }
@@ -45,7 +58,7 @@ final class LoadWatch {
         });
   }
 
-  private static void keepWatching(List<Session> sessions, Duration limit, Runnable hangs)
+  private void keepWatching(List<Session> sessions, Duration runLimit, Runnable hangs)
       throws SQLException, InterruptedException {
     List<Activity> before = List.of();
     for (long movedNanos = System.nanoTime(); ; Thread.sleep(PAUSE_MILLIS)) {
@@ -55,13 +68,22 @@ final class LoadWatch {
         now.addAll(
             session.list(
                 ACTIVITY,
-                row -> new Activity(row.getBoolean(1), row.getBoolean(2), row.getString(3))));
+                row ->
+                    new Activity(
+                        row.getBoolean(1),
+                        row.getBoolean(2),
+                        row.getBoolean(3),
+                        row.getString(4))));
       }
+      boolean runs = now.stream().anyMatch(Activity::runs);
       if (!now.equals(before)
           || now.stream().anyMatch(Activity::computes)
           || now.stream().noneMatch(Activity::inStatement)) {
         movedNanos = System.nanoTime();
-      } else if (askedNanos - movedNanos > limit.toNanos()) {
+      } else if (askedNanos - movedNanos > (runs ? runLimit : limit).toNanos()) {
+        if (runs) {
+          nextRunLimit = runLimit.multipliedBy(2);
+        }
         hangs.run();
       }
       before = now;

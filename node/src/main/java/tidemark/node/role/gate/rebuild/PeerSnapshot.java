@@ -178,7 +178,8 @@ final class PeerSnapshot {
             holder.text(
                     "SELECT format('INSERT INTO tidemark.consistent (lsn, micros, durable_lsn, durable_micros)"
                         + " VALUES (%s, %s, %s, %s); UPDATE tidemark_data.shard"
-                        + " SET collected = %s; UPDATE tidemark_data.catalog SET shown = true;"
+                        + " SET collected = %s, rebuilt_at = %5$s;"
+                        + " UPDATE tidemark_data.catalog SET shown = true;"
                         + " UPDATE tidemark_data.channel SET epoch = 0', lsn, micros,"
                         + " durable_lsn, durable_micros, greatest(collected, ?))"
                         + " FROM tidemark.consistent, tidemark_data.shard",

@@ -31,12 +31,14 @@ public final class RebuildRunner {
   private final Copy copy;
   private final RebuildProgress progress;
   private final CopyRebuild rebuild;
+  private final LoadWatch loadWatch;
 
   public RebuildRunner(LeaderTerm term, Copy copy, RebuildProgress progress) {
     this.term = term;
     this.copy = copy;
     this.progress = progress;
     controller = term.controller();
+    loadWatch = new LoadWatch(patience());
     rebuild =
         new CopyRebuild(
             term.config(), new SchemaHistory(term.zooKeeper(), term.setup()), term.leadership());
@@ -103,8 +105,7 @@ public final class RebuildRunner {
 
   /** A server whose disk hangs still answers. The controller decides whether to wait for it. */
   private void supervise(Scope scope, List<Copy> targets) {
-    LoadWatch.start(
-        scope, targets, patience(), () -> controller.post(new RebuildEvent.Hangs(copy.name())));
+    loadWatch.start(scope, targets, () -> controller.post(new RebuildEvent.Hangs(copy.name())));
     scope.spawn(
         "supervising the build",
         () -> {

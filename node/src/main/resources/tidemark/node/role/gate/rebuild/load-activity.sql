@@ -1,7 +1,9 @@
 -- What the sessions that fill this database are doing: whether one is in a statement that only the server can end,
--- whether one computes where PostgreSQL counts no progress (a sort), and a text that changes with any other progress.
+-- whether one computes where PostgreSQL counts no progress (a sort), whether one waits for nothing that PostgreSQL knows of,
+-- and a text that changes with any other progress.
 SELECT coalesce(bool_or(state = 'active' AND wait_event_type IS DISTINCT FROM 'Client'), false),
   coalesce(bool_or(wait_event IS NULL AND coalesce(i.phase, z.phase) ~ 'sorting|computing'), false),
+  coalesce(bool_or(state = 'active' AND wait_event IS NULL), false),
   coalesce(string_agg(
     concat_ws(' ', pid, state_change, wait_event, c.bytes_processed, i, z, l.locks), ',' ORDER BY pid), '')
 FROM pg_stat_activity a
