@@ -67,6 +67,8 @@ class FreshStartTest {
           () ->
               assertThat(warnings.get())
                   .contains("the source still has slot " + slot, "tidemark destroy"));
+      assertThat(replication.run().log())
+          .contains("the source still has slot " + slot, "tidemark destroy");
       assertThat(source.rows(SLOTS)).hasSize(2).contains(slot);
       finish(
           replication
