@@ -11,8 +11,8 @@ closed again and again ("missing from its former channel") and resynced, at both
 then. Meanwhile the copy that waited held no frames. Once they were trimmed, its lack counted as `FRAMES` and no longer as `HANDOVER`, so it was filled alone,
 and now it was the one that owed rows. After ten seconds of that wait, [its channel also closed the table](wait-for-a-moved-row-has-no-end.md).
 
-**Fix.** While a rebuild has given a shard a floor that its site has not published, another shard that still has rows goes to the source only together with all others.
-So no shard is filled alone twice in a row. Floors are stored on the copies, and the rule needs nothing that a gate or an apply node remembers.
+**Fix.** While a rebuild has given a shard a floor that its site has not published, another shard that still has rows goes to the source only together with all others,
+or once by itself if that spares an intact third shard. So no shard is filled alone twice in a row. Floors are stored on the copies, and the rule needs nothing that a gate or an apply node remembers.
 The rebuild of all shards no longer waits for another build, and ends one that reads from a copy that it takes. A channel leaves a row from below its
 sender's floor to the gate for a minute, counted from when it first sees that (`MovedRowWait`), and only then closes the table.
 

@@ -45,9 +45,9 @@ import tidemark.core.routing.Shard;
  * <p>Rebuilds can also cause each other. A shard that is filled from the source owes the others the
  * rows that key updates have moved before its snapshot, and one of those that is then filled alone
  * owes rows in its turn. So until a site has published what was filled last, another shard that
- * still has rows goes to the source only together with all others. That follows from the copies'
- * floors, and so holds under a new gate, and after the frames that showed the missing row have been
- * trimmed.
+ * still has rows goes to the source only together with all others, or once by itself if that spares
+ * an intact shard. That follows from the copies' floors, and so holds under a new gate, and after
+ * the frames that showed the missing row have been trimmed.
  */
 public final class RecoveryPolicy {
   /** Why the queues cannot bring a copy up to date. */
@@ -180,11 +180,19 @@ public final class RecoveryPolicy {
   /** Whether the rebuild of another shard may be why this copy cannot go on. */
   private boolean mayBeOwedRows(CopyReport copy) {
     Optional<Lack> lack = lack(copy);
-    return lack.equals(Optional.of(Lack.HANDOVER))
-        || (lack.equals(Optional.of(Lack.FRAMES))
-            && copies.stream()
-                .anyMatch(other -> other.site().equals(copy.site()) && other.has(FLOOR_UNPUBLISHED))
-            && !otherShards(copy).stream().allMatch(this::skipsNothing));
+    if (!lack.equals(Optional.of(Lack.FRAMES))) {
+      return lack.equals(Optional.of(Lack.HANDOVER));
+    }
+    List<List<CopyReport>> others = otherShards(copy);
+    // A lack of frames proves nothing, so it costs an intact shard its rows only the second time.
+    return wasJustFilled(siblings(copy))
+        ? !others.stream().allMatch(this::skipsNothing)
+        : others.stream().anyMatch(RecoveryPolicy::wasJustFilled)
+            && others.stream().noneMatch(this::skipsNothing);
+  }
+
+  private static boolean wasJustFilled(List<CopyReport> shard) {
+    return shard.stream().anyMatch(copy -> copy.has(FLOOR_UNPUBLISHED));
   }
 
   /** Whether one of its copies follows, and has all that came after the site's published LSN. */

@@ -95,6 +95,18 @@ class RecoveryPolicyTest {
   }
 
   @Test
+  void anIntactThirdShardStaysUntilAnotherIsFilledForTheSecondTime() {
+    CopyReport trimmed = copy("main", 0, FOLLOWING, 100, FRAMES_TRIMMED);
+    CopyReport trimmedAgain = copy("main", 0, FOLLOWING, 100, FRAMES_TRIMMED, FLOOR_UNPUBLISHED);
+    CopyReport justFilled = copy("main", 1, FOLLOWING, 200, FLOOR_UNPUBLISHED);
+    CopyReport intact = copy("main", 2, FOLLOWING, 200);
+
+    assertThat(fromSource(trimmed, justFilled, intact)).containsExactly(trimmed);
+    assertThat(fromSource(trimmedAgain, justFilled, intact))
+        .containsExactly(trimmedAgain, justFilled, intact);
+  }
+
+  @Test
   void aShardThatWasJustFilledIsNotFilledAgainWhileAnotherIs() {
     CopyReport trimmed = copy("main", 0, FOLLOWING, 100, FRAMES_TRIMMED, FLOOR_UNPUBLISHED);
 
@@ -157,7 +169,7 @@ class RecoveryPolicyTest {
   private static CopyReport copy(
       String site, int shard, CopyPhase phase, long lsn, CopyReport.Symptom... symptoms) {
     return new CopyReport(
-        site + "/" + shard, site, new Shard(shard, 2), phase, new Lsn(lsn), 0, Set.of(symptoms));
+        site + "/" + shard, site, new Shard(shard, 3), phase, new Lsn(lsn), 0, Set.of(symptoms));
   }
 
   private static List<Place> places(String layout) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -81,10 +82,17 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2036, 2777, 3440, 6813, 7698})
+  @CsvSource({
+    "CLUSTER, 2036",
+    "CLUSTER, 2777",
+    "CLUSTER, 3440",
+    "CLUSTER, 6813",
+    "CLUSTER, 7698",
+    "REBUILDS, 269"
+  })
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
-  void aSeedThatLostAnIntactShardKeepsEveryPromise(long seed) {
-    runOrFail(Scenario.Kind.CLUSTER, seed);
+  void aSeedThatLostAnIntactShardKeepsEveryPromise(Scenario.Kind kind, long seed) {
+    runOrFail(kind, seed);
   }
 
   private static Simulation.Outcome runOrFail(Scenario.Kind kind, long seed) {
