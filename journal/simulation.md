@@ -127,7 +127,7 @@ And a capture that is not fenced must now be caught by `RecoveredGate`, where it
   by itself, which is that shard's second time. Nothing tells it that the rebuild had been of all.
 - If the gate and a site's servers all restart, as when one machine loses power, nothing remembers what was published. The site then opens only when it has
   reached the gate, and not at all while capture is down. `AnswersAfterRestart` does not demand more.
-- **At `e5e830a6`, `CLUSTER:8578` fails `AnswersAfterRestart`.** Later changes of the simulation have moved that seed, and not removed its cause. A single server has been given up, and its rebuild from the source waits for capture, so it still has its old state. It
+- **At `e5e830a6`, `CLUSTER:8578` fails `AnswersAfterRestart`.** Later changes of the simulation have moved that seed, and not removed its cause, so `StagedFaultsTest` stages it by hand. A single server has been given up, and its rebuild from the source waits for capture, so it still has its old state. It
   restarts just then. The gate has no session with a copy that is being rebuilt, so the server refuses readers until the rebuild has ended or failed.
 
 ## What was found in the pipeline

@@ -11,4 +11,4 @@ no site reaches it without capture. With replicated queues the gate could fence 
 
 **How to avoid it.** Start capture.
 
-**Test.** `restarted_site_stays_closed_while_capture_is_down` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `restarted_site_stays_closed_while_capture_is_down` in [it/known-issues](../../it/known-issues), expected to fail. `StagedFaultsTest` shows the second case.

@@ -12,4 +12,4 @@ permission and the latest term, as `publish.sql` does. So does a gate that no lo
 
 **Cost.** None.
 
-**Test.** `ReopeningTest.aServerThatWaitsForAClosedTableOpensAgainWithoutAGate`.
+**Test.** `ReopeningTest.aServerThatWaitsForAClosedTableOpensAgainWithoutAGate`, and `StagedFaultsTest` in the simulation.

@@ -12,9 +12,8 @@ with the decoder. Each file has its round's steps; see [fuzzing.md](../../../doc
 Each was replayed once on `eebb082e` with the physical decoder, and gave no finding (in 137, 839 and 1,049 steps for 3130027, 3130033 and 3130051).
 They were not replayed on the commit that first showed them, so that does not prove that their causes are gone.
 
-## Not traced: a read that mixed the old patterns and the new
+## A read that mixed the old patterns and the new
 
 `--seed 5300006 --change-exclude --postgres V15,V16,V17,V18,V19`, on one server. While the patterns of the last line took effect, one snapshot showed
-the parent `public.t5` without the children that were leaving, and did not yet know a table that was joining. Every table that answered had the source's rows under
-the new patterns, and nothing was being written. So a change of `exclude` seems not always to take effect at one LSN. A staged change with one child that leaves
-and one table that joins did not show it in three runs: the parent refused until both had happened, and an older snapshot got 40001.
+the parent `public.t5` without the children that were leaving, and did not yet know a table that was joining.
+[A new selection took effect table by table](../../bugs/a-new-selection-took-effect-table-by-table.md), which is fixed.

@@ -47,7 +47,9 @@ final class CatalogUpdater {
   }
 
   SchemaChange.Outcome apply() {
-    if (ddl.isFromTrigger() || !types.areOutdated()) {
+    if (ddl.origin() == SchemaChange.Origin.SELECTION) {
+      select();
+    } else if (ddl.isFromTrigger() || !types.areOutdated()) {
       Set<ObjectKind> renamed = renamedKinds();
       draft.invalidateNames(renamed);
       if (ddl.isFromTrigger() && !renamed.isEmpty()) {
@@ -64,6 +66,30 @@ final class CatalogUpdater {
       ddl.tokens().forEach(this::beginResync);
     }
     return draft.finish();
+  }
+
+  /**
+   * A new selection cannot be ignored and taken again, since all later descriptions go by it. So
+   * what its snapshot leaves in doubt is closed. It counts as a change to every relation, since a
+   * description that missed it went by the old one.
+   */
+  private void select() {
+    ddl.schemas().forEach(draft.schemas::putIfAbsent);
+    for (RelationState state : ddl.relations()) {
+      int id = state.id();
+      TrackedRelation known = draft.tracked.get(id);
+      if (known == null && state.isDescribed()) {
+        accept(state, List.of(), Optional.empty());
+        draft.requireResync(id, Cause.NOT_COPIED);
+        checkUsable(state);
+      } else if (known != null && (types.areOutdated() || missedChangeTo(id))) {
+        draft.requireResync(id, Cause.CONCURRENT_DDL);
+      } else if (!state.isDescribed()) {
+        draft.remove(id);
+      }
+    }
+    resolveNameClashes();
+    draft.tracked.replaceAll((id, known) -> known.alsoChangedBy(ddl.snapshot().transaction()));
   }
 
   /**

@@ -36,6 +36,10 @@ public sealed interface SchemaChange extends SourceMessage {
     TRIGGER,
     /** Tidemark's own connection, at some time afterwards. */
     COMPARISON,
+    /**
+     * The transaction that changed the selection of tables. It outlines those that join or leave.
+     */
+    SELECTION,
     /** The snapshot of an initial sync, which has the rows of every published table too. */
     FIRST_SNAPSHOT
   }

@@ -2,6 +2,7 @@ package tidemark.core.schema;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What a catalog remembers of the source only in order to judge the next schema change. Readers see
@@ -50,7 +51,12 @@ public record SourceSchemaState(
       Storage storage,
       List<Long> changedBy,
       String bound,
-      String partitionKey) {}
+      String partitionKey) {
+    public TrackedRelation alsoChangedBy(long transaction) {
+      List<Long> all = Stream.concat(changedBy.stream(), Stream.of(transaction)).toList();
+      return new TrackedRelation(schemaId, parents, storage, all, bound, partitionKey);
+    }
+  }
 
   /**
    * The facts that prove that the WAL has carried every change to a table's rows.

@@ -287,6 +287,48 @@ class CatalogUpdaterTest {
     return new SchemaChangeGroup(catalog, 10).offer(ddl(Origin.TRIGGER, now(), changed), Lsn.ZERO);
   }
 
+  @Test
+  void aNewSelectionThatMissedADropStillAddsAndRemovesAtOnce() {
+    start(new Relation(ROOT).partitioned(), new Relation(LEAF).under(ROOT), new Relation(5));
+    TransactionSnapshot early = now();
+    apply(Origin.TRIGGER, now(), new Relation(5).excluded());
+
+    apply(Origin.SELECTION, early, new Relation(LEAF).excluded(), joining());
+
+    assertThat(catalog.table(LEAF)).isEmpty();
+    assertThat(catalog.parents()).flatMap(ParentTable::members).containsExactly(4);
+    assertThat(catalog.closed()).containsOnlyKeys(4);
+  }
+
+  /** The missed change may be a rename, by which the table stays selected. */
+  @Test
+  void aNewSelectionClosesALeavingTableWhoseChangeItMissed() {
+    start(new Relation(ROOT).partitioned(), new Relation(LEAF).under(ROOT));
+    TransactionSnapshot early = now();
+    apply(Origin.TRIGGER, now(), new Relation(LEAF).under(ROOT).named("other"));
+
+    apply(Origin.SELECTION, early, new Relation(LEAF).excluded(), joining());
+
+    assertThat(catalog.closed()).containsOnlyKeys(LEAF, 4);
+  }
+
+  @Test
+  void aPartitionThatWasJudgedByTheOldSelectionClosesItsParent() {
+    start(new Relation(ROOT).partitioned(), new Relation(LEAF).under(ROOT));
+    TransactionSnapshot early = now();
+    apply(Origin.SELECTION, now(), new Relation(LEAF).excluded());
+    apply(Origin.TRIGGER, now(), new Relation(5).under(ROOT).excluded());
+    assertThat(catalog.closed()).isEmpty();
+
+    apply(Origin.TRIGGER, early, new Relation(4).under(ROOT).excluded());
+
+    assertThat(catalog.closed()).containsOnlyKeys(ROOT);
+  }
+
+  private static Relation joining() {
+    return new Relation(4).under(ROOT).flag(Flag.OUTLINE);
+  }
+
   private void start(Relation... relations) {
     catalog = Catalog.EMPTY;
     apply(Origin.FIRST_SNAPSHOT, now(), relations);
@@ -339,6 +381,11 @@ class CatalogUpdaterTest {
 
     Relation partitioned() {
       kind = Kind.PARTITIONED;
+      return this;
+    }
+
+    Relation excluded() {
+      kind = Kind.NOT_REPLICATED;
       return this;
     }
 

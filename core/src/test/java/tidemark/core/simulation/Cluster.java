@@ -62,6 +62,7 @@ final class Cluster {
   private Lsn lastResyncedRow = Lsn.ZERO;
   private long lastQueuesId;
   private long resyncsDelayedUntil;
+  private long snapshotsDelayedUntil;
 
   Cluster(World world, Scenario scenario, Sabotage sabotage) {
     this.world = world;
@@ -216,6 +217,15 @@ final class Cluster {
 
   boolean areResyncsDelayed() {
     return world.now() < resyncsDelayedUntil;
+  }
+
+  /** As if a transaction on the source stayed open, for which a new slot has to wait. */
+  void delaySnapshots(int millis) {
+    snapshotsDelayedUntil = world.now() + millis;
+  }
+
+  boolean areSnapshotsDelayed() {
+    return world.now() < snapshotsDelayedUntil;
   }
 
   private void stopAll() {

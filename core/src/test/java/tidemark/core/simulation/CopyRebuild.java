@@ -146,7 +146,8 @@ final class CopyRebuild {
 
   /** A new slot's snapshot comes after the transactions that were open when it was asked for. */
   private void awaitEndOf(List<Session> open) {
-    if (cluster.workload().openSessions().stream().anyMatch(open::contains)) {
+    if (cluster.areSnapshotsDelayed()
+        || cluster.workload().openSessions().stream().anyMatch(open::contains)) {
       work.after(Node.TICK_MILLIS, () -> awaitEndOf(open));
     } else {
       Lsn snapshot = cluster.workload().markSnapshot();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** One run, which follows from its kind and its seed alone. */
 final class Simulation {
@@ -58,9 +59,19 @@ final class Simulation {
   static Outcome run(Scenario.Kind kind, long seed, Sabotage sabotage) {
     World world = new World(seed);
     Cluster cluster = new Cluster(world, Scenario.draw(world, kind), sabotage);
+    return run(seed, cluster, each -> new Faults(each).start());
+  }
+
+  /** A run with faults that are written by hand. The seed decides only the load and the delays. */
+  static Outcome staged(long seed, Scenario scenario, Sabotage sabotage, Consumer<Cluster> faults) {
+    return run(seed, new Cluster(new World(seed), scenario, sabotage), faults);
+  }
+
+  private static Outcome run(long seed, Cluster cluster, Consumer<Cluster> faults) {
+    World world = cluster.world();
     Optional<RuntimeException> failure = Optional.empty();
     try {
-      new Simulation(cluster).run();
+      new Simulation(cluster).run(faults);
     } catch (RuntimeException e) {
       failure = Optional.of(e);
       cluster.copies().forEach(copy -> world.trace(() -> "END " + copy.describe()));
@@ -70,9 +81,9 @@ final class Simulation {
         seed, cluster.scenario(), world.now(), world.events(), world.reached(), failure);
   }
 
-  private void run() {
+  private void run(Consumer<Cluster> faults) {
     cluster.start();
-    new Faults(cluster).start();
+    faults.accept(cluster);
     checkRegularly();
     while (!catchesUp.isDone()) {
       cluster.world().step();

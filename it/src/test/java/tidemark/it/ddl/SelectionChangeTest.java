@@ -4,14 +4,44 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.Database;
 
 /** {@code include} and {@code exclude} can change without a resync of the other tables. */
 class SelectionChangeTest {
+  /** The lock keeps the joining partition from being described, for as long as the test likes. */
+  @Test
+  void allTablesJoinAndLeaveAtOneLsn() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE postings (k int PRIMARY KEY) PARTITION BY LIST (k); CREATE SCHEMA archive",
+        "CREATE TABLE goes PARTITION OF postings FOR VALUES IN (1)",
+        "CREATE TABLE archive.comes PARTITION OF postings FOR VALUES IN (2)",
+        "CREATE INDEX ON archive.comes ((k + 1)); INSERT INTO postings VALUES (1), (2)");
+    try (Replication replication =
+        Replication.between(
+            source, Servers.newDatabase(), cluster -> cluster.set("exclude", "[\"*.comes\"]"))) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      try (OpenTransaction lock = OpenTransaction.on(source, "BEGIN; LOCK archive.comes")) {
+        replication.cluster().set("exclude", "[\"*.goes\"]");
+        eventually(() -> assertThat(refusal(replica, "TABLE goes")).isEqualTo("42P01"));
+        replication.catchUp();
+
+        assertThat(refusal(replica, "TABLE postings")).isEqualTo("40001");
+        assertThat(refusal(replica, "TABLE archive.comes")).isEqualTo("40001");
+        lock.execute("COMMIT");
+      }
+      eventually(() -> assertThat(refusal(replica, "TABLE postings")).isEmpty());
+      assertThat(replica.rows("TABLE postings")).containsExactly("2");
+    }
+  }
+
   @Test
   void tablesComeAndGoWhileTheOthersStayReadable() {
     Database source = Servers.newDatabase();

@@ -1,5 +1,6 @@
 package tidemark.node.io.source;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Collection;
@@ -57,9 +58,22 @@ public final class SchemaProbe {
     notes = new SourceNotes(session, slot);
   }
 
-  /** Returns whether the source had another selection. */
+  /**
+   * Returns whether the source had another selection. The tables that join or leave are announced
+   * in the same transaction, before any other description can go by the new selection. So they all
+   * do so at one LSN. After a failure, the connection is of no more use.
+   */
   public boolean select(TableSelection selection) throws SQLException {
-    return SourceObjects.select(checked(), objectsSchema, selection);
+    session.execute("BEGIN");
+    Set<Integer> before = Set.copyOf(catalog.replicated(checked()));
+    boolean isNew = SourceObjects.select(checked(), objectsSchema, selection);
+    if (isNew) {
+      Set<Integer> moved =
+          Sets.symmetricDifference(before, Set.copyOf(catalog.replicated(checked())));
+      announce(catalog.outlineNewSelection(checked(), moved));
+    }
+    session.execute("COMMIT");
+    return isNew;
   }
 
   /** See {@link SourceCatalog#versions}. */

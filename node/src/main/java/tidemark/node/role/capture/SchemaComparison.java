@@ -24,7 +24,7 @@ import tidemark.node.io.source.objects.SourceCatalog;
 /**
  * A fallback for DDL that the event trigger misses. It compares the source's catalogs with
  * capture's at intervals. What differs is announced like any DDL, which closes the tables
- * concerned. A new {@code include} or {@code exclude} takes effect in the same way.
+ * concerned. It also applies a new {@code include} or {@code exclude}.
  */
 final class SchemaComparison {
   private static final Logger LOG = LoggerFactory.getLogger(SchemaComparison.class);

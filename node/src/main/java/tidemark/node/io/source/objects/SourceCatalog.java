@@ -200,8 +200,12 @@ public final class SourceCatalog {
 
   /** Every replicated relation. The session must be in a transaction with one snapshot. */
   public SchemaChange.Ddl describeAll(Session session) throws SQLException {
-    List<Integer> all = session.list(query("described.sql"), row -> row.getInt(1));
-    return describe(session, SchemaChange.Origin.FIRST_SNAPSHOT, all, List.of());
+    return describe(session, SchemaChange.Origin.FIRST_SNAPSHOT, replicated(session), List.of());
+  }
+
+  /** The relations that a catalog has, under the present selection. It locks none. */
+  public List<Integer> replicated(Session session) throws SQLException {
+    return session.list(query("described.sql"), row -> row.getInt(1));
   }
 
   /**
@@ -335,7 +339,18 @@ public final class SourceCatalog {
   /** The outlines of those of the relations that exist and are replicated. It locks none. */
   public SchemaChange.Ddl outline(Session session, Collection<Integer> relations)
       throws SQLException {
-    String query = query("read-outlines.sql", Map.of("among", "?::int4[]::oid[]"));
+    return readOutlines("read-outlines.sql", session, relations);
+  }
+
+  /** As {@link #outline}, but it also says which of the relations are no longer replicated. */
+  public SchemaChange.Ddl outlineNewSelection(Session session, Collection<Integer> relations)
+      throws SQLException {
+    return readOutlines("read-new-selection.sql", session, relations);
+  }
+
+  private SchemaChange.Ddl readOutlines(
+      String resource, Session session, Collection<Integer> relations) throws SQLException {
+    String query = query(resource, Map.of("among", "?::int4[]::oid[]"));
     return Json.read(
         UnconvertedText.readJson(session, query, (Object) ints(relations)), SchemaChange.Ddl.class);
   }

@@ -1,0 +1,113 @@
+package tidemark.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.capture.Capture;
+import tidemark.core.gate.MaxSkew;
+import tidemark.core.log.Lsn;
+import tidemark.core.routing.RoutingPlan;
+
+/** Orders of faults that one seed in thousands finds, and that any change would take from it. */
+class StagedFaultsTest {
+  private static final int PLENTY = 1 << 28;
+  private static final int FAULT_MILLIS = 30_000;
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void aServerThatWaitsForAClosedTableReopensWithoutAGate(long seed) {
+    // Such a site applies beyond the closing only once the queues are half full.
+    Scenario scenario = scenario(1, 3000, new Scenario.SiteLayout(1, 1, 0, true));
+
+    Simulation.Outcome outcome =
+        Simulation.staged(seed, scenario, Sabotage.NONE, StagedFaultsTest::restartWhileWaiting);
+
+    assertThat(outcome.failure()).isEmpty();
+    assertThat(outcome.reached()).contains(Rare.SERVER_REOPENED_WITHOUT_GATE);
+  }
+
+  private static void restartWhileWaiting(Cluster cluster) {
+    World world = cluster.world();
+    Site site = cluster.sites().get(0);
+    CopyServer server = site.copies.get(0);
+    cluster.delayResyncs(FAULT_MILLIS);
+    world.after(4000, () -> cluster.workload().requestResync(1));
+    world.after(7000, () -> cutOffFromGate(cluster, site));
+    world.after(
+        12_000,
+        () -> {
+          assertThat(server.consistent().covers(server.durable())).as("shows all").isFalse();
+          server.restart(10);
+        });
+  }
+
+  private static void cutOffFromGate(Cluster cluster, Site site) {
+    List<Host> side = new ArrayList<>(cluster.applyHostsOf(site));
+    site.servers().forEach(server -> side.add(server.host));
+    for (Host gate : cluster.gate().hosts()) {
+      for (Host host : side) {
+        cluster.network().cut(gate, host, 15_000);
+        cluster.network().cut(host, gate, 15_000);
+      }
+    }
+  }
+
+  /** This shows an open bug, {@code restarted-site-stays-closed-while-capture-is-down}. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void aServerThatRestartsWhileItsRebuildWaitsIsExpectedToStayClosed(long seed) {
+    // A site with shards is no peer for a single server, which is so left with the source.
+    Scenario scenario =
+        scenario(
+            2,
+            3000,
+            new Scenario.SiteLayout(2, 1, 1, false),
+            new Scenario.SiteLayout(1, 1, 0, false));
+    Consumer<Cluster> giveUp =
+        cluster -> {
+          cluster.delaySnapshots(FAULT_MILLIS);
+          cluster.world().after(2000, () -> cluster.sites().get(1).copies.get(0).stall(0, 10_000));
+        };
+    Consumer<Cluster> restart =
+        cluster ->
+            cluster.world().after(20_000, () -> cluster.sites().get(1).copies.get(0).restart(10));
+
+    Simulation.Outcome undisturbed = Simulation.staged(seed, scenario, Sabotage.NONE, giveUp);
+    Simulation.Outcome restarted =
+        Simulation.staged(seed, scenario, Sabotage.NONE, giveUp.andThen(restart));
+
+    assertThat(undisturbed.failure()).isEmpty();
+    assertThat(undisturbed.reached()).contains(Rare.REBUILT_FROM_SOURCE);
+    assertThat(restarted.broke(AnswersAfterRestart.class)).as("%s", restarted.failure()).isTrue();
+  }
+
+  private static Scenario scenario(int shards, int queueCapBytes, Scenario.SiteLayout... sites) {
+    List<Integer> both = List.of(0, 1);
+    return new Scenario(
+        Scenario.Kind.CLUSTER,
+        new RoutingPlan(Lsn.ZERO, 2, shards, Map.of(1, both, 2, both, 3, both)),
+        List.of(sites),
+        /* candidates= */ 1,
+        /* applyNodesPerSite= */ 1,
+        /* applyNodesNameSites= */ true,
+        new Capture.Settings(PLENTY, PLENTY, PLENTY, queueCapBytes, true),
+        /* switchesManifests= */ false,
+        /* redundantQueues= */ true,
+        MaxSkew.UNLIMITED,
+        /* batchBytes= */ PLENTY,
+        /* giveUp= */ Duration.ofSeconds(1),
+        /* rowRetention= */ Duration.ofSeconds(10),
+        /* lossPercent= */ 0,
+        /* slowPercent= */ 0,
+        /* records= */ 600,
+        /* ddlPercent= */ 0,
+        FAULT_MILLIS,
+        /* hugeValues= */ false);
+  }
+}
