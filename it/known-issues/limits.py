@@ -127,7 +127,6 @@ def superusers_on_a_head_take_the_connections_of_a_copy(rig):
     others = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()"
     assert eventually(lambda: not rig.a.sql(others), 150), "the set-up has failed"
     with contextlib.ExitStack() as pool:
-        with contextlib.suppress(psycopg2.Error):
-            for _ in range(60):
-                ask(pool.enter_context(contextlib.closing(connect(rig.head.uri))), "TABLE accounts LIMIT 1")
+        answers = [attempt(pool.enter_context(contextlib.closing(session(rig.head))), "SELECT count(*) > 0 FROM accounts") for _ in range(60)]
+        assert answers[0] == [(True,)], f"the set-up has failed: {answers[0]}"
         assert "too many clients" not in str(attempt(rig.a, "SELECT")), "the copy has no connection left"
