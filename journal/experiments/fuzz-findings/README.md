@@ -17,3 +17,4 @@ They were not replayed on the commit that first showed them, so that does not pr
 `--seed 5300006 --change-exclude --postgres V15,V16,V17,V18,V19`, on one server. While the patterns of the last line took effect, one snapshot showed
 the parent `public.t5` without the children that were leaving, and did not yet know a table that was joining.
 [A new selection took effect table by table](../../bugs/a-new-selection-took-effect-table-by-table.md), which is fixed.
+With the fix, that seed ran once more for 1,559 steps without a finding. The finding was a race, so that alone proves little.
