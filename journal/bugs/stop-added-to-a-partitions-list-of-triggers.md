@@ -8,7 +8,7 @@ Fixed. Status.
 
 **Fix.** A partition that has users' triggers gets a guard of another kind, for the sake of that comparison alone. PostgreSQL evaluates an `IMMUTABLE` function in a statistics object whenever it plans an update or a delete,
 and one in an index's predicate whenever it inserts or truncates. The function refuses a transaction that holds a write lock. It also refuses the index's own build, so no row is read.
-Other tables keep the trigger, and so does such a partition if the index cannot be made. A rule would not do: even an idle one makes `MERGE` and a `DELETE` in `WITH` fail.
+Other tables keep the trigger, and so does such a partition if the index cannot be made, or [if it has no index of its own](stop-adds-a-trigger-to-a-partition-without-an-index.md). A rule would not do: even an idle one makes `MERGE` and a `DELETE` in `WITH` fail.
 
 **Cost.** Until `destroy`, those partitions show a statistics object and an invalid index. On a source that is opened again, both cost a look-up for each plan or session.
 

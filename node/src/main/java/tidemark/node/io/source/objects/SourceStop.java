@@ -33,17 +33,22 @@ public record SourceStop(String schema, Note note) {
       JOIN pg_index ON indexrelid = objid WHERE pronamespace = to_regnamespace(?)
       """;
 
+  /** Otherwise a vacuum clears {@code relhasindex}, and inserts no longer load any index. */
+  private static final String HAS_READY_INDEX =
+      "EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisready AND indisvalid AND indexrelid::regclass::text !~ 'tidemark_stop_')";
+
   private static final String UNGUARDED =
       """
       SELECT c.oid::regclass::text, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
       WHERE relkind IN ('r', 'p') AND nspname !~ '^(pg_|information_schema$)'
         AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = ?)
-        AND c.oid NOT IN (SELECT indrelid FROM (%s) own WHERE NOT indisready)
+        AND NOT (c.oid IN (SELECT indrelid FROM (%s) own WHERE NOT indisready) AND %s)
       """
-          .formatted(INDEXES);
+          .formatted(INDEXES, HAS_READY_INDEX);
 
   private static final String PARTITIONS_WITH_TRIGGERS =
-      "AND relkind = 'r' AND relispartition AND c.oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal)";
+      "AND relkind = 'r' AND relispartition AND c.oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal) AND "
+          + HAS_READY_INDEX;
 
   /**
    * Whose stop it is.
