@@ -13,10 +13,12 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -66,6 +68,21 @@ class StoppedSourceTest {
       END $$;
       CREATE EVENT TRIGGER audit ON login EXECUTE FUNCTION audit()
       """;
+
+  private static final String HOLD_FENCE =
+      """
+      CREATE TABLE public.go_on ();
+      CREATE FUNCTION public.hold() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+        WHILE current_query() ~ 'CREATE TABLE tidemark.promotion' AND NOT EXISTS (TABLE public.go_on) LOOP
+          PERFORM pg_sleep(0.05);
+        END LOOP;
+      END $$;
+      CREATE EVENT TRIGGER hold ON ddl_command_start EXECUTE FUNCTION public.hold();
+      ALTER EVENT TRIGGER hold ENABLE ALWAYS
+      """;
+
+  private static final String HELD =
+      "SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep' AND query ~ 'CREATE TABLE tidemark.promotion'";
 
   private static final String LIFT = "SET LOCAL tidemark.own_session = on; ";
 
@@ -197,6 +214,38 @@ class StoppedSourceTest {
     }
   }
 
+  /** A vacuum that finds no usable index notes that the table has none at all. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void norDoesAVacuumLiftTheGuardOfAPartition(Pairing pairing) {
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          """
+          CREATE TABLE days (day int) PARTITION BY LIST (day); CREATE TABLE bare PARTITION OF days FOR VALUES IN (1);
+          CREATE TABLE indexed PARTITION OF days FOR VALUES IN (2); CREATE INDEX ON indexed (day);
+          CREATE TABLE unbuilt PARTITION OF days FOR VALUES IN (3); INSERT INTO days VALUES (1), (2), (3), (3);
+          CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
+          CREATE TRIGGER pass AFTER INSERT ON days FOR EACH ROW EXECUTE FUNCTION pass()
+          """);
+      assertThat(refusal(source, "CREATE UNIQUE INDEX CONCURRENTLY ON unbuilt (day)"))
+          .isEqualTo("23505");
+      try (Pairing.Running running = pairing.start(source, UnaryOperator.identity())) {
+        running.replication().catchUp();
+        promote(running.replication().cluster());
+
+        source.execute("VACUUM ANALYZE bare, indexed, unbuilt");
+
+        for (String row : List.of("bare VALUES (1)", "indexed VALUES (2)", "unbuilt VALUES (3)")) {
+          assertThat(refusal(source, "BEGIN READ WRITE; INSERT INTO " + row + "; COMMIT"))
+              .as(row)
+              .isEqualTo("25006");
+        }
+      }
+    }
+  }
+
   @SideBySide
   @Test
   void theStatementsThatUndoTheStopLiftItFromASourceThatWasReadOnlyByDefault() {
@@ -320,6 +369,46 @@ class StoppedSourceTest {
 
         assertThat(refusal(replication.replica(), WRITE)).isNotEmpty();
         promote(cluster, "--source-lost", "--replica=" + replication.replica().uri());
+      }
+    }
+  }
+
+  /** Neither fence commits before both commands have got as far as they can. */
+  @SideBySide
+  @Test
+  void ofTwoSitesThatArePromotedAtOnceOneRefuses() {
+    try (Postgres server = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Map<String, Database> sites =
+          Map.of("replica", Servers.newDatabase(), "spare", Servers.newDatabase());
+      try (Replication replication =
+          Replication.between(
+              source,
+              sites.get("replica"),
+              cluster -> cluster.set("sites.spare.replica", sites.get("spare").uri()))) {
+        replication.assertSameAfter("INSERT INTO postings VALUES (gen_random_uuid())");
+        eventually(() -> assertThat(refusal(sites.get("spare"), "TABLE postings")).isEmpty());
+        server.halt();
+        sites.values().forEach(site -> site.execute(HOLD_FENCE));
+
+        Map<String, ChildProcess> commands = new HashMap<>();
+        for (String site : sites.keySet()) {
+          commands.put(
+              site,
+              replication.cluster().command("promote", "--yes", "--source-lost", "--site=" + site));
+        }
+        Predicate<String> isHeld = site -> !sites.get(site).rows(HELD).isEmpty();
+        Predicate<String> waits = site -> commands.get(site).log().contains("waiting for site");
+        eventually(() -> assertThat(sites.keySet()).anyMatch(isHeld).allMatch(isHeld.or(waits)));
+        String first = sites.keySet().stream().filter(isHeld).findFirst().orElseThrow();
+        String second = first.equals("spare") ? "replica" : "spare";
+        sites.values().forEach(site -> site.execute("INSERT INTO public.go_on DEFAULT VALUES"));
+
+        finish(commands.get(first), 0);
+        assertThat(finish(commands.get(second), 1)).contains("has been promoted already");
+        assertThat(refusal(sites.get(first), WRITE)).isEmpty();
+        assertThat(refusal(sites.get(second), WRITE)).isNotEmpty();
       }
     }
   }

@@ -2,6 +2,7 @@ package tidemark.node.base.config;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tidemark.core.routing.Shard;
 
 /**
@@ -39,6 +40,11 @@ public record Site(
   /** Where readers connect. */
   public List<DatabaseUri> readerEndpoints() {
     return heads.isEmpty() ? List.of(copies.get(0).uri()) : heads;
+  }
+
+  /** Its heads, and then its copies. */
+  public List<DatabaseUri> servers() {
+    return Stream.concat(heads.stream(), copies.stream().map(Copy::uri)).toList();
   }
 
   public int shards() {

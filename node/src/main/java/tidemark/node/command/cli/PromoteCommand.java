@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,7 +13,6 @@ import tidemark.core.ProblemException;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
-import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Scope;
@@ -77,7 +75,7 @@ final class PromoteCommand implements Callable<Integer> {
         replica.isPresent() ? Optional.empty() : Optional.of(replicator.databases());
     List<DatabaseUri> servers =
         config
-            .map(known -> servers(site(known)))
+            .map(known -> site(known).servers())
             .orElseGet(() -> Promotion.serversBehind(OptionConverters.replica(replica.get())));
     Optional<String> id = config.flatMap(this::checkBelongsTogether);
     try {
@@ -212,9 +210,5 @@ final class PromoteCommand implements Callable<Integer> {
           "Give --site one of those.");
     }
     return site.map(config::site).orElse(config.sites().get(0));
-  }
-
-  private static List<DatabaseUri> servers(Site chosen) {
-    return Stream.concat(chosen.heads().stream(), chosen.copies().stream().map(Copy::uri)).toList();
   }
 }

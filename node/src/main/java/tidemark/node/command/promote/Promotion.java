@@ -32,7 +32,8 @@ public final class Promotion {
   private final ReachableServers reachable;
   private boolean acceptsOldGrants;
   private boolean goesBack;
-  private OtherSites otherSites = OtherSites.NONE;
+  private List<Site> otherSites = List.of();
+  private List<String> warnedOf = List.of();
   private volatile Optional<OldSource> source = Optional.empty();
 
   /** {@code servers} are the site's heads and copies. Not all have to answer. */
@@ -129,8 +130,10 @@ public final class Promotion {
 
   /** Returns the warnings about the sites that have been promoted already. */
   public List<String> askOtherSites(Config config, Site chosen) throws InterruptedException {
-    otherSites = OtherSites.ask(config, chosen);
-    return otherSites.warnings();
+    otherSites =
+        config.sites().stream().filter(site -> !site.name().equals(chosen.name())).toList();
+    warnedOf = OtherSites.ask(otherSites).warnings();
+    return warnedOf;
   }
 
   /** Applies all that the queues hold. */
@@ -249,19 +252,37 @@ public final class Promotion {
           "the replica has finished its sync meanwhile",
           "Nothing was changed.",
           "Run \"tidemark promote\" again, to promote its new state.");
-    } else if (!goesBack && begun().isEmpty()) {
+    } else if (goesBack) {
+      checkOtherSites(
+          Optional.of(new FormerStates(reachable).lsn()), reachable.servers().get(0).uri());
+    } else if (begun().isEmpty()) {
       ReachableServers.Best best = reachable.best(inputs.gate());
       reachable.check(best, inputs.gate());
       new PreFenceChecks(best).beforeFencing(inputs);
-      if (inputs.sourceLost()) {
-        Lsn last = Lsn.ZERO;
-        for (SiteServer shard : best.shards()) {
-          last = last.max(shard.lastCommit());
-        }
-        otherSites.checkNoneHas(last, best.head().orElse(best.shards().get(0)).uri());
+      Lsn last = Lsn.ZERO;
+      for (SiteServer shard : best.shards()) {
+        last = last.max(shard.lastCommit());
       }
+      checkOtherSites(
+          inputs.sourceLost() ? Optional.of(last) : Optional.empty(),
+          best.head().orElse(best.shards().get(0)).uri());
     }
     return convert(fence(inputs), started);
+  }
+
+  /**
+   * The last thing before the fence.
+   *
+   * @param last the site's last commit, if the source is lost. A source that is stopped for this
+   *     site has settled the matter, and its writers should not wait for sites that are away.
+   */
+  private void checkOtherSites(Optional<Lsn> last, DatabaseUri chosen)
+      throws SQLException, InterruptedException {
+    OtherSites others =
+        OtherSites.askBeforeFencing(
+            last.isPresent() ? otherSites : List.of(), reachable.servers(), listener);
+    others.warnings().stream().filter(each -> !warnedOf.contains(each)).forEach(listener::say);
+    last.ifPresent(lsn -> others.checkNoneHas(lsn, chosen));
   }
 
   private PromotionReport convert(PromotionInputs inputs, long started) throws Exception {

@@ -7,6 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import tidemark.core.ProblemException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 
 /**
  * Lets only one session at a time promote a database, for as long as that session lives.
@@ -19,10 +20,13 @@ import tidemark.node.base.postgres.Session;
 final class PromotionLock {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  private static final String HOLDING = "tidemark promote steps";
+  private static final String FENCING = HOLDING + " from the fence on";
+
   private static final String OTHER_PROMOTIONS =
       """
       SELECT pid::text FROM pg_stat_activity
-      WHERE datname = current_database() AND pid <> pg_backend_pid() AND application_name = current_setting('application_name')
+      WHERE datname = current_database() AND pid <> pg_backend_pid() AND application_name ^@ ?
         AND (pg_has_role(usesysid, current_user, 'USAGE')
           OR pg_has_role(usesysid, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark' AND ?), 'USAGE'))
       """;
@@ -39,15 +43,28 @@ final class PromotionLock {
     acquire(source, uri, false);
   }
 
+  /** Tells the promotions of other sites whether the holder may fence at any moment. */
+  static void announceFence(Session replica, boolean imminent) throws SQLException {
+    name(replica, imminent ? FENCING : HOLDING);
+  }
+
+  static boolean isFenceAnnounced(Session replica) throws SQLException {
+    return !replica.texts(OTHER_PROMOTIONS, FENCING, true).isEmpty();
+  }
+
+  private static void name(Session session, String name) throws SQLException {
+    session.execute("SET application_name = " + Sql.literal(name));
+  }
+
   private static void acquire(Session session, DatabaseUri uri, boolean replica)
       throws SQLException, InterruptedException {
     for (long since = System.nanoTime(); ; ) {
-      session.execute("SET application_name = 'tidemark promote steps'");
-      List<String> rivals = session.texts(OTHER_PROMOTIONS, replica);
+      name(session, HOLDING);
+      List<String> rivals = session.texts(OTHER_PROMOTIONS, HOLDING, replica);
       if (rivals.isEmpty()) {
         return;
       }
-      session.execute("SET application_name = 'tidemark promote'");
+      name(session, "tidemark promote");
       if (System.nanoTime() - since > TIMEOUT.toNanos()) {
         throw new ProblemException(
             "another promotion is running on " + uri,
