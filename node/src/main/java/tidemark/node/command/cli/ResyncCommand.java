@@ -4,7 +4,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,11 +46,6 @@ import tidemark.node.status.StatusClient;
     })
 final class ResyncCommand implements Callable<Integer> {
   private static final long POLL_MILLIS = 500;
-  private static final Set<ClosureReason.Cause> LASTING_CAUSES =
-      Set.of(
-          ClosureReason.Cause.COPY_FAILED,
-          ClosureReason.Cause.UNSUPPORTED,
-          ClosureReason.Cause.REPLICA_FAILED);
 
   @Mixin private ReplicatorOptions replicator;
 
@@ -236,7 +230,7 @@ final class ResyncCommand implements Callable<Integer> {
     List<Problem> failures = new ArrayList<>();
     for (int table : tables) {
       ClosureReason closure = catalog.closed().get(table);
-      if (catalog.isStale(table) && LASTING_CAUSES.contains(closure.cause())) {
+      if (catalog.isStale(table) && closure.cause().needsOperator()) {
         failures.add(
             new Problem(
                 "cannot resync %s".formatted(catalog.nameOf(table)),

@@ -8,7 +8,6 @@ import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
-import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.RestrictedTableReader;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -34,13 +33,6 @@ public final class StoredValueCheck {
     private MismatchException(ClosureReason.Cause closure, String message) {
       super(message, "22000");
       this.closure = closure;
-    }
-
-    private MismatchException(Table.Computed column, String problem) {
-      this(
-          ClosureReason.Cause.STALE_GENERATED_VALUE,
-          "In some row the expression of column %s %s."
-              .formatted(Sql.name(column.name()), problem));
     }
 
     public ClosureReason.Cause closure() {
@@ -96,17 +88,12 @@ public final class StoredValueCheck {
                   Sql.name(column.name()),
                   column.expression(),
                   column.type());
-      boolean differs;
-      try {
-        differs = tableReader.run(query, List.of("bool"), sql -> hasRows(session, sql));
-      } catch (SQLException e) {
-        if (Database.isUnavailable(e) || Database.isLockWait(e)) {
-          throw e;
-        }
-        throw new MismatchException(column, "fails (%s)".formatted(Database.firstLine(e)));
-      }
-      if (differs) {
-        throw new MismatchException(column, "gives another value than is stored");
+      // An error says nothing about the values. It is a failure to read, like any other.
+      if (tableReader.run(query, List.of("bool"), sql -> hasRows(session, sql))) {
+        throw new MismatchException(
+            ClosureReason.Cause.STALE_GENERATED_VALUE,
+            "In some row the expression of column %s gives another value than is stored."
+                .formatted(Sql.name(column.name())));
       }
     }
   }
