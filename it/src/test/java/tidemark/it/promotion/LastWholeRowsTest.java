@@ -324,6 +324,120 @@ class LastWholeRowsTest {
     }
   }
 
+  /** A large table gets new storage at a truncation, and the closing sets that aside too. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
+  void soAreATruncationAndTheRowsThatWereLoadedBeforeTheRewrite(Pairing pairing) {
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          SCHEMA,
+          """
+          CREATE TABLE big (k int PRIMARY KEY, v text); CREATE INDEX ON big ((k + one()));
+          INSERT INTO big SELECT k, repeat('x', 1500) FROM generate_series(1, 8000) k
+          """);
+      try (Pairing.Running running =
+          pairing.start(source, cluster -> cluster.plan(Map.of("public.big", "0")))) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        source.execute(
+            "BEGIN",
+            "TRUNCATE big; INSERT INTO big VALUES (-1)",
+            "ALTER TABLE big ALTER k TYPE int8; ALTER TABLE big ADD w int; INSERT INTO big VALUES (-2)",
+            UNREADABLE,
+            "COMMIT");
+        awaitSwept(replication, running.copies());
+        server.halt();
+
+        PromotionReport report = promote(replication.cluster(), "--source-lost");
+
+        assertThat(listed("big", "change, columns ->> 'k'", report, running.copies()))
+            .containsExactly("TRUNCATE|", "INSERT|-1", "INSERT|-2");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theListSaysWhichRowHasTheToastedValuesOfOneWithANewKey() {
+    try (Postgres server = Servers.small(Postgres.Version.V18)) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          SCHEMA,
+          """
+          ALTER TABLE holds ALTER note SET STORAGE EXTERNAL; UPDATE holds SET note = repeat('x', 9000) WHERE k < 4
+          """);
+      Database replica = Servers.newDatabase();
+      try (Replication replication = Replication.between(source, replica)) {
+        replication.catchUp();
+        source.execute(
+            "BEGIN",
+            "ALTER TABLE holds ALTER k TYPE int8; UPDATE holds SET k = -k WHERE k < 4",
+            UNREADABLE,
+            "COMMIT");
+        awaitSwept(replication, List.of(replica));
+        server.halt();
+
+        PromotionReport report = promote(replication.cluster(), "--source-lost");
+
+        String pairs =
+            "change, columns ->> 'k', min(columns ->> 'k') FILTER (WHERE change = 'MOVE') OVER (PARTITION BY move)";
+        assertThat(listed("holds", pairs, report, List.of(replica)))
+            .filteredOn(line -> line.startsWith("INSERT"))
+            .containsExactlyInAnyOrder("INSERT|-1|1", "INSERT|-2|2", "INSERT|-3|3");
+      }
+    }
+  }
+
+  /** A table's lists of changes, each in its order. */
+  private static List<String> listed(
+      String table, String columns, PromotionReport report, List<Database> copies) {
+    String name = "SELECT relname FROM pg_class WHERE relkind = 'r' AND relname ~ '^missed_%s_'";
+    return copies.stream()
+        .filter(copy -> !report.retired().toString().contains(copy.uri()))
+        .flatMap(
+            copy ->
+                copy
+                    .rows(
+                        "SELECT %s FROM tidemark.%s ORDER BY lsn, position"
+                            .formatted(columns, copy.value(name.formatted(table))))
+                    .stream())
+        .toList();
+  }
+
+  /**
+   * The replica computes the one column. The other table's stored value is not its expression's.
+   */
+  @SideBySide
+  @Test
+  void aFailureToReadIsNotTakenForAStaleGeneratedValueAndResyncWaitsForNeither() {
+    try (Postgres server = Servers.small(Postgres.Version.V15)) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          SCHEMA,
+          """
+          ALTER TABLE rates ADD twice int GENERATED ALWAYS AS (v * 2) STORED;
+          CREATE TABLE thirds (k int PRIMARY KEY, g numeric(8, 1) GENERATED ALWAYS AS (k / 3.0) STORED); INSERT INTO thirds VALUES (1)
+          """);
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        LocalCluster cluster = replication.cluster();
+        replication.catchUp();
+        source.execute("ALTER TABLE thirds ALTER g TYPE numeric(8, 3)", UNREADABLE);
+
+        assertThat(finish(cluster.command("resync", "thirds"), 1)).contains("another value");
+        assertThat(finish(cluster.command("resync", "rates"), 1))
+            .contains("could not read the table");
+
+        source.execute("BEGIN", READABLE, "UPDATE rates SET v = 2", UNREADABLE, "COMMIT");
+        replication.catchUp();
+        server.halt();
+        promote(cluster, "--source-lost");
+        assertThat(replication.replica().value("SELECT sum(twice) FROM rates")).isEqualTo("400");
+      }
+    }
+  }
+
   /** For each key in a table's lists of changes, what the last one leaves of the next column. */
   private static List<String> lastListed(String table, List<Database> copies) {
     String query =

@@ -3,9 +3,11 @@ package tidemark.node.command.promote.convert;
 import static tidemark.node.command.promote.convert.TableSteps.call;
 
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
@@ -65,9 +67,15 @@ final class ClosedTableSteps {
         MissedListing.creation(table));
     LastWholeRows kept = new LastWholeRows(session);
     Optional<LastWholeRows.Kept> whole = kept.latest(table.id(), finalLsn);
+    Set<Long> accountedFor = new HashSet<>();
     if (whole.isPresent()) {
       Optional<LastWholeRows.Kept> inCommon = kept.earlier(table.id(), whole.get(), common);
       exposeWhole(layout, inCommon.orElse(whole.get()), inCommon.isPresent() ? "whole" : "later");
+      accountedFor.add(whole.get().storage());
+      for (LastWholeRows.Truncation each : kept.truncationsAbove(Map.of(table.id(), whole.get()))) {
+        listTruncation(table, each);
+        accountedFor.add(each.storage());
+      }
       if (inCommon.isEmpty()) {
         steps.note(
             "WARNING: the rows of %s%s cannot be had as of LSN %s, like another shard's. Together they may show half of a transaction."
@@ -76,7 +84,7 @@ final class ClosedTableSteps {
     } else {
       steps.note("There is no whole state of %s%s.".formatted(table.qualifiedName(), where));
     }
-    if (present != 0 && whole.filter(rows -> rows.storage() == present).isEmpty()) {
+    if (present != 0 && !accountedFor.contains(present)) {
       exposeIncomplete(layout);
     }
     steps.note(
@@ -121,6 +129,19 @@ final class ClosedTableSteps {
                 rows.lsn().equals(finalLsn)
                     ? ""
                     : " They lack the table's changes above that LSN, which the other tables have."));
+  }
+
+  private void listTruncation(Table table, LastWholeRows.Truncation truncation) {
+    String list = MissedListing.name(table);
+    steps.add(
+        ConversionPhase.REFRESH,
+        "listing the truncation of %s%s at LSN %s"
+            .formatted(table.qualifiedName(), where, truncation.commit()),
+        "INSERT INTO %s (lsn, change, columns) VALUES ('%s', 'TRUNCATE', '{}'); %s"
+            .formatted(
+                list,
+                truncation.commit(),
+                call("list_versions_above", Long.toString(truncation.storage()), "0", list)));
   }
 
   /** Someone may have dropped or replaced the storage, which closes a table too. */

@@ -10,11 +10,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ClosureHistory;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /**
@@ -33,6 +35,9 @@ public record LastWholeRows(Session session) {
    * @param storage the OID of the table of versions, which it keeps wherever it is moved
    */
   public record Kept(Lsn lsn, long storage) {}
+
+  /** A truncation, with the new storage that it gave its table. */
+  public record Truncation(Lsn commit, long storage) {}
 
   /** By table, as last recorded. */
   public Map<Integer, Kept> all() throws SQLException {
@@ -138,9 +143,34 @@ public record LastWholeRows(Session session) {
         .formatted(table, lsn.bits(), Sql.literal(storage));
   }
 
+  /** The statement that marks the new storage of a table that is emptied and stays open. */
+  static String notingTruncation(TableLayout layout, RetiredObjects change) {
+    return "COMMENT ON TABLE %s IS 'truncated at %d, change %d'"
+        .formatted(layout.versions(), change.since().bits(), change.number());
+  }
+
+  /**
+   * In order, the truncations of some tables above their last whole rows. Their storage has what
+   * the transaction that closed the table had written until then.
+   */
+  public List<Truncation> truncationsAbove(Map<Integer, Kept> whole) throws SQLException {
+    List<Integer> tables = List.copyOf(whole.keySet());
+    return tables.isEmpty()
+        ? List.of()
+        : session.list(
+            Sql.load(LastWholeRows.class, "truncations-above.sql"),
+            row -> new Truncation(new Lsn(row.getLong(1)), row.getLong(2)),
+            tables.stream().mapToInt(Integer::intValue).toArray(),
+            tables.stream().mapToLong(table -> whole.get(table).lsn().bits()).toArray());
+  }
+
   /** The OIDs of the tables that must not be swept. */
   List<Long> storage() throws SQLException {
-    return all().values().stream().map(Kept::storage).toList();
+    Map<Integer, Kept> all = all();
+    return Stream.concat(
+            all.values().stream().map(Kept::storage),
+            truncationsAbove(all).stream().map(Truncation::storage))
+        .toList();
   }
 
   /**

@@ -32,7 +32,8 @@ public record MissedListing(Session session, Lsn lsn) {
         AND to_regclass('tidemark_data.stage') IS NOT NULL
       """;
 
-  private record Line(String lsn, String change, Map<String, Object> row) {}
+  /** {@code move} pairs the old key of a row with the insert that lacks its TOASTed values. */
+  private record Line(String lsn, String change, Map<String, Object> row, long move) {}
 
   public static String name(Table table) {
     return "tidemark." + new TableLayout(table).name("missed");
@@ -40,7 +41,7 @@ public record MissedListing(Session session, Lsn lsn) {
 
   /** The statements that make the table, empty. */
   public static String creation(Table table) {
-    return "CREATE TABLE %s (lsn pg_lsn, position int8 GENERATED ALWAYS AS IDENTITY, change text, columns json); %s"
+    return "CREATE TABLE %s (lsn pg_lsn, position int8 GENERATED ALWAYS AS IDENTITY, change text, columns json, move int8); %s"
         .formatted(name(table), PrivateObjects.relation(name(table)));
   }
 
@@ -77,7 +78,7 @@ public record MissedListing(Session session, Lsn lsn) {
     List<MissedStretch> stretches = missed.stretches(table, lsn);
     if (!stretches.isEmpty() && stretches.get(0).truncated()) {
       Lsn commit = new Lsn(stretches.get(0).commit());
-      insert(target, List.of(new Line(commit.toString(), "TRUNCATE", Map.of())));
+      insert(target, List.of(new Line(commit.toString(), "TRUNCATE", Map.of(), 0)));
     }
     for (int channel : stretches.isEmpty() ? List.<Integer>of() : missed.channels(stream)) {
       long number = stretches.get(0).lastChunkBefore(channel) + 1;
@@ -98,14 +99,15 @@ public record MissedListing(Session session, Lsn lsn) {
       throws SQLException {
     List<Line> lines = new ArrayList<>();
     for (MissedStretch.Committed each : changes) {
-      Change.Kind kind = each.change().kind();
-      if (kind != Change.Kind.HAND_OVER) {
-        lines.add(
-            new Line(
-                each.commit().toString(),
-                kind == Change.Kind.TAKE_OVER ? "INSERT" : kind.name(),
-                columns(each.change(), names)));
-      }
+      Change change = each.change();
+      String commit = each.commit().toString();
+      Map<String, Object> row = columns(change, names);
+      lines.add(
+          switch (change.kind()) {
+            case HAND_OVER -> new Line(commit, "MOVE", row, change.handover());
+            case TAKE_OVER -> new Line(commit, "INSERT", row, change.handover());
+            default -> new Line(commit, change.kind().name(), row, 0);
+          });
     }
     insert(target, lines);
   }
@@ -132,7 +134,10 @@ public record MissedListing(Session session, Lsn lsn) {
 
   private void insert(String target, List<Line> lines) throws SQLException {
     session.call(
-        "INSERT INTO %s (lsn, change, columns) SELECT * FROM json_to_recordset(?::json) line(lsn pg_lsn, change text, \"row\" json)"
+        """
+        INSERT INTO %s (lsn, change, columns, move) SELECT lsn, change, "row", nullif(move, 0)
+        FROM json_to_recordset(?::json) line(lsn pg_lsn, change text, "row" json, move int8)
+        """
             .formatted(target),
         Json.write(lines));
   }
