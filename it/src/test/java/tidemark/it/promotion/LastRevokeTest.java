@@ -167,6 +167,68 @@ class LastRevokeTest {
     }
   }
 
+  /** One table's bounds were given in another time zone, and stay as they were. */
+  @SideBySide
+  @Test
+  void partitionsThatWereAttachedAgainHaveTheirNewBounds() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      replication.catchUp();
+      replication
+          .source()
+          .execute(
+              """
+              CREATE TABLE postings (day int PRIMARY KEY) PARTITION BY RANGE (day);
+              CREATE TABLE first PARTITION OF postings FOR VALUES FROM (0) TO (10) PARTITION BY HASH (day);
+              CREATE TABLE whole PARTITION OF first FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+              CREATE TABLE rest PARTITION OF postings FOR VALUES FROM (10) TO (MAXVALUE);
+              SET TimeZone = 'Asia/Kolkata'; CREATE TABLE logins (at timestamptz) PARTITION BY RANGE (at);
+              CREATE TABLE untouched PARTITION OF logins FOR VALUES FROM ('2020-01-01') TO ('2020-01-02')
+              """);
+      Database replica = replication.replica();
+      PromotionReport report =
+          promoteAfterUnread(
+              replication,
+              """
+              ALTER TABLE postings DETACH PARTITION rest; ALTER TABLE postings ATTACH PARTITION rest FOR VALUES FROM (20) TO (MAXVALUE);
+              CREATE TABLE second PARTITION OF postings FOR VALUES FROM (10) TO (20);
+              ALTER TABLE postings DETACH PARTITION first; ALTER TABLE postings ATTACH PARTITION first FOR VALUES FROM (-10) TO (10);
+              INSERT INTO postings VALUES (-5), (15), (25)
+              """);
+
+      String bounds =
+          "SELECT relname, pg_get_expr(relpartbound, oid) FROM pg_class WHERE relname IN ('first', 'second', 'rest', 'whole') ORDER BY 1";
+      assertThat(replica.rows(bounds)).isEqualTo(replication.source().rows(bounds));
+      assertThat(replica.rows("TABLE postings")).containsExactlyInAnyOrder("-5", "15", "25");
+      assertThat(report.text()).contains("public.rest").doesNotContain("untouched");
+      assertThat(refusal(replica, "INSERT INTO postings VALUES (-5)")).isEqualTo("23505");
+      assertThat(replica.rows("SELECT FROM pg_index WHERE NOT indisvalid")).isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void keysAndIndexesFollowTheirColumnsToNewNames() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA
+                + """
+                ; CREATE TABLE postings (day int, id int, ref int, PRIMARY KEY (day, id), UNIQUE (day, ref)) PARTITION BY RANGE (day);
+                CREATE TABLE first PARTITION OF postings FOR VALUES FROM (0) TO (10); INSERT INTO postings VALUES (1, 1, 1)
+                """)) {
+      promoteAfterUnread(
+          replication,
+          "ALTER TABLE postings RENAME day TO \"Booked\"; ALTER TABLE postings RENAME ref TO day");
+
+      assertThat(
+              Stream.of("1, 1, 2", "1, 2, 1", "10, 2, 2", "1, 2, 20")
+                  .map(
+                      row ->
+                          refusal(
+                              replication.replica(), "INSERT INTO postings VALUES (" + row + ")")))
+          .containsExactly("23505", "23505", "23514", "");
+    }
+  }
+
   @SideBySide
   @Test
   void aNewPartitionThatTakesAnothersNameGetsItsOwnIndexes() throws SQLException {

@@ -25,8 +25,8 @@ import tidemark.node.command.promote.convert.Definitions.Stage;
 import tidemark.node.command.promote.convert.Definitions.Statement;
 
 /**
- * Adds to a reading of the definitions the partitions and the partitioned tables that it lacks.
- * Their bounds and keys have come with the schema changes. Each partition gets its parent's
+ * Adds to a reading of the definitions the partitions, the bounds and the partitioned tables that
+ * it lacks. The bounds and keys have come with the schema changes. Each partition gets its parent's
  * indexes, and a new table its parent's owner too. PostgreSQL passes on the constraints and
  * triggers.
  */
@@ -44,6 +44,7 @@ final class NewPartitions {
     tracked = catalog.source().relations();
     items = new ArrayList<>(read.items());
     read.all(Relation.class).forEach(relation -> relations.put(relation.owner(), relation));
+    read.all(Relation.class).forEach(this::updateBound);
     Map<Integer, Table> tables = catalog.tablesById();
     List<Table> unread =
         catalog.parents().stream()
@@ -64,6 +65,27 @@ final class NewPartitions {
 
   Set<Integer> added() {
     return added;
+  }
+
+  /** For one that was attached again to the same parent. It and what is below it are scanned. */
+  private void updateBound(Relation known) {
+    TrackedRelation now = tracked.get(known.owner());
+    if (now != null
+        && now.parents().equals(known.parents())
+        && !now.bound().isEmpty()
+        && !now.bound().equals(known.bound())) {
+      items.remove(known);
+      add(
+          new Relation(
+              known.owner(),
+              known.name(),
+              known.unlogged(),
+              known.columns(),
+              known.partitionKey(),
+              known.isPartitioned() ? Portability.NONE : known.keyPortability(),
+              known.parents(),
+              now.bound()));
+    }
   }
 
   private boolean addPartitioned(Table table) {

@@ -86,7 +86,9 @@ public final class PromotedTables {
     // What was added for a new table has its present name, which another may have had then.
     Set<Integer> unread = new HashSet<>(newPartitions);
     reading.all(Relation.class).forEach(relation -> unread.remove(relation.owner()));
-    this.definitions = TableRenames.between(read, kept).applyTo(definitions, unread);
+    this.definitions =
+        TableRenames.between(read, kept)
+            .applyTo(ColumnRenames.applyToIndexes(definitions, read, kept), unread);
     for (Relation relation : kept.values()) {
       parents(relation)
           .forEach(
@@ -129,7 +131,7 @@ public final class PromotedTables {
             sameName ? defined.name() : name,
             false,
             merged,
-            defined.partitionKey(),
+            ColumnRenames.between(defined.columns(), merged).applyTo(defined.partitionKey()),
             defined.keyPortability(),
             parents,
             defined.bound()));
@@ -243,7 +245,7 @@ public final class PromotedTables {
         .toList();
   }
 
-  /** Whether the reading of the definitions did not have it as a partition of its parent. */
+  /** Whether the reading of the definitions did not have it as a partition with this bound. */
   boolean isNewPartition(int id) {
     return newPartitions.contains(id);
   }

@@ -2,6 +2,7 @@ package tidemark.node.command.promote.convert;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
@@ -55,6 +56,18 @@ final class SqlText {
             token ->
                 Matcher.quoteReplacement(
                     isName(token.group()) ? replacement.apply(token.group()) : token.group()));
+  }
+
+  /** Replaces unqualified names, but not those of functions, and of types in casts. */
+  static String replaceColumns(String sql, Map<String, String> names) {
+    return TOKEN
+        .matcher(sql)
+        .replaceAll(
+            token ->
+                Matcher.quoteReplacement(
+                    sql.startsWith("(", token.end()) || sql.startsWith("::", token.start() - 2)
+                        ? token.group()
+                        : names.getOrDefault(token.group(), token.group())));
   }
 
   /** Quotes each part of a name that is one of these words. */
