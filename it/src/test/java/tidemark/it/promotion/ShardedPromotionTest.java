@@ -148,6 +148,25 @@ class ShardedPromotionTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void oneThatTheHeadCannotCheckIsListedAndItsTableRefusesInserts() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE DOMAIN num AS int; CREATE TABLE postings (id int PRIMARY KEY, n num UNIQUE INITIALLY DEFERRED)",
+        "ALTER TABLE postings OWNER TO pg_monitor");
+    try (Pairing.Running running =
+        Pairing.OLD_TO_NEW_SHARDS.start(
+            source, cluster -> cluster.plan(Map.of("public.postings", "0")))) {
+      running.replication().catchUp();
+
+      assertThat(Promotions.whatIsLeftOut(promote(running.replication().cluster())))
+          .containsExactly("index public.postings_n_key across the shards");
+      assertThat(refusal(running.replication().replica(), "INSERT INTO postings VALUES (1, 1)"))
+          .isEqualTo("0A000");
+    }
+  }
+
   private static void assertReportsTheShards(PromotionReport report, Site site) {
     assertThat(report.shards()).hasSize(2).contains(site.copiesOf(1).get(1).database().uri());
     assertThat(report.retired()).hasSize(2);

@@ -28,7 +28,7 @@ record CrossShardIndexes(
     for (Relation relation : family) {
       for (Table table : outline.table(relation.owner()).stream().toList()) {
         for (Index index : outline.all(Index.class)) {
-          if (index.owner() == table.id() && needsHead(relation, table, index)) {
+          if (index.owner() == table.id() && needsHead(table, index)) {
             add(relation, table, index);
             any = true;
           }
@@ -38,10 +38,10 @@ record CrossShardIndexes(
     return any;
   }
 
-  private boolean needsHead(Relation relation, Table table, Index index) {
+  private boolean needsHead(Table table, Index index) {
     return tableShards.onlyShard(table).isEmpty()
         ? index.exclusion() || (index.unique() && !TableShards.isByKey(table, index))
-        : index.constraint().endsWith(" INITIALLY DEFERRED") && canEnforce(relation, index);
+        : index.constraint().endsWith(" INITIALLY DEFERRED");
   }
 
   private boolean canEnforce(Relation relation, Index index) {
