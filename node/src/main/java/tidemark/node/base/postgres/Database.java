@@ -97,9 +97,12 @@ public final class Database {
     boolean roleInUri =
         settings.properties().getProperty("options", "").matches("(.*[ -]c?)?role=.*");
     session.execute(roleInUri ? SESSION : SESSION + ";" + OWN_ROLE);
+    // A pooler tells the driver a number of its own.
+    int pid = (int) session.number("SELECT pg_backend_pid()");
+    Session known = new Session(session.connection(), pid, List.of());
     return driverSettings.containsKey("socketTimeout")
-        ? session
-        : session.withNetworkTimeout(Duration.ZERO);
+        ? known
+        : known.withNetworkTimeout(Duration.ZERO);
   }
 
   /**

@@ -31,11 +31,11 @@ import tidemark.core.log.TimedLsn;
  * @param guards queries that {@link #call} and {@link #list} run first, in the same transaction and
  *     round trip
  */
-public record Session(Connection connection, List<String> guards) {
+public record Session(Connection connection, int backendPid, List<String> guards) {
   private static final String BEGIN = "BEGIN";
 
-  public Session(Connection connection) {
-    this(connection, List.of());
+  public Session(Connection connection) throws SQLException {
+    this(connection, connection.unwrap(PGConnection.class).getBackendPID(), List.of());
   }
 
   /** Reads the current row of a result. */
@@ -160,13 +160,9 @@ public record Session(Connection connection, List<String> guards) {
     copy.readFromCopy(); // Reads the end of the COPY, or throws the server's error.
   }
 
-  public int backendPid() throws SQLException {
-    return connection.unwrap(PGConnection.class).getBackendPID();
-  }
-
   /** The same connection, with these guards. */
   public Session guardedBy(String... queries) {
-    return new Session(connection, List.of(queries));
+    return new Session(connection, backendPid, List.of(queries));
   }
 
   /**

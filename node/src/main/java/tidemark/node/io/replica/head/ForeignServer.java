@@ -132,6 +132,11 @@ public record ForeignServer(Session session, String name) {
         .allMatch(key -> Objects.equals(options.get(key), keywords.get(key)));
   }
 
+  static boolean hasAddressOf(Copy copy, Map<String, String> options) {
+    return SERVER_KEYWORDS.stream()
+        .allMatch(key -> Objects.equals(options.get(key), copy.uri().keywords().get(key)));
+  }
+
   private static String changes(
       List<String> names, Map<String, String> wanted, Collection<String> current) {
     List<String> changes = new ArrayList<>();

@@ -25,6 +25,7 @@ import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.head.HeadSession;
 import tidemark.node.io.replica.head.ProbeSession;
 import tidemark.node.io.replica.head.SchemaMarker;
+import tidemark.node.io.replica.head.ShardPasswords;
 import tidemark.node.role.gate.term.ClusterSpecs;
 import tidemark.node.role.gate.term.ControllerDriver;
 import tidemark.node.role.gate.term.LeaderTerm;
@@ -97,8 +98,11 @@ public final class HeadConnection {
     HeadAction.Connect connect = (HeadAction.Connect) controller.take(HeadAction.class, name);
     DatabaseUri head = site.heads().get(connect.head());
     EndlessLease ownLease = EndlessLease.of(head, site);
+    ShardPasswords passwords = new ShardPasswords(head, site.copies());
     HeadSession session = new HeadSession(scope, head, layout);
     long token = HeadEpoch.of(layout.queues(), term.leadership().nextEpoch());
+    scope.spawnQuietlyWithRetry(
+        "the passwords of " + name, inner -> passwords.passOnChanges(token));
     Optional<TimedLsn> resumedAt = session.resume(connect.recordedEpoch(), token);
     controller.post(
         new HeadEvent.Connected(
