@@ -31,6 +31,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A table with a virtual column stays closed if a user's operator class tells apart equal values of its key](key-with-a-users-operator-class-beside-a-virtual-column.md) |
 | Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
 | Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
+| Stop | [Superusers on a head can take all connections of a copy](superusers-on-a-head-take-the-connections-of-a-copy.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a sync or `verify` that is reading rows](index-build-waits-for-a-sync-that-is-reading.md) |
 | Harm to the source | [`SET UNLOGGED` and `SET EXPRESSION` can fail, or lock their table early](set-unlogged-fails-or-locks-early.md) |
@@ -120,6 +121,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A locked partition did not join the selection with its parent](a-locked-partition-did-not-join-the-selection.md) |
 | Wrong answer | [A locked signing secret hid a schema change](a-locked-signing-secret-hid-a-schema-change.md) |
 | Wrong answer | [A multirange of text was merged under another locale](a-multirange-was-merged-under-another-locale.md) |
+| Wrong answer | [A new `include` or `exclude` took effect table by table](a-new-selection-took-effect-table-by-table.md) |
 | Wrong answer | [A new partition's unique index was made on the table that had had its name](new-partition-lost-its-indexes-to-a-renamed-table.md) |
 | Wrong answer | [A parent answered without the rows of an extension's partition](a-parent-answered-without-an-extensions-partition.md) |
 | Wrong answer | [A planned promotion did not notice a writer that touched only sequences, or tables that are not replicated](promotion-missed-a-writer-of-sequences.md) |
@@ -183,6 +185,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A change of owner in the source's last moments was undone by a promotion](lost-change-of-owner-is-undone-by-a-promotion.md) |
 | Security | [A comment on a temporary table stopped `destroy`](a-comment-on-a-temporary-table-stopped-destroy.md) |
 | Security | [A database's owner became a superuser by choosing Tidemark's role](a-databases-owner-became-superuser-by-choosing-tidemarks-role.md) |
+| Security | [A full resync still left some grants to another table](a-full-resync-left-some-grants-to-another-table.md) |
 | Security | [A function in `public` ran as the source's superuser](a-function-in-public-ran-as-the-sources-superuser.md) |
 | Security | [A grant on a parent or a view led to a table that lacked its trigger](grant-on-a-parent-or-view-bypassed-a-missing-trigger.md) |
 | Security | [A head sent the shards' password in clear though told not to](head-sent-the-password-in-clear.md) |
@@ -216,11 +219,13 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A stranger's advisory lock made a table's updates fail](a-strangers-advisory-lock-made-updates-fail.md) |
 | Security | [A stranger's function could be called if the schema of `tidemark grants` was dropped by hand](a-stranger-could-replace-the-schema-of-the-grants.md) |
 | Security | [A stranger's function could be called if Tidemark's schema was dropped by hand](a-stranger-can-replace-a-schema-that-is-dropped-by-hand.md) |
+| Security | [A stranger's function was called on a replication connection, although the check before it had failed](a-strangers-function-was-called-on-a-replication-connection.md) |
 | Security | [A stranger's schema in the place of a dropped one was called with Tidemark's rights](a-schema-in-the-place-of-a-dropped-one-was-called.md) |
 | Security | [A stranger's schema or application name passed for Tidemark's](a-strangers-names-passed-for-tidemarks.md) |
 | Security | [A sync ran an ordinary role's function that a superuser's calls by name](a-sync-ran-a-function-that-a-superusers-calls-by-name.md) |
 | Security | [A table's owner became a superuser of the source](a-tables-owner-became-superuser-of-the-source.md) |
 | Security | [A table's owner hid a schema change from the trigger](an-owner-hid-a-schema-change-from-the-trigger.md) |
+| Security | [A user of the replica could pose as one of Tidemark's sessions](a-replicas-user-could-pose-as-tidemarks-session.md) |
 | Security | [A user's default privileges opened a superuser's view in a promotion](default-privileges-opened-another-roles-view.md) |
 | Security | [A user's temporary type ran with another role's rights](temporary-type-ran-with-another-roles-rights.md) |
 | Security | [A user's view was given a table's rows, and kept its grants](a-users-view-was-given-a-tables-rows.md) |
@@ -296,6 +301,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A user's function that never returned held up a promotion behind the fence](endless-function-holds-up-a-promotion.md) |
 | Stop | [A wait for a turn at a wide row counted as a lost connection](a-wait-for-a-wide-row-counted-as-a-lost-connection.md) |
 | Stop | [A ZooKeeper that had gone back gave out ledger ids again, and capture stopped](restored-zookeeper-gives-out-ledger-ids-again.md) |
+| Stop | [After a change of password, a head refused new readers until the gate restarted](a-head-kept-a-shards-old-password.md) |
 | Stop | [After a power loss, a sync or rebuild waited for two hours](power-loss-hung-a-connection-for-two-hours.md) |
 | Stop | [After a spare copy was rebuilt from the source, the gate could discard the intact copies of all shards](rebuilt-spare-copy-makes-the-gate-discard-intact-ones.md) |
 | Stop | [After an unseen change of key, a channel waited for ever for a moved row](half-of-a-moved-row-was-sent.md) |
@@ -306,9 +312,11 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [An error from a user's function stopped a promotion behind the fence](users-error-stopped-a-promotion-behind-the-fence.md) |
 | Stop | [An event trigger that logs DDL in a table made a planned promotion fail](ddl-audit-trigger-made-a-planned-promotion-fail.md) |
 | Stop | [An idle reader held up a rebuild, and with it the other site](idle-reader-held-up-a-rebuild-and-the-other-site.md) |
+| Stop | [An intact third shard was refilled when two others needed the source in a row](intact-third-shard-was-refilled-with-two-others.md) |
 | Stop | [An old replica and an empty node together waited for an operator](old-replica-and-empty-node-needed-an-operator.md) |
 | Stop | [Another heap and new queues, both inside a commit with a wide row, stopped the replica](record-of-the-heaps-is-lost-with-the-data-directory.md) |
 | Stop | [Apply sessions grew with every schema change, until the replica could not keep up](apply-sessions-grow-with-every-schema-change.md) |
+| Stop | [Behind a pooler, an idle reader held up a schema change, and all tables](a-reader-was-not-evicted-behind-a-pooler.md) |
 | Stop | [Bulk loads during a pause, or very wide rows, exhausted the heap at every start](large-items-exhaust-the-heap.md) |
 | Stop | [Captures with different heaps judged a very large row differently](captures-with-different-heaps-judge-a-row-differently.md) |
 | Stop | [Emptying all materialized views stopped replication](emptying-all-materialized-views-stopped-replication.md) |
@@ -316,6 +324,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Frames that were all applied kept the bookie's disk full](applied-frames-kept-the-disk-full.md) |
 | Stop | [Half a replay skipped a barrier after the queues were lost](half-a-replay-skipped-a-barrier-after-the-queues-were-lost.md) |
 | Stop | [Index builds on the source kept a sync from ever creating its tables](index-builds-keep-a-sync-from-creating-its-tables.md) |
+| Stop | [Intact shards were emptied and refilled with one that only lacked frames](intact-shards-were-refilled-with-one-that-lacked-frames.md) |
 | Stop | [Key updates in a large transaction starved the channel that they waited for](key-updates-starved-the-channel-they-waited-for.md) |
 | Stop | [Ledgers that were only on two lost disks stopped replication](ledgers-on-no-bookie-stopped-replication.md) |
 | Stop | [One batch took a wide row from each of its channels, and exhausted the heap](one-batch-took-a-wide-row-from-each-channel.md) |
@@ -329,6 +338,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Some 50,000 commits with DDL during a pause stopped capture for good](backlog-of-ddl-outgrows-a-listing.md) |
 | Stop | [The first sync never ended, because of an index's function](the-first-sync-never-ended-over-an-index-function.md) |
 | Stop | [The rollback of a job with many savepoints stopped apply for good](rollback-of-many-savepoints-stopped-apply.md) |
+| Stop | [Two captures at once could lower a note on the source](two-captures-could-lower-a-note.md) |
 | Stop | [Unrelated `CREATE TYPE`s kept a resync or first sync from ending](unrelated-enums-void-a-resync.md) |
 | Stop | [With `track_counts = off`, old row versions were never removed](old-versions-stay-without-statistics.md) |
 | Stop | [With a plain role, `check` and `resync --all` failed if a schema got its first table after `tidemark grants`](plain-role-is-refused-a-schema-with-its-first-table.md) |
@@ -363,6 +373,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [Under the physical decoder, the source kept ever more WAL](slot-was-advanced-ever-more-rarely.md) |
 | Harm to the source | [While Tidemark was stopped, updates failed during `DROP INDEX CONCURRENTLY` of an identity index](update-fails-while-an-identity-index-is-dropped.md) |
 | Harm to the source | [With a login trigger that writes, an interrupted promotion locked everyone out of the source](login-trigger-locked-everyone-out-of-the-source.md) |
+| Stall | [A copy that got a late moved row just after its peer was rebuilt](copy-that-got-a-late-row-second-was-rebuilt.md) |
 | Stall | [A frozen gate held a site's only head for a minute](frozen-gate-held-the-only-head-for-a-minute.md) |
 | Stall | [A head stayed on a copy that lacked a table, though the spare copy had it](head-stayed-on-a-copy-that-lacked-a-table.md) |
 | Stall | [A head that fell silent in a schema change was not replaced for a minute](head-lost-in-a-schema-change-is-not-replaced.md) |
@@ -370,8 +381,11 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A member of pg_read_all_data could hold up every call of Tidemark's functions](reader-of-all-data-could-queue-for-the-schemas-lock.md) |
 | Stall | [A paused site refused readers after a restart of everything](paused-site-refuses-after-a-restart-of-everything.md) |
 | Stall | [A promotion waited for ever for a session of Tidemark's that did not end](promotion-waited-for-ever-for-a-session-of-tidemarks.md) |
+| Stall | [A reader's advisory lock made `verify` fail](a-readers-advisory-lock-holds-up-verify.md) |
+| Stall | [A rebuild that computed for long was taken to hang, at every try](rebuild-that-computed-for-long-was-ended-at-every-try.md) |
 | Stall | [A replica that restarted together with a single node refused readers until its whole backlog was applied](replica-that-restarts-with-a-single-node-stays-closed.md) |
 | Stall | [A schema change, and every table, waited for a vacuum against wraparound](schema-change-waits-for-a-wraparound-vacuum.md) |
+| Stall | [A server that admitted no one stopped apply after some schema changes](a-full-server-stopped-apply-after-some-schema-changes.md) |
 | Stall | [A table that one shard had changed refused while another shard was stalled](changed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A table whose column was widened refused readers for as long as its site waited](widened-table-refuses-at-a-site-that-waits.md) |
 | Stall | [After the queues were lost, unreported DDL stopped the replica for good](closure-below-a-channel-stopped-the-replica.md) |
@@ -405,6 +419,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [For its first seconds, a new gate did not name a table that refused](new-gate-does-not-yet-name-a-table-that-refuses.md) |
 | Status | [On a head, `UPDATE` or `DELETE` with a replicated table in its `FROM` always failed](update-from-a-replicated-table-fails-on-a-head.md) |
 | Status | [One user's large comments cost a planned promotion the others' functions](large-comments-cost-a-planned-promotion-its-functions.md) |
+| Status | [Queues could be replaced without a reason in the log](queues-were-replaced-without-a-reason-in-the-log.md) |
 | Status | [The lag fell to zero while the replica stood still](lag-fell-to-zero-while-the-replica-stood-still.md) |
 | Status | [The log said that other tables go on, while the site waited for a schema](log-said-that-other-tables-go-on-while-the-site-waited.md) |
 | Status | [The LSN in `tidemark.sites` could go back for a second after a change of gate](replaced-gate-posts-an-older-status.md) |
