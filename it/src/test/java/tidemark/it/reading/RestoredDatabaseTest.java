@@ -91,6 +91,65 @@ class RestoredDatabaseTest {
     }
   }
 
+  /** What is newer than the dump keeps older things from being dropped, and the restore goes on. */
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({
+    "0, CREATE VIEW lag AS TABLE tidemark.progress, SELECT",
+    "0, CREATE VIEW report AS TABLE items, SELECT",
+    "0, SELECT, CREATE TABLE later (id int PRIMARY KEY)",
+    "1, CREATE VIEW report AS TABLE items, SELECT"
+  })
+  void aCleanRestoreThatLeavesTablesBehindIsNeverOpened(
+      int heads, String onReplica, String onSource, @TempDir Path folder)
+      throws IOException, InterruptedException {
+    Site.Layout layout = new Site.Layout(1, 1, heads, false);
+    try (Site site = Site.start(layout, () -> Servers.small(Postgres.Version.V15));
+        Replication replication = stopped(site)) {
+      Database replica = replication.replica();
+      restoreAfter(replication, onReplica, onSource, folder);
+      assertThat(refusal(replica, "TABLE items")).isEqualTo("40001");
+
+      if (heads == 0) {
+        String only = "--replica=" + replica.uri();
+        assertThat(
+                finish(replication.cluster().command("promote", "--source-lost", "--yes", only), 1))
+            .contains("put an empty database in its place");
+      }
+      replication.run().restart();
+      eventually(
+          () -> assertThat(replication.run().log()).contains("put an empty database in its place"));
+      assertThat(refusal(replica, "TABLE items")).isEqualTo("40001");
+    }
+  }
+
+  /** The view keeps only functions from being dropped, and with them the schema. */
+  @SideBySide
+  @Test
+  void aCleanRestoreThatReplacesAllTablesCatchesUp(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, () -> Servers.small(Postgres.Version.V15));
+        Replication replication = stopped(site)) {
+      String view = "CREATE VIEW report AS SELECT tidemark.consistent_lsn()";
+      restoreAfter(replication, view, "SELECT", folder);
+      assertRefusesUntilAGateIsBack(replication);
+    }
+  }
+
+  private static void restoreAfter(
+      Replication replication, String onReplica, String onSource, Path folder)
+      throws IOException, InterruptedException {
+    String dump = "--file=" + folder.resolve("dump");
+    String uri = replication.replica().uri();
+    run(folder, Tools.require("pg_dump").toString(), "--clean", "--if-exists", dump, uri);
+    replication.run().restart();
+    replication.replica().execute("SET default_transaction_read_only = off", onReplica);
+    replication.source().execute(onSource);
+    replication.assertSameAfter("UPDATE items SET v = 2");
+    replication.run().kill();
+    run(folder, Tools.require("psql").toString(), "--no-psqlrc", dump, uri);
+  }
+
   /** The restore has just come to the markers, by which the copy lets the head in. */
   @SideBySide
   @Test

@@ -133,10 +133,11 @@ final class SiteServer {
   private static Optional<String> place(Session session) throws SQLException {
     if (PromotedCheck.isPromoted(session)) {
       return Optional.of(session.text("SELECT place FROM tidemark.promotion"));
-    } else if (session.hasRelation("tidemark_data.head")) {
-      return Optional.of(HEAD);
     }
     Installation.requireRestored(session);
+    if (session.hasRelation("tidemark_data.head")) {
+      return Optional.of(HEAD);
+    }
     return session.hasRelation("tidemark_data.setup")
         ? session.first("SELECT place FROM tidemark_data.setup", row -> row.getString(1))
         : Optional.empty();

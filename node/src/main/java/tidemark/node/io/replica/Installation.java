@@ -88,9 +88,19 @@ public final class Installation {
 
   /**
    * A copy that is being restored from a dump has its LSN before it has all its rows. A view that a
-   * user's {@code REFRESH} has emptied has a new file.
+   * user's {@code REFRESH} has emptied has a new file. A copy or head in which the restore has left
+   * older tables is a mixture of two states.
    */
   public static void requireRestored(Session session) throws SQLException {
+    Optional<String> mixed =
+        session.first(
+            Sql.load(Installation.class, "left-behind.sql"),
+            row ->
+                "a restore into the database %s could not replace %s; put an empty database in its place"
+                    .formatted(row.getString(1), row.getString(2)));
+    if (mixed.isPresent()) {
+      throw new SQLException(mixed.get(), "57P03");
+    }
     Optional<String> unfinished =
         session.first(
             "SELECT current_database() FROM pg_class"
@@ -99,7 +109,7 @@ public final class Installation {
             row -> row.getString(1));
     if (unfinished.isPresent()) {
       throw new SQLException(
-          "the database %s is being restored; let that finish, or put an empty database in its place"
+          "the database %s is being restored, or its restore has failed; let that finish, or put an empty database in its place"
               .formatted(unfinished.get()),
           "57P03");
     }
@@ -344,6 +354,8 @@ public final class Installation {
   public static String script() {
     Map<String, String> values =
         Map.of(
+            "schemas",
+            ReaderSchema.schemas(),
             "format",
             Integer.toString(VersionedFormat.LAYOUT.written()),
             "text_format",

@@ -7,6 +7,6 @@ FROM (
   UNION ALL
   SELECT 'COLLATION', tableoid, oid, collname, collnamespace FROM pg_collation) own(keyword, class, oid, name, schema)
 JOIN pg_namespace n ON n.oid = schema
-WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'tidemark_data')
+WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'tidemark', 'tidemark_data')
   AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = class AND objid = own.oid AND deptype = 'e')
 ORDER BY own.oid DESC

@@ -1,5 +1,4 @@
-CREATE SCHEMA tidemark;
-CREATE SCHEMA tidemark_data;
+{schemas}
 COMMENT ON SCHEMA tidemark_data IS 'Tidemark''s storage. Its tables hold unpublished rows: read the views instead.';
 
 -- One row. "setup" stays null until the initial sync is complete; "attempt" fences earlier attempts at it.

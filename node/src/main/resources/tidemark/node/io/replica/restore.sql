@@ -18,10 +18,32 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Fails if the restore has not made all of Tidemark's tables: one that it could not drop has the dump's rows on top of
+-- its own, or is newer than the dump. The view below then stays empty, and the copy closed. The restore has made its
+-- tables between the collations of schemas.sql and that view's index. OIDs wrap around.
+CREATE FUNCTION tidemark_data.restored_all_tables() RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  left_behind regclass;
+BEGIN
+  SELECT t.oid INTO left_behind
+  FROM pg_class finished JOIN pg_index last ON indrelid = finished.oid, pg_collation first, pg_class t
+  WHERE finished.oid = to_regclass('tidemark_data.restore_has_finished') AND finished.relfilenode = finished.oid
+    AND collname = '_tm_incarnation' AND collnamespace IN ('tidemark'::regnamespace, 'tidemark_data'::regnamespace)
+    AND t.relkind = 'r' AND t.relnamespace IN ('tidemark'::regnamespace, 'tidemark_data'::regnamespace)
+    AND t.relname <> 'pg_temp_' || finished.oid -- The refresh fills that one.
+    AND (t.oid::int8 - first.oid::int8) & 4294967295 > (indexrelid::int8 - first.oid::int8) & 4294967295;
+  IF FOUND THEN
+    RAISE 'the table % was there before this restore', left_behind USING ERRCODE = '55000',
+      DETAIL = 'The database is a mixture of two states, and Tidemark will not open it.',
+      HINT = 'Restore into a new, empty database.';
+  END IF;
+  RETURN true;
+END $$;
+
 -- A restore fills materialized views last, also a parallel one. Until then, other tables may lack their rows. And a
 -- restore that fails to load a table goes on, so those that it has left empty are resynced (see RestoredCopy).
 CREATE MATERIALIZED VIEW tidemark_data.restore_has_finished AS
-SELECT true AS finished, ARRAY(SELECT tidemark_data.empty_after_restore()) AS empty WITH NO DATA;
+SELECT tidemark_data.restored_all_tables() AS finished, ARRAY(SELECT tidemark_data.empty_after_restore()) AS empty WITH NO DATA;
 CREATE UNIQUE INDEX ON tidemark_data.restore_has_finished (finished);
 REFRESH MATERIALIZED VIEW tidemark_data.restore_has_finished;
 

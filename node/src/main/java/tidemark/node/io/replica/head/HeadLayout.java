@@ -47,6 +47,8 @@ public record HeadLayout(
             HeadLayout.class,
             "head.sql",
             Map.of(
+                "schemas",
+                ReaderSchema.schemas(),
                 "format",
                 Integer.toString(VersionedFormat.LAYOUT.written()),
                 "replicator",

@@ -119,6 +119,7 @@ public final class HeadSession {
     beginByInstalling(session, uri, layout);
     session.withNetworkTimeout(networkTimeout).execute("COMMIT");
     PromotedCheck.refuse(session, uri, false);
+    Installation.requireRestored(session);
     // A gate that is lost in the middle of a transaction must not keep its successor waiting.
     session.execute("SET idle_in_transaction_session_timeout = " + networkTimeout.toMillis());
     if (!session.hasRelation("tidemark_data.head")

@@ -8,6 +8,11 @@ import tidemark.node.io.replica.quarantine.QuarantineTable;
 public final class ReaderSchema {
   private ReaderSchema() {}
 
+  /** Comes before all else. */
+  public static String schemas() {
+    return Sql.load(ReaderSchema.class, "schemas.sql");
+  }
+
   /**
    * The functions by which a view refuses to answer, those by which views are changed, and {@code
    * fan-out.sql}.

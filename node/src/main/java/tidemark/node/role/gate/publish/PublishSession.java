@@ -95,6 +95,7 @@ public final class PublishSession {
 
   /** Comes before the copy is opened; see {@link RestoredCopy}. */
   void closeTablesThatARestoreLeftEmpty(RoutingPlan plan, Shard shard) throws SQLException {
+    Installation.requireRestored(session); // This session may be older than the restore.
     new RestoredCopy(session)
         .closeEmptyTables(table -> plan.slicesOf(table).stream().anyMatch(shard::holds));
   }

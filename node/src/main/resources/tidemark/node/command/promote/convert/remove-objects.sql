@@ -20,4 +20,9 @@ BEGIN
       PERFORM tidemark.safe_drop(kind, target);
     END IF;
   END LOOP;
+  BEGIN
+    DROP COLLATION IF EXISTS tidemark._tm_incarnation;
+  EXCEPTION WHEN dependent_objects_still_exist THEN
+    NULL;
+  END;
 END $$

@@ -7,8 +7,7 @@ DO $$ BEGIN
 END $$;
 
 CREATE EXTENSION IF NOT EXISTS postgres_fdw SCHEMA pg_catalog;
-CREATE SCHEMA tidemark;
-CREATE SCHEMA tidemark_data;
+{schemas}
 -- One row. "source" is the source's catalog, and "catalog" is as much of it as this head could create.
 -- "reader_limit" is the connection limit that Tidemark has set. In "shut_down", an operator names a former head that is gone.
 CREATE TABLE tidemark_data.head AS SELECT {replicator}::text AS replicator, {queues}::int8 AS queues,
@@ -60,8 +59,9 @@ CREATE FUNCTION tidemark_data.disconnect(server text) RETURNS boolean LANGUAGE C
 
 {servers}
 
+-- A restore can leave two rows; see schemas.sql. A reader then has to get as far as the guard.
 CREATE FUNCTION tidemark.lsn() RETURNS int8
-  LANGUAGE sql STABLE PARALLEL SAFE RETURN (SELECT lsn FROM tidemark.consistent);
+  LANGUAGE sql STABLE PARALLEL SAFE RETURN (SELECT lsn FROM tidemark.consistent LIMIT 1);
 
 {readable}
 
@@ -125,7 +125,7 @@ END $$;
 -- swapped them back. So every LSN is published together with the relations whose views do not fit it.
 CREATE FUNCTION tidemark.matches_lsn(name text, relation int4) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF (SELECT relation <> ALL (mismatched) FROM tidemark.consistent) THEN
+  IF (SELECT relation <> ALL (mismatched) FROM tidemark.consistent LIMIT 1) THEN
     RETURN true;
   END IF;
   RAISE 'table % has been changed since this snapshot', name

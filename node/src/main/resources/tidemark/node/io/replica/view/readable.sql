@@ -1,8 +1,10 @@
 -- Tells this database from a copy of it on the same server. One made with TEMPLATE has another OID, and one restored
--- from a dump has another for its schema.
+-- from a dump has others for its collations; see schemas.sql.
 CREATE FUNCTION tidemark.incarnation() RETURNS oid[] LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  RETURN ARRAY[(SELECT oid FROM pg_database WHERE datname = current_database()), to_regnamespace('tidemark')::oid];
+  RETURN ARRAY[(SELECT oid FROM pg_database WHERE datname = current_database()),
+    to_regcollation('tidemark._tm_incarnation')::oid, -- No snapshot hides this one. Readers may not name the other.
+    (SELECT oid FROM pg_collation WHERE collname = '_tm_incarnation' AND collnamespace = to_regnamespace('tidemark_data'))];
 END $$;
 
 -- A row which says that the server has all that was published can be copied, or come back with an old disk. It counts
