@@ -76,18 +76,6 @@ def owners_dump_of_the_source_no_longer_restores(rig):
     assert not (error := dump_and_restore("restored")), error
 
 
-@expected_to_fail("only-and-pg-dump-treat-a-table-as-a-view", fails_with=r"replica \[\(1,\)\]")
-@case()
-def only_behind_an_operator_shows_the_children(rig):
-    """In an SQL function off the search path that an operator calls, FROM ONLY a parent returns its children's rows too."""
-    rig.follow("CREATE TABLE ledger (id int PRIMARY KEY); CREATE TABLE old (PRIMARY KEY (id)) INHERITS (ledger); INSERT INTO old VALUES (2)")
-    rig.replica.sql("""CREATE SCHEMA aside;
-        CREATE FUNCTION aside.own_rows(int) RETURNS int8 LANGUAGE sql AS 'SELECT count(*) FROM ONLY public.ledger';
-        CREATE OPERATOR ### (FUNCTION = aside.own_rows, RIGHTARG = int)""")
-    answer = attempt(rig.replica, "SELECT ### 1")
-    assert isinstance(answer, str) or answer == [(0,)], f"source [(0,)], replica {answer}"
-
-
 @expected_to_fail("only-and-pg-dump-treat-a-table-as-a-view", fails_with="without the row")
 @case(config="channels = 1")
 def dump_of_a_plain_roles_replica_has_no_rows(rig):

@@ -8,7 +8,7 @@ of columns had left on a former view.
 **Cause.** [The check](only-showed-the-childrens-rows.md) found functions only by their names in a statement, and knew only the parent's present view.
 
 **Fix.** It also reads the functions that the views locked by the session depend on, and those on the reader's search path that are running. A former view counts as the parent.
-[What is left](only-and-pg-dump-treat-a-table-as-a-view.md).
+[What was left](only-was-missed-after-a-quote.md).
 
 **Cost.** Planning a query of a parent reads the database's own rows of `pg_proc`, and `pg_locks` too if an SQL function has the word. The layout changed.
 

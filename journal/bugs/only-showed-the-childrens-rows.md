@@ -8,8 +8,8 @@ Fixed. Wrong answer.
 
 **Fix.** The view of a parent with children raises 0A000 while it is planned, if it finds `ONLY` before its name: in the client's statement, in one of
 PL/pgSQL, in a prepared one, in the body of an SQL function that any of these names,
-or in the rule of a view that the session has locked (`only.sql`). [What is
-left](only-and-pg-dump-treat-a-table-as-a-view.md).
+or in the rule of a view that the session has locked (`only.sql`). [What was
+left](only-was-missed-after-a-quote.md).
 
 **Cost.** Such a query is refused, and so is any other on that parent that is sent in the same string. Planning a query of a parent runs one more
 function.
