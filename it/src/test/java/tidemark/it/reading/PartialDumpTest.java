@@ -2,10 +2,15 @@ package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.reading.Sharded.ITEMS;
 
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Replication;
@@ -35,12 +40,15 @@ class PartialDumpTest {
       Database replica = replication.replica();
       replica.execute("CREATE TABLE mine AS SELECT 4711");
 
-      for (String choice : List.of("-t items", "-a -t items", "-n public")) {
+      for (String choice : List.of("-t items", "-a -t items", "-n public", "-t items -t *.s*")) {
         assertThat(finish(dump(scratch, replica, choice), 1)).contains("would have no rows");
       }
-      for (String choice : List.of("-t mine", "-n public -T items", "-a")) {
+      for (String choice : List.of("-t mine", "-n public -T items")) {
         assertThat(finish(dump(scratch, replica, choice), 0)).contains("4711");
       }
+      // A head's rows are on its shards.
+      assertThat(finish(dump(scratch, replica, "-a"), heads))
+          .contains(heads == 0 ? "4711" : "would have no rows");
       assertThat(
               replica.value(
                   "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = 'items'::regclass"))
@@ -48,6 +56,28 @@ class PartialDumpTest {
 
       replica.execute("ALTER DATABASE " + replica.name() + " SET tidemark.allow_partial_dump = on");
       assertThat(finish(dump(scratch, replica, "-s -t items"), 0)).contains("CREATE VIEW");
+      assertThat(finish(dump(scratch, replica, "-a"), 0)).contains("4711");
+    }
+  }
+
+  /** The rename is made and not yet published, so a placeholder has the table's name. */
+  @SideBySide
+  @Test
+  void soItDoesOnAPlaceholder() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(ITEMS);
+    try (Scratch scratch = Scratch.create("dump");
+        Replication replication =
+            Replication.between(source, Servers.newDatabase(Postgres.Version.V15));
+        Connection holder = replication.replica().connect();
+        Statement hold = holder.createStatement()) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      hold.execute("BEGIN; SELECT FROM tidemark.consistent FOR UPDATE");
+      source.execute("ALTER TABLE items RENAME TO things");
+      eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
+
+      assertThat(finish(dump(scratch, replica, "-t items"), 1)).contains("would have no rows");
     }
   }
 

@@ -141,7 +141,8 @@ class RestoredDatabaseTest {
       throws IOException, InterruptedException {
     String dump = "--file=" + folder.resolve("dump");
     String uri = replication.replica().uri();
-    run(folder, Tools.require("pg_dump").toString(), "--clean", "--if-exists", dump, uri);
+    String alsoOfAHead = uri + "?options=-ctidemark.allow_partial_dump%3Don";
+    run(folder, Tools.require("pg_dump").toString(), "--clean", "--if-exists", dump, alsoOfAHead);
     replication.run().restart();
     replication.replica().execute("SET default_transaction_read_only = off", onReplica);
     replication.source().execute(onSource);

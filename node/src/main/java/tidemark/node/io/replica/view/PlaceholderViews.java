@@ -162,6 +162,8 @@ public record PlaceholderViews(Session session) {
             Sql.name(table.schema()),
             "view",
             Sql.name(table),
+            "name",
+            Sql.literal(Sql.name(table)),
             "condition",
             condition,
             "columns",

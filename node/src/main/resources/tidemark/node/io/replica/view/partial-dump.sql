@@ -13,10 +13,17 @@ BEGIN
     OR current_setting('tidemark.allow_partial_dump', true) = 'on' OR to_regclass('tidemark.promotion') IS NOT NULL THEN
     RETURN 'guard';
   END IF;
-  -- By now pg_dump has locked all the tables that it will dump.
-  IF NOT EXISTS (
-      SELECT FROM pg_locks JOIN pg_class c ON c.oid = relation
-      WHERE pid = pg_backend_pid() AND relnamespace = to_regnamespace('tidemark_data')) THEN
+  IF EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnamespace('tidemark_data') AND relname = 'head') THEN
+    RAISE 'a dump of a head would have no rows of replicated tables' USING ERRCODE = '0A000',
+      DETAIL = 'The rows are on the shards.',
+      HINT = 'Export with COPY (TABLE name) TO. To dump your own tables, name them with -t. '
+        'To dump the head without those rows, set PGOPTIONS to "-c tidemark.allow_partial_dump=on".';
+  END IF;
+  -- By now pg_dump has locked all the tables that it will dump. Nothing says which view it has come to.
+  IF EXISTS (
+      SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('tidemark_data') AND relkind = 'r'
+      EXCEPT
+      SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()) THEN
     RAISE 'a dump of a replicated table would have no rows' USING ERRCODE = '0A000',
       DETAIL = 'Each replicated table is a view here, of which pg_dump writes only the definition.',
       HINT = 'Export with COPY (TABLE name) TO, or dump the whole database. To dump your own tables, name them with -t. '

@@ -2,3 +2,4 @@
 -- by itself, and return no rows without running anything. The guard gives the better message where it fails.
 CREATE SCHEMA IF NOT EXISTS {schema};
 CREATE VIEW {view} AS SELECT * FROM tidemark_data.refusal() AS ({columns}) WHERE (SELECT tidemark.guard()){condition};
+SELECT tidemark_data.refuse_partial_dumps({name});
