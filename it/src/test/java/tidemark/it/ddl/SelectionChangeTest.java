@@ -1,6 +1,7 @@
 package tidemark.it.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
@@ -10,7 +11,12 @@ import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 
 /** {@code include} and {@code exclude} can change without a resync of the other tables. */
 class SelectionChangeTest {
@@ -80,5 +86,53 @@ class SelectionChangeTest {
       assertThat(replication.run().log())
           .doesNotContain("resyncing table public.stays", "rows of public.stays");
     }
+  }
+
+  @SideBySide
+  @Test
+  void laterCommandsGoByTheSelectionThatWasLastInForce() {
+    try (Postgres server = Site.smallServer();
+        Replication replication = withoutHolds(server, ClusterShape.RUN)) {
+      replication.cluster().set("exclude", "[]");
+      eventually(() -> assertThat(refusal(replication.replica(), "TABLE holds")).isEmpty());
+      finish(replication.cluster().command("verify"), 0);
+
+      replication.run().stop();
+      finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+      assertThat(replication.replica().rows("TABLE holds")).containsExactly("1");
+      finish(replication.cluster().command("promote", "--yes"), 0);
+      assertThat(replication.replica().rows("TABLE holds")).containsExactly("1");
+    }
+  }
+
+  /** As on a machine whose copy of a cluster's file was never changed. */
+  @SideBySide
+  @Test
+  void aPromotionThatRunsTheNodesDropsNoTableThatItsFileExcludes() {
+    try (Postgres server = Site.smallServer();
+        Replication replication =
+            withoutHolds(server, ClusterShape.parse("coordination+queue+capture+gate+apply"))) {
+      replication.cluster().set("exclude", "[]");
+      eventually(() -> assertThat(refusal(replication.replica(), "TABLE holds")).isEmpty());
+      replication.cluster().nodes().forEach(ChildProcess::kill);
+
+      replication.cluster().set("exclude", "[\"*.holds\"]");
+      finish(replication.cluster().command("promote", "--yes"), 0);
+
+      assertThat(replication.replica().rows("TABLE holds")).containsExactly("1");
+    }
+  }
+
+  private static Replication withoutHolds(Postgres server, ClusterShape shape) {
+    Database source = server.createDatabase("source");
+    source.execute(
+        "CREATE TABLE stays (k int PRIMARY KEY); CREATE TABLE holds (k int PRIMARY KEY); INSERT INTO holds VALUES (1)");
+    Replication replication =
+        Replication.between(
+            source,
+            Servers.newDatabase(),
+            cluster -> cluster.shape(shape).set("exclude", "[\"*.holds\"]"));
+    replication.catchUp();
+    return replication;
   }
 }

@@ -169,7 +169,8 @@ public final class DataDir implements AutoCloseable {
         .isPresent();
   }
 
-  private void saveRun(Config config) throws IOException {
+  /** Records the configuration that {@link #assignPorts} gave, or a later form of it. */
+  public void saveRun(Config config) throws IOException {
     Run run =
         new Run(
             config.source() instanceof DatabaseUri database ? database : null,

@@ -10,6 +10,7 @@ import java.util.Optional;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.security.CertificateFolder;
 import tidemark.node.base.security.LocalUsers;
 import tidemark.node.base.security.TlsIdentity;
@@ -53,7 +54,9 @@ public final class LocalNodes {
       Optional<DataDir> folder = mayRunHere(given, member) ? lock(scope, member) : Optional.empty();
       if (folder.isPresent()) {
         if (isRun(given)) {
-          config = folder.get().assignPorts(scope, given);
+          // It may still have been running when the command began.
+          TableSelection last = DataDir.readLastRun(member.dataDir()).selection();
+          config = folder.get().assignPorts(scope, given.withSelection(last));
         }
         start(scope, config, config.member(member.name()));
         names.add(member.name());

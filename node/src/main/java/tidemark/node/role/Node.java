@@ -60,7 +60,7 @@ public final class Node {
         String page = StatusServer.start(servers, () -> config, listen.get(), identity);
         LOG.info("the status page is at {}", page);
       }
-      start(config, self, selection, servers, roles);
+      start(config, self, Optional.of(selection), servers, roles);
       roles.join();
     } catch (InterruptedException e) {
       onSignal.join(); // The scope was closed by a signal.
@@ -70,7 +70,11 @@ public final class Node {
     }
   }
 
-  /** Runs in the background until the scope ends, and fails that if it has to stop. */
+  /**
+   * Runs in the background until the scope ends, and fails that if it has to stop. It leaves the
+   * source's selection of tables as it is: a command's file need not be the one that capture went
+   * by, and a table that it lacks would be dropped.
+   */
   static void runWithin(Scope scope, Config config, NodeConfig self) {
     checkPorts(self);
     Scope servers = new Scope();
@@ -79,7 +83,7 @@ public final class Node {
     scope.spawn(
         "node",
         () -> {
-          start(config, self, config::selection, servers, roles);
+          start(config, self, Optional.empty(), servers, roles);
           roles.join();
         });
   }
@@ -87,7 +91,7 @@ public final class Node {
   private static void start(
       Config config,
       NodeConfig self,
-      Supplier<TableSelection> selection,
+      Optional<Supplier<TableSelection>> selection,
       Scope servers,
       Scope roles)
       throws Exception {

@@ -48,7 +48,8 @@ final class NodeCommand implements Callable<Integer> {
     listen.secureMember(config, self);
     try (DataDir folder = new DataDir(self.dataDir())) {
       SameReplicatorCheck.ofNode(config, self);
-      Node.run(config, self, listen.address(), new ReloadedSelection(config, this::read));
+      Node.run(
+          config, self, listen.address(), new ReloadedSelection(config, this::read, unused -> {}));
     }
     return 0;
   }

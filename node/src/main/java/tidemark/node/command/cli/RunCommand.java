@@ -84,7 +84,12 @@ final class RunCommand implements Callable<Integer> {
       Config config = folder.assignPorts(scope, given);
       NodeConfig self = config.members().get(0);
       listen.secure(config, self);
-      Node.run(config, self, address, new ReloadedSelection(given, () -> databases.read(location)));
+      ReloadedSelection selection =
+          new ReloadedSelection(
+              given,
+              () -> databases.read(location),
+              now -> folder.saveRun(config.withSelection(now)));
+      Node.run(config, self, address, selection);
     }
   }
 

@@ -46,7 +46,7 @@ public final class CaptureRole {
   private static final long SWEEP_MILLIS = 10_000;
 
   private final Config config;
-  private final Supplier<TableSelection> selection;
+  private final Optional<Supplier<TableSelection>> selection;
   private final NodeConfig self;
   private final ZooKeeperSession zooKeeper;
   private final LedgerClient ledgers;
@@ -56,9 +56,10 @@ public final class CaptureRole {
   private final AtomicReference<Optional<CatalogWatch.ScannedBacklog>> scannedBacklog =
       new AtomicReference<>(Optional.empty());
 
+  /** Without a {@code selection}, an installation on the source keeps the one that it has. */
   public CaptureRole(
       Config config,
-      Supplier<TableSelection> selection,
+      Optional<Supplier<TableSelection>> selection,
       NodeConfig self,
       ZooKeeperSession zooKeeper,
       LedgerClient ledgers,
@@ -96,12 +97,17 @@ public final class CaptureRole {
     Source source = Source.of(config, decoderSwitch(warnings));
     if (electionId.partitionNumber() == 0) {
       term.spawnWithRetry(new Retry("capture's notes"), scope -> warnings.keepWriting(zooKeeper));
-      FullResyncWatch.start(term, config, selection, zooKeeper, leadership);
+      FullResyncWatch.start(term, config, this::selected, zooKeeper, leadership);
     }
     term.spawnWithRetry(
         new Retry("capture", warnings::obstacle),
         scope -> attempt(scope, leadership, source, warnings));
     term.join();
+  }
+
+  /** What a new installation on the source selects. */
+  private TableSelection selected() {
+    return selection.map(Supplier::get).orElse(config.selection());
   }
 
   /** Must be called before this leader's warnings replace those of the last one. */
@@ -118,7 +124,7 @@ public final class CaptureRole {
   /** One attempt, which runs until something in its scope fails. */
   private void attempt(Scope scope, Leadership leadership, Source source, CaptureWarnings warnings)
       throws Exception {
-    Config selected = config.withSelection(selection.get());
+    Config selected = config.withSelection(selected());
     ClusterBootstrap bootstrap = new ClusterBootstrap(selected, Source.of(selected), warnings);
     Setup setup =
         electionId.partitionNumber() == 0

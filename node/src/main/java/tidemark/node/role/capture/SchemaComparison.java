@@ -52,7 +52,7 @@ final class SchemaComparison {
   private final Source source;
   private final Source.Slot slot;
   private final CaptureLoop captureLoop;
-  private final Supplier<TableSelection> configured;
+  private final Optional<Supplier<TableSelection>> configured;
 
   /** The version at which each relation was last found to match capture's catalog. */
   private final Map<Integer, Long> agreed = new HashMap<>();
@@ -63,18 +63,18 @@ final class SchemaComparison {
   private long publishingTriedNanos = System.nanoTime();
   private long agreedSinceNanos = System.nanoTime();
   private Optional<TableSelection> selected = Optional.empty();
-  private TableSelection lastConfigured;
+  private Optional<TableSelection> lastConfigured;
 
   SchemaComparison(
       Source source,
       Source.Slot slot,
       CaptureLoop captureLoop,
-      Supplier<TableSelection> configured) {
+      Optional<Supplier<TableSelection>> configured) {
     this.source = source;
     this.slot = slot;
     this.captureLoop = captureLoop;
     this.configured = configured;
-    lastConfigured = configured.get();
+    lastConfigured = configured.map(Supplier::get);
   }
 
   void run(Scope parent) throws SQLException, InterruptedException {
@@ -103,12 +103,12 @@ final class SchemaComparison {
    * file drops no table.
    */
   private void select(SchemaProbe probe) throws SQLException {
-    TableSelection now = configured.get();
-    if (now.equals(lastConfigured) && !selected.equals(Optional.of(now))) {
-      if (probe.select(now)) {
-        LOG.info("the selection of tables is now {}", now);
+    Optional<TableSelection> now = configured.map(Supplier::get);
+    if (now.isPresent() && now.equals(lastConfigured) && !now.equals(selected)) {
+      if (probe.select(now.get())) {
+        LOG.info("the selection of tables is now {}", now.get());
       }
-      selected = Optional.of(now);
+      selected = now;
     }
     lastConfigured = now;
   }
