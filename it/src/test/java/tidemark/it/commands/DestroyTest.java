@@ -15,6 +15,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
 import tidemark.node.Json;
@@ -98,6 +99,36 @@ class DestroyTest {
       assertThat(destroy(0, bySource, "--slot=tidemark_other")).contains("Nothing to remove");
       assertThat(destroy(0, bySource)).contains("replication slot " + slot);
       assertThat(source.rows(OBJECTS)).isEqualTo(before);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void inACloneOfTheSourceItLeavesTheSlotOfTheOriginal() {
+    try (Postgres server = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute(TABLES);
+      List<String> before = source.rows(OBJECTS);
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.catchUp();
+        replication.run().kill();
+        server
+            .database("postgres")
+            .execute(
+                "CREATE DATABASE first TEMPLATE source", "CREATE DATABASE second TEMPLATE source");
+
+        assertThat(destroy(0, "--source=" + server.database("first").uri()))
+            .doesNotContain("replication slot");
+        assertThat(server.database("first").rows(OBJECTS)).isEqualTo(before);
+        assertThat(source.rows("SELECT database FROM pg_replication_slots"))
+            .containsExactly("source");
+
+        replication.run().restart();
+        replication.assertSameAfter("INSERT INTO keyless VALUES (1)");
+        destroy(0, "--source=" + server.database("second").uri());
+        assertThat(server.database("second").rows(OBJECTS)).isEqualTo(before);
+        replication.assertSameAfter("UPDATE keyless SET v = 2");
+      }
     }
   }
 

@@ -131,6 +131,7 @@ final class PostgresSource implements Source {
         session
             .first(
                 "SELECT confirmed_flush_lsn::text FROM pg_replication_slots s WHERE slot_name = ?"
+                    + " AND database = current_database()"
                     + " AND wal_status IS DISTINCT FROM 'lost' AND to_jsonb(s) ->> 'invalidation_reason' IS NULL",
                 row -> Lsn.parse(row.getString(1)),
                 slot.name())

@@ -39,6 +39,13 @@ public final class SourceObjects {
   private static final String TRIGGERS_OF =
       "FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid WHERE pronamespace = to_regnamespace('%s')";
 
+  /**
+   * Slots belong to the server. A database that was restored from a dump has an installation whose
+   * name is that of another database's slot.
+   */
+  private static final String SLOT =
+      "FROM pg_replication_slots WHERE slot_name = ? AND database = current_database()";
+
   /** See {@code install.sql}. */
   private static final String LOCK =
       "SELECT pg_get_object_address('domain constraint', '{%s.anchor}', '{anchor}')";
@@ -286,10 +293,10 @@ public final class SourceObjects {
   /** Whether either decoder is reading this installation's WAL. */
   public static boolean isBeingRead(Session session, String name) throws SQLException {
     return session.queryBoolean(
-        "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ? AND active)"
-            + " OR EXISTS (SELECT FROM pg_stat_replication WHERE application_name = ?)",
-        name,
-        "tidemark " + physicalReader(name));
+        "SELECT active OR EXISTS (SELECT FROM pg_stat_replication WHERE application_name = ?) "
+            + SLOT,
+        "tidemark " + physicalReader(name),
+        name);
   }
 
   /** All installations in the database, whoever made them, and however little is left of them. */
@@ -330,9 +337,7 @@ public final class SourceObjects {
             .filter(name -> name.matches() && name.group(1).equals(made.group(1)))
             .anyMatch(name -> Integer.parseInt(name.group(2)) > Integer.parseInt(made.group(2)))
         || session.queryBoolean(
-            "SELECT confirmed_flush_lsn = ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
-            lsn.toString(),
-            slot);
+            "SELECT confirmed_flush_lsn = ?::pg_lsn " + SLOT, lsn.toString(), slot);
   }
 
   public static void removeEarlier(Session session, String replicator, int attempt)
@@ -356,9 +361,7 @@ public final class SourceObjects {
   }
 
   private static void withdraw(Session session, String name) throws SQLException {
-    session.call(
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
-        name);
+    session.call("SELECT pg_drop_replication_slot(slot_name) " + SLOT, name);
     // Anyone could make a schema of this name, so we call it only if the owner is a member of our
     // role.
     String ours =
@@ -420,12 +423,13 @@ public final class SourceObjects {
    */
   public static void terminateWalsender(Session session, String name) throws SQLException {
     session.call(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND usename = session_user",
-        "tidemark " + physicalReader(name));
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND usename = session_user"
+            + " AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ? AND database <> current_database())",
+        "tidemark " + physicalReader(name),
+        name);
     terminateUntilGone(
         session,
-        "SELECT pg_terminate_backend(active_pid), pg_sleep(0.01) FROM pg_replication_slots"
-            + " WHERE slot_name = ? AND active",
+        "SELECT pg_terminate_backend(active_pid), pg_sleep(0.01) " + SLOT + " AND active",
         name);
   }
 
@@ -465,9 +469,9 @@ public final class SourceObjects {
   public static boolean isIdleAndFor(Session session, String name, DatabaseUri replica)
       throws SQLException {
     return session.queryBoolean(
-        "SELECT NOT active AND pg_catalog.obj_description(n.oid, 'pg_namespace') = ?"
-            + " AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE application_name = ?)"
-            + " FROM pg_replication_slots JOIN pg_namespace n ON nspname = slot_name WHERE slot_name = ?",
+        "SELECT NOT active AND pg_catalog.obj_description(to_regnamespace(slot_name), 'pg_namespace') = ?"
+            + " AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE application_name = ?) "
+            + SLOT,
         purpose(replica),
         "tidemark " + physicalReader(name),
         name);

@@ -1,10 +1,10 @@
 -- Tidemark's installation of this name on the source: the comment on its schema, whether its slot is being read, and a
--- list of all its objects.
+-- list of all its objects. In a restored dump, the slot of that name may be another database's.
 SELECT coalesce(obj_description(n.oid, 'pg_namespace'), ''),
-  EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = name AND active)
-    OR EXISTS (SELECT FROM pg_stat_replication WHERE application_name = 'tidemark physical ' || name),
+  coalesce(s.database = current_database(), true)
+    AND (s.active IS TRUE OR EXISTS (SELECT FROM pg_stat_replication WHERE application_name = 'tidemark physical ' || name)),
   ARRAY(
-    SELECT 'replication slot ' || slot_name FROM pg_replication_slots WHERE slot_name = name
+    SELECT 'replication slot ' || s.slot_name WHERE s.database = current_database()
     UNION ALL SELECT 'publication ' || pubname FROM pg_publication WHERE (pubname || '_') ^@ (name || '_')
     UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid
     WHERE pronamespace = n.oid
@@ -18,3 +18,4 @@ SELECT coalesce(obj_description(n.oid, 'pg_namespace'), ''),
     JOIN pg_type y ON y.oid = reltype
     WHERE (pubname || '_') ^@ (name || '_') AND obj_description(typarray, 'pg_type') ^@ 'Before Tidemark, ')
 FROM (SELECT ?::name) given(name) LEFT JOIN pg_namespace n ON nspname = name
+LEFT JOIN pg_replication_slots s ON s.slot_name = name
