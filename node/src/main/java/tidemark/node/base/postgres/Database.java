@@ -89,7 +89,7 @@ public final class Database {
   public Session open(Scope scope, String purpose, Map<String, String> driverSettings)
       throws SQLException {
     DriverSettings settings = DriverSettings.of(uri, "tidemark " + purpose, driverSettings);
-    Session session = new Session(scope.ownConnection(connect(settings)));
+    Session session = new Session(connect(scope, settings));
     int version = session.connection().getMetaData().getDatabaseMajorVersion();
     if (version < OLDEST_VERSION) {
       throw new SQLException("the server runs PostgreSQL " + version, "0A000");
@@ -106,20 +106,47 @@ public final class Database {
   }
 
   /**
-   * A login trigger that writes admits nobody to a database that is read-only by default, as a
-   * planned promotion leaves the source. The option is not sent at first, since poolers refuse it.
+   * A planned promotion leaves the source read-only by default. A login trigger that writes then
+   * admits nobody, and among several hosts the driver takes that one for a standby. The option is
+   * not sent at first, since poolers refuse it, and since a host that takes writes is the better
+   * choice.
    */
-  private static Connection connect(DriverSettings settings) throws SQLException {
+  private Connection connect(Scope scope, DriverSettings settings) throws SQLException {
     try {
-      return DriverManager.getConnection(settings.url(), settings.properties());
+      return scope.ownConnection(
+          DriverManager.getConnection(settings.url(), settings.properties()));
     } catch (SQLException e) {
-      if (!"25006".equals(e.getSQLState())) {
+      // The failure is only that of the last host.
+      if (!"25006".equals(e.getSQLState()) && !uri.hasSeveralHosts()) {
         throw e;
       }
       String options = settings.properties().getProperty("options", "");
       settings.properties().put("options", options + " -c default_transaction_read_only=off");
-      return DriverManager.getConnection(settings.url(), settings.properties());
+      settings
+          .properties()
+          .put("hostRecheckSeconds", "-1"); // Or it skips the hosts it has just tried.
+      Connection connection =
+          scope.ownConnection(DriverManager.getConnection(settings.url(), settings.properties()));
+      if (uri.hasSeveralHosts() && !isDatabaseReadOnly(new Session(connection))) {
+        connection.close();
+        throw e;
+      }
+      return connection;
     }
+  }
+
+  /**
+   * The database's setting is the same on every host. A server's own is how an operator may fence a
+   * primary before a switchover, and our writes there would fork its WAL.
+   */
+  private static boolean isDatabaseReadOnly(Session session) throws SQLException {
+    session.execute("SET search_path = pg_catalog, pg_temp");
+    return session.queryBoolean(
+        """
+        SELECT bool_or(split_part(setting, '=', 2)::bool)
+        FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
+        WHERE datname = current_database() AND setrole = 0 AND setting ^@ 'default_transaction_read_only='
+        """);
   }
 
   /** Whether the failure suggests a server that is temporarily down, rather than wrong settings. */
