@@ -63,17 +63,30 @@ public final class Database {
 
   private static final int OLDEST_VERSION = 15;
 
+  /**
+   * Our commits on the source wait for no standby: they would keep their locks meanwhile, and
+   * capture would stand still behind them. A failover may lose them, as it may with an asynchronous
+   * standby. Only the stop of a planned promotion has to outlast one, and asks for that itself.
+   */
+  private static final String SOURCE_SESSION = SESSION + "; SET synchronous_commit = local";
+
   private final String role;
   private final DatabaseUri uri;
+  private final String sessionSettings;
 
   /** {@code role} is the word for this database in messages, such as "source". */
   public Database(String role, DatabaseUri uri) {
+    this(role, uri, SESSION);
+  }
+
+  private Database(String role, DatabaseUri uri, String sessionSettings) {
     this.role = role;
     this.uri = uri;
+    this.sessionSettings = sessionSettings;
   }
 
   public static Database source(DatabaseUri uri) {
-    return new Database("source", uri);
+    return new Database("source", uri, SOURCE_SESSION);
   }
 
   public static Database replica(DatabaseUri uri) {
@@ -96,7 +109,7 @@ public final class Database {
     }
     boolean roleInUri =
         settings.properties().getProperty("options", "").matches("(.*[ -]c?)?role=.*");
-    session.execute(roleInUri ? SESSION : SESSION + ";" + OWN_ROLE);
+    session.execute(roleInUri ? sessionSettings : sessionSettings + ";" + OWN_ROLE);
     // A pooler tells the driver a number of its own.
     int pid = (int) session.number("SELECT pg_backend_pid()");
     Session known = new Session(session.connection(), pid, List.of());

@@ -91,7 +91,7 @@ public record CheckFindings(
     }
 
     private void visit(String role, DatabaseUri uri, Check look) {
-      Database database = new Database(role, uri);
+      Database database = role.equals("source") ? Database.source(uri) : new Database(role, uri);
       Server server = new Server(role, uri.toString(), null, false);
       try (Scope scope = new Scope()) {
         Session session = database.open(scope, "check");

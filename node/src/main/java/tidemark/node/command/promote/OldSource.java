@@ -81,6 +81,9 @@ final class OldSource implements AutoCloseable {
     this.session = session;
     this.listener = listener;
     role = session.text("SELECT session_user::text");
+    // After a failover that lost the stop, the source would take writes again. With a standby
+    // that is down, the wait comes at the first endOfWal, before anything has been changed.
+    session.execute("SET synchronous_commit = on");
   }
 
   static OldSource open(Scope scope, DatabaseUri uri, ProgressListener listener)
@@ -372,9 +375,7 @@ final class OldSource implements AutoCloseable {
     if (!SourceAccess.version(session).equals(proved)) {
       throw opened();
     } else if (before.isPresent()) {
-      alter(
-          "SET LOCAL synchronous_commit = on; "
-              + SourceStop.marking(source.uri().database(), false));
+      alter(SourceStop.marking(source.uri().database(), false));
     }
     String version = SourceAccess.version(session);
     fenced = true;

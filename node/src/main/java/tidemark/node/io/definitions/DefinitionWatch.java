@@ -50,18 +50,17 @@ public final class DefinitionWatch {
   public static void start(Scope scope, Config config, long queues, UnreadDdl unread) {
     if (config.source() instanceof DatabaseUri source) {
       DefinitionWatch watch = new DefinitionWatch(queues, unread);
-      scope.spawnQuietlyWithRetry("reading definitions", own -> watch.read(open(own, source)));
+      scope.spawnQuietlyWithRetry(
+          "reading definitions", own -> watch.read(open(own, Database.source(source))));
       for (Copy copy : config.copies()) {
         scope.spawnQuietlyWithRetry(
-            "storing definitions", own -> watch.write(open(own, copy.uri())));
+            "storing definitions", own -> watch.write(open(own, Database.replica(copy.uri()))));
       }
     }
   }
 
-  private static Session open(Scope scope, DatabaseUri uri) throws SQLException {
-    return new Database("database", uri)
-        .open(scope, "definitions")
-        .withNetworkTimeout(NETWORK_TIMEOUT);
+  private static Session open(Scope scope, Database database) throws SQLException {
+    return database.open(scope, "definitions").withNetworkTimeout(NETWORK_TIMEOUT);
   }
 
   private void read(Session source) throws SQLException, InterruptedException {

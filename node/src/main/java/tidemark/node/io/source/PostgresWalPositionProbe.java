@@ -38,8 +38,6 @@ final class PostgresWalPositionProbe implements WalPositionProbe {
     this.source = source;
     this.replica = replica;
     this.session = session;
-    // Even an empty transaction waits for a standby if it has logged a hint bit or pruned a page.
-    session.execute("SET synchronous_commit = local");
     slots = "tidemark_" + replicator;
   }
 

@@ -50,8 +50,7 @@ public final class SchemaProbe {
     session = database.open(scope, "schema").withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT);
     SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
     // Printing an index's expression locks its table, behind which others would queue.
-    session.execute(
-        "SET lock_timeout = '50ms'; SET plan_cache_mode = force_generic_plan; SET synchronous_commit = local");
+    session.execute("SET lock_timeout = '50ms'; SET plan_cache_mode = force_generic_plan");
     objectsSchema = slot.name();
     catalog = new SourceCatalog(objectsSchema);
     lookQuery = catalog.lookQuery();

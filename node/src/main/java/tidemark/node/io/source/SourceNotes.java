@@ -66,8 +66,6 @@ public final class SourceNotes {
   SourceNotes(Session session, Source.Slot slot) throws SQLException {
     this.session = session;
     objectsSchema = slot.name();
-    // A standby that is gone must not hold these commits up.
-    session.execute("SET synchronous_commit = local");
   }
 
   /** Once their schema has been dropped, others can make one of that name. */

@@ -148,7 +148,7 @@ public final class SourceObjects {
       tables = locked;
       session.call("SELECT pg_sleep(?)", tables.isEmpty() ? 0 : 1);
     }
-    session.execute("SET synchronous_commit = on");
+    session.execute("SET synchronous_commit = local");
   }
 
   /**

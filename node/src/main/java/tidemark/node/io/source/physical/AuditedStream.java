@@ -139,7 +139,6 @@ final class AuditedStream implements Source.Stream {
     }
     try (Scope scope = new Scope()) {
       Session session = access.open(scope, "audit");
-      session.execute("SET synchronous_commit = local");
       SourceObjects.announce(
           session,
           access.slot(),

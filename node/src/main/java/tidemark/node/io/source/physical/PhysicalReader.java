@@ -137,7 +137,6 @@ final class PhysicalReader {
 
   private void decode() throws SQLException, InterruptedException {
     session = access.open(scope, "layouts");
-    session.execute("SET synchronous_commit = local");
     SlotPosition slot = slotPosition(); // Before the new walsender has moved it.
     SourceLayouts layouts = readLayouts();
     Optional<LayoutDigest> same = earlierLayoutsIfSame(slot);

@@ -1,0 +1,120 @@
+package tidemark.it.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Wait;
+
+/** The source's synchronous standby is down, and its users commit with {@code local}. */
+class AbsentStandbyTest {
+  private static final String WAITING =
+      "SELECT application_name FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+
+  @SideBySide
+  @Test
+  void noSyncResyncOrDestroyWaitsForIt() {
+    try (Postgres server = start()) {
+      Database source = withoutItsStandby(server);
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.assertSame();
+
+        source.execute("CREATE TABLE report AS SELECT 1 AS k", "ALTER TABLE t ALTER v TYPE bigint");
+        replication.awaitOpen();
+        replication.assertSameAfter("UPDATE report SET k = 2");
+        finish(replication.cluster().command("resync", "t"), 0);
+        replication.run().kill();
+        finish(replication.cluster().command("destroy", "--yes"), 0);
+
+        assertThat(source.rows(WAITING)).isEmpty();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aResyncThatOvertakesAWaitingCommitLosesNoneOfIt() {
+    try (Postgres server = start()) {
+      Database source = withoutItsStandby(server);
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.catchUp();
+        CompletableFuture<Void> commit = commitSynchronously(source, "INSERT INTO t VALUES (2, 2)");
+        eventually(() -> assertThat(source.rows(WAITING)).isNotEmpty());
+
+        finish(replication.cluster().command("resync", "--no-wait", "t"), 0);
+        source.execute("INSERT INTO t VALUES (3, 3)");
+        replication.catchUp();
+        Wait.sleep(Duration.ofSeconds(5)); // Time for a resync that does not wait for the commit.
+        setStandbys(source, "");
+        commit.join();
+
+        replication.awaitOpen();
+        replication.assertSame();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aPlannedPromotionWaitsForItBeforeItStopsTheSource() {
+    try (Postgres server = start()) {
+      Database source = withoutItsStandby(server);
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.catchUp();
+
+        ChildProcess promote = replication.cluster().command("promote", "--yes");
+        eventually(
+            () -> assertThat(source.rows(WAITING)).containsExactly("tidemark promote steps"));
+        replication.assertSameAfter("INSERT INTO t VALUES (2, 2)");
+
+        setStandbys(source, "");
+        finish(promote, 0);
+        assertThat(refusal(source, "DELETE FROM t")).isEqualTo("25006");
+      }
+    }
+  }
+
+  private static Postgres start() {
+    return Postgres.start(Map.of("synchronous_commit", "local"));
+  }
+
+  /** Returns once the setting is in force, which takes the checkpointer a moment. */
+  private static Database withoutItsStandby(Postgres server) {
+    Database source = server.createDatabase("source");
+    source.execute("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)");
+    setStandbys(source, "absent");
+    eventually(
+        () -> {
+          CompletableFuture<Void> commit = commitSynchronously(source, "UPDATE t SET v = 1");
+          eventually(() -> assertThat(commit.isDone() || !source.rows(WAITING).isEmpty()).isTrue());
+          assertThat(commit).isNotDone();
+          source.execute(
+              "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+          commit.join();
+        });
+    return source;
+  }
+
+  private static CompletableFuture<Void> commitSynchronously(Database source, String statement) {
+    return CompletableFuture.runAsync(
+        () -> source.execute("SET synchronous_commit = on", statement),
+        task -> new Thread(task).start());
+  }
+
+  private static void setStandbys(Database source, String names) {
+    source.execute(
+        "ALTER SYSTEM SET synchronous_standby_names = '%s'".formatted(names),
+        "SELECT pg_reload_conf()");
+  }
+}
