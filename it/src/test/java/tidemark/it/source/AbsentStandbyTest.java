@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -85,14 +87,45 @@ class AbsentStandbyTest {
     }
   }
 
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(strings = {"NOTIFY news", "SELECT lo_unlink(4711)"})
+  void aWaitingCommitWithALockThatIsNotDdlsHoldsUpNoOther(String statement) {
+    try (Postgres server = start()) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1); SELECT lo_create(4711)");
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.catchUp();
+        loseStandby(source);
+        CompletableFuture<Void> commit =
+            commitSynchronously(source, "INSERT INTO t VALUES (2, 2); " + statement);
+        eventually(() -> assertThat(source.rows(WAITING)).isNotEmpty());
+
+        source.execute("INSERT INTO t VALUES (3, 3)");
+        replication.catchUp();
+
+        assertThat(replication.replica().rows("SELECT k FROM t")).contains("3");
+        setStandbys(source, "");
+        commit.join();
+        replication.assertSame();
+      }
+    }
+  }
+
   private static Postgres start() {
     return Postgres.start(Map.of("synchronous_commit", "local"));
   }
 
-  /** Returns once the setting is in force, which takes the checkpointer a moment. */
   private static Database withoutItsStandby(Postgres server) {
     Database source = server.createDatabase("source");
     source.execute("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)");
+    loseStandby(source);
+    return source;
+  }
+
+  /** Returns once the setting is in force, which takes the checkpointer a moment. */
+  private static void loseStandby(Database source) {
     setStandbys(source, "absent");
     eventually(
         () -> {
@@ -103,7 +136,6 @@ class AbsentStandbyTest {
               "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
           commit.join();
         });
-    return source;
   }
 
   private static CompletableFuture<Void> commitSynchronously(Database source, String statement) {
