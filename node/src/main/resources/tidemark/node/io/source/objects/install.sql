@@ -199,28 +199,35 @@ CREATE FUNCTION {name}.describe_types(oid[]) RETURNS json
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {describe_types};
 
 -- Values must be formatted as in Tidemark's own sessions. Anyone can turn on debug_print_plan, and plans can have the
--- secret in them, so no message may reach the client.
+-- secret in them, so no message may reach the client. With exit_on_error, an error ends the session though we catch it.
 CREATE FUNCTION {name}.after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-  {settings} {text_format} SET client_min_messages = error AS {after_ddl};
+  {settings} {text_format} SET client_min_messages = error SET exit_on_error = off AS {after_ddl};
 CREATE FUNCTION {name}.lock_for_command(oid, text, boolean, text) RETURNS oid LANGUAGE plpgsql
   {settings} AS {lock_for_command};
 CREATE FUNCTION {name}.examine_command(name[], text, text, text) RETURNS void LANGUAGE plpgsql
   {settings} AS {before_ddl};
 CREATE FUNCTION {name}.before_detach(name[], text, text, text) RETURNS void LANGUAGE plpgsql
   {settings} AS {before_detach};
+-- The schemas of the search path $1. If pg_temp came first, current_schemas would create that schema, and DROP INDEX
+-- CONCURRENTLY refuses to run in a transaction that has written. So ours is put before it.
+CREATE FUNCTION {name}.schemas_on(text) RETURNS name[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+BEGIN
+  PERFORM set_config('search_path', concat_ws(',', '{name}', substring($1 FROM '[^[:space:]].*')), true);
+  RETURN pg_catalog.array_remove(pg_catalog.current_schemas(true), '{name}');
+END $body$;
 -- It runs under the user's search path, so every name in it is qualified. Most commands need no closer look.
 CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger
-  LANGUAGE plpgsql SECURITY DEFINER SET client_min_messages = error AS $body$
+  LANGUAGE plpgsql SECURITY DEFINER SET client_min_messages = error SET exit_on_error = off AS $body$
 DECLARE
   context pg_catalog.text;
+  schemas pg_catalog.name[];
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF pg_catalog.lower(pg_catalog.concat(context, pg_catalog.current_query()) COLLATE pg_catalog."C")
       OPERATOR(pg_catalog.~~) ANY (ARRAY['%unlogged%', '%expression%', '%concurrently%', '%sql function "%']) THEN
-    PERFORM {name}.before_detach(
-      pg_catalog.current_schemas(true), tg_tag, context, pg_catalog.current_setting('lock_timeout'));
-    PERFORM {name}.examine_command(
-      pg_catalog.current_schemas(true), tg_tag, context, pg_catalog.current_setting('lock_timeout'));
+    schemas := {name}.schemas_on(pg_catalog.current_setting('search_path'));
+    PERFORM {name}.before_detach(schemas, tg_tag, context, pg_catalog.current_setting('lock_timeout'));
+    PERFORM {name}.examine_command(schemas, tg_tag, context, pg_catalog.current_setting('lock_timeout'));
   END IF;
 END $body$;
 
