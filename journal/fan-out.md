@@ -13,7 +13,7 @@ Only the last was built.
 | The same, accepting only a table, columns and names of aggregates | No `WHERE` and no expressions. It also opens a second set of connections, which fencing, the choice of copies and `REPEATABLE READ` would all have to cover |
 | **A view for each table and shard, and the query once on each, in a `UNION ALL`** | Chosen |
 
-Each branch is over one foreign table, so it is pushed down, and an asynchronous `Append` runs all of them at once. The per-shard views are made from
+Each branch is over one foreign table, so it is pushed down, and an asynchronous `Append` runs all of them at once ([no other read may](bugs/a-subquery-through-a-head-lost-rows.md)). The per-shard views are made from
 the same `view.sql` as the table's own view, and use the same connections. So the LSN, the refusal of a shard that is behind (rule 7) and a transaction's snapshot need no new
 code. The function that builds the union runs with the caller's privileges, so SQL injection gains nothing.
 

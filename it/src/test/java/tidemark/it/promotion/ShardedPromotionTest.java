@@ -123,6 +123,41 @@ class ShardedPromotionTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aHeadTakesKeysInATimeZoneAndStillFollowsTheReaders() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        """
+        CREATE TABLE holds (id int PRIMARY KEY, placed timestamptz, released timestamptz,
+          day date GENERATED ALWAYS AS ((placed AT TIME ZONE 'UTC')::date) STORED);
+        CREATE UNIQUE INDEX ON holds ((placed AT TIME ZONE 'UTC'));
+        INSERT INTO holds VALUES (1, '2026-03-10 00:00Z', '2026-04-09 00:00Z');
+        CREATE TABLE days (at timestamptz) PARTITION BY RANGE ((at AT TIME ZONE 'UTC'));
+        CREATE TABLE all_days PARTITION OF days FOR VALUES FROM (MINVALUE) TO (MAXVALUE)
+        """);
+    try (Pairing.Running running =
+        Pairing.OLD_TO_NEW_SHARDS.start(
+            source, cluster -> cluster.plan(Map.of("public.holds", "0-3")))) {
+      Database head = running.replication().replica();
+      running.replication().catchUp();
+
+      PromotionReport report = promote(running.replication().cluster());
+
+      assertThat(Promotions.whatIsLeftOut(report)).as(report::text).isEmpty();
+      head.execute("INSERT INTO days VALUES (now())");
+      assertThat(refusal(head, "INSERT INTO holds VALUES (2, '2026-03-10 00:00Z')"))
+          .isEqualTo("23505");
+      // The head divides by zero unless the shard finds the row that spans the change to summer
+      // time.
+      assertThat(
+              refusal(
+                  head,
+                  "SET TimeZone = 'Europe/Berlin'; SELECT 1 / count(*) FROM holds WHERE age(released, placed) > '30 days'"))
+          .isEmpty();
+    }
+  }
+
   /** Each table's shard has its turn, since the order of the commits is not defined. */
   @SideBySide
   @Test

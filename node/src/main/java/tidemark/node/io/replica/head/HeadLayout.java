@@ -66,8 +66,13 @@ public record HeadLayout(
                 "catalog",
                 Sql.literal(Json.write(Catalog.EMPTY)))));
     script.add(ReaderSchema.waiting());
+    script.add(labelFunctionsThatFollowSettings("STABLE"));
     script.add(ReaderSchema.pinSearchPath());
     return String.join(";\n", script);
+  }
+
+  public static String labelFunctionsThatFollowSettings(String volatility) {
+    return Sql.template(HeadLayout.class, "label-functions.sql", Map.of("volatility", volatility));
   }
 
   private String server(int shard) {

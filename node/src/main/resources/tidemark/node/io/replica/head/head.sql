@@ -110,6 +110,14 @@ BEGIN
   RETURN tidemark.guard();
 END $$;
 
+-- An asynchronous Append loses rows if it is scanned again, or a savepoint ends, while a fetch is under way. Only the
+-- union of fan_out() is safe from both. The planner calls this for any other view, before it chooses.
+CREATE FUNCTION tidemark.scan_in_turn() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN CASE WHEN current_setting('enable_async_append')::boolean
+    THEN set_config('enable_async_append', 'off', true) = 'off' ELSE true END;
+END $$;
+
 -- Called by the planner, like guard_planning(). An older snapshot may still use a copy that the head has stopped
 -- reading, and that lacks the table's new definition.
 CREATE FUNCTION tidemark.readable_planning(name text, since int8) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$

@@ -3,7 +3,7 @@
 -- branches of a union concurrently. A query that names "shard" twice gets it materialized, so that no join is sent to a
 -- shard (see no-remote-join.sql).
 CREATE FUNCTION tidemark.fanned_out(whole regclass, query text) RETURNS text LANGUAGE plpgsql STABLE STRICT
-  SET search_path = pg_catalog, pg_temp AS $$
+  SET search_path = pg_catalog, pg_temp SET enable_async_append = off AS $$
 DECLARE
   name text := whole;
   columns text;
@@ -35,9 +35,10 @@ END $$;
 -- Runs the query once for each shard of a table, whose rows there it reads as "shard", and returns all their rows. It
 -- has the caller's rights and the calling statement's snapshot, so the text can do nothing that the caller cannot. Work
 -- on the head is given a high cost: a planner that expects many groups would otherwise fetch the rows and add them up
--- here.
+-- here. The shards work at once, unless the query reads another table too (see scan_in_turn()).
 CREATE FUNCTION tidemark.fan_out(whole regclass, query text) RETURNS SETOF record
-  LANGUAGE plpgsql STABLE STRICT ROWS 100 SET cpu_operator_cost = {operator_cost} SET jit = off AS $$
+  LANGUAGE plpgsql STABLE STRICT ROWS 100 SET cpu_operator_cost = {operator_cost} SET jit = off
+  SET enable_async_append = on AS $$
 BEGIN
   RETURN QUERY EXECUTE tidemark.fanned_out(whole, query);
 END $$;

@@ -1,0 +1,121 @@
+package tidemark.it.reading;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.reading.Sharded.snapshotOf;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+
+/** Queries that {@code postgres_fdw}, left to itself, answers wrongly. */
+class ForeignScansTest {
+  private static final String POSTINGS =
+      """
+      CREATE TABLE accounts (id int PRIMARY KEY);
+      CREATE TABLE holds (id int PRIMARY KEY, amount int);
+      CREATE TABLE postings (id int PRIMARY KEY, account int, hold int) PARTITION BY RANGE (id);
+      CREATE TABLE postings_1 PARTITION OF postings FOR VALUES FROM (0) TO (200);
+      CREATE TABLE postings_2 PARTITION OF postings FOR VALUES FROM (200) TO (400);
+      CREATE TABLE postings_3 PARTITION OF postings FOR VALUES FROM (400) TO (600);
+      CREATE INDEX ON postings (account);
+      SELECT setseed(0.5);
+      INSERT INTO accounts SELECT generate_series(1, 300);
+      INSERT INTO holds SELECT i, i % 7 FROM generate_series(0, 49999) i;
+      INSERT INTO postings SELECT i, 1 + (random() * 299)::int, i FROM generate_series(0, 599) i
+      """;
+
+  private static final String WITH_A_HOLD =
+      """
+      SELECT a.id, l.found FROM %s a LEFT JOIN LATERAL (
+        SELECT true AS found FROM postings p JOIN holds h ON h.id = p.hold WHERE p.account = a.id LIMIT 1) l ON true
+      """;
+
+  private static final String HOLDS =
+      """
+      CREATE TABLE holds (id int PRIMARY KEY, placed timestamptz, released timestamptz, zone text DEFAULT 'IST', kind text DEFAULT 'card');
+      INSERT INTO holds SELECT i, t, t + interval '720 hours'
+      FROM generate_series(0, 2400) i, LATERAL (SELECT timestamptz '2026-01-01 00:00Z' + i * interval '1 hour') placed(t)
+      """;
+
+  private static final List<String> CONDITIONS =
+      List.of(
+          "age(released, placed) > '30 days'",
+          "placed AT TIME ZONE zone < '2026-02-01'",
+          "timezone(zone, placed AT TIME ZONE INTERVAL '0') < '2026-02-01 00:00Z'",
+          "date_trunc('day', placed, zone) < '2026-02-01 20:00Z'",
+          "quote_ident(kind) = kind");
+
+  @SideBySide
+  @Test
+  void aSubqueryThatStopsEarlyLosesNoRowsWhenItIsRunAgain() {
+    try (Sharded sharded = Sharded.of(POSTINGS, "plan.public.holds", "\"0-11\"")) {
+      sharded.replication().assertSame();
+      String plain = WITH_A_HOLD.formatted("accounts");
+      List<String> truth = sharded.replication().source().rows(plain);
+      String fannedOut =
+          "SELECT * FROM tidemark.fan_out('accounts', $$%s$$) AS (id int, found bool)"
+              .formatted(WITH_A_HOLD.formatted("shard"));
+      for (String query : List.of(plain, fannedOut)) {
+        assertThat(sharded.head().rows(query)).containsExactlyInAnyOrderElementsOf(truth);
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aCursorGoesOnAfterASavepointThatReadAnotherTable() throws SQLException {
+    try (Sharded sharded = Sharded.of(POSTINGS, "plan.public.holds", "\"0-11\"");
+        Connection reader = snapshotOf(sharded);
+        Statement batch = reader.createStatement()) {
+      batch.execute("SET enable_async_append = on");
+      batch.execute(
+          "DECLARE c CURSOR FOR SELECT h.id FROM holds h LEFT JOIN generate_series(0, 6) k ON k = h.amount");
+      int rows = batch.executeUpdate("MOVE 1 IN c");
+      for (int moved = 1; moved > 0; rows += moved) {
+        batch.execute("SAVEPOINT batch; SELECT count(*) FROM postings");
+        moved = batch.executeUpdate("MOVE 1000 IN c");
+        batch.execute("RELEASE batch");
+      }
+      assertThat(rows).isEqualTo(50_000);
+
+      // That read has not kept a fan-out in the same transaction from asking all shards at once.
+      try (ResultSet setting =
+          batch.executeQuery(
+              "SELECT * FROM tidemark.fan_out('holds', $$SELECT current_setting('enable_async_append')$$) AS (s text)")) {
+        assertThat(setting.next() ? setting.getString(1) : "").isEqualTo("on");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aConditionFollowsTheReadersSettings() throws SQLException {
+    try (Sharded sharded = Sharded.of(HOLDS)) {
+      sharded.replication().assertSame();
+      assertThat(countsInBerlin(sharded.head()))
+          .isEqualTo(countsInBerlin(sharded.replication().source()));
+    }
+  }
+
+  private static List<Long> countsInBerlin(Database database) throws SQLException {
+    List<Long> counts = new ArrayList<>();
+    try (Connection reader = database.connect();
+        Statement statement = reader.createStatement()) {
+      statement.execute(
+          "SET TimeZone = 'Europe/Berlin'; SET timezone_abbreviations = 'India'; SET quote_all_identifiers = on");
+      for (String condition : CONDITIONS) {
+        try (ResultSet count =
+            statement.executeQuery("SELECT count(*) FROM holds WHERE " + condition)) {
+          counts.add(count.next() ? count.getLong(1) : -1);
+        }
+      }
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,17 @@
+-- PostgreSQL calls these functions IMMUTABLE, though they follow the session's TimeZone, timezone_abbreviations or
+-- quote_all_identifiers. postgres_fdw would send them to a shard, which has other settings. It sends none that is STABLE.
+DO $$
+DECLARE
+  routine regprocedure;
+BEGIN
+  FOR routine IN
+    SELECT to_regprocedure('pg_catalog.' || signature)
+    FROM unnest(ARRAY[
+      'age(timestamptz, timestamptz)', 'timezone(text, timestamptz)', 'timezone(text, timestamp)',
+      'date_trunc(text, timestamptz, text)', 'date_add(timestamptz, interval, text)',
+      'date_subtract(timestamptz, interval, text)', 'quote_ident(text)']) signature
+  LOOP
+    CONTINUE WHEN routine IS NULL;
+    EXECUTE format('ALTER FUNCTION %s {volatility}', routine);
+  END LOOP;
+END $$
