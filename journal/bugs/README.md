@@ -17,7 +17,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [After a lost source, a promotion leaves out a table that was partitioned by an expression in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Wrong answer | [Types that are kept as text compare and sort as text](types-kept-as-text-compare-as-text.md) |
-| Wrong answer | [Without a superuser `pg_dump` of a table has no rows, and `ONLY` behind an operator can show the children's rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
+| Wrong answer | [Without a superuser `pg_dump` of a table has no rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
@@ -53,6 +53,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [A pause that the source has not noted is lost with the data directory](pause-without-the-source-is-lost-with-the-data-directory.md) |
 | Status | [A resync drops a user's index that calls a function of the user's](a-resync-drops-some-indexes-of-users.md) |
 | Status | [On a head, `UPDATE` or `DELETE` fails if a split table of 1,594 columns is in its `FROM`](update-from-the-widest-table-fails-on-a-head.md) |
+| Status | [The stop of the source adds to the list of triggers of a partition without an index](stop-adds-a-trigger-to-a-partition-without-an-index.md) |
 | Status | [While no gate answers, the status can miss a table that refuses](status-without-a-gate-misses-a-table-that-refuses.md) |
 
 ## Fixed
@@ -60,10 +61,14 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Kind | Bug |
 |---|---|
 | Lost data | [`promote` and `wait` accepted a source that was not the one being followed](promote-and-wait-accepted-a-source-that-was-not-followed.md) |
+| Lost data | [`promote` dropped a replicated table after `exclude` had been changed](promotion-dropped-a-table-by-an-old-selection.md) |
 | Lost data | [`resync --all`, or a rebuild, left nothing to promote if the source was lost meanwhile](a-resync-of-all-tables-left-nothing-to-promote.md) |
 | Lost data | [A closed table stopped the promotion of a former state, behind the fence](a-closed-table-stopped-the-promotion-of-a-former-state.md) |
 | Lost data | [A commit that waited for a named standby was acknowledged once the setting matched capture](a-commit-that-waited-for-a-standby-was-acknowledged.md) |
+| Lost data | [A failure to read a table was taken for a stale generated value](failure-to-read-was-taken-for-a-stale-generated-value.md) |
 | Lost data | [A full disk ruined ZooKeeper's log, and acknowledged frames were lost at the next restart](a-full-disk-ruined-zookeepers-log.md) |
+| Lost data | [A left-out table's list of changes did not say which row had got a new key](list-of-missed-changes-did-not-pair-a-moved-row.md) |
+| Lost data | [A left-out table's list of changes lacked a `TRUNCATE`, and the rows after it](list-of-missed-changes-lacked-a-truncate.md) |
 | Lost data | [A planned promotion lost acknowledged commits, and said that it had all](planned-promotion-lost-acknowledged-commits.md) |
 | Lost data | [A promotion picked the copy on which a table was closed](promotion-picked-the-copy-that-lacked-a-table.md) |
 | Lost data | [A replication connection went on writing to the source after a planned promotion](replication-connection-wrote-after-a-promotion.md) |
@@ -76,11 +81,14 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A source before 15.13, 16.9 or 17.5 left out a newly published table's changes](unpatched-source-loses-a-tables-changes.md) |
 | Lost data | [A superuser could commit DDL on the old source after a planned promotion](superuser-could-run-ddl-on-the-old-source.md) |
 | Lost data | [A superuser could still commit on the old source after a planned promotion](superuser-can-write-on-the-old-source.md) |
+| Lost data | [A vacuum lifted the guard of a partition on the stopped source](vacuum-lifted-the-guard-of-a-partition.md) |
 | Lost data | [A waiting commit that Tidemark could not see was acknowledged once the setting matched capture](waiting-commit-that-cannot-be-seen-is-acknowledged.md) |
 | Lost data | [A ZooKeeper snapshot that failed replaced the whole one](a-failed-snapshot-replaced-a-whole-one.md) |
+| Lost data | [After `pg_restore --clean` a replica answered with old rows, even under the newest LSN](clean-restore-left-a-mixture-that-was-opened.md) |
 | Lost data | [After a lost source, a promotion gave up on a closed table whose changes could have been followed](promotion-gave-up-on-a-table-that-the-wal-could-restore.md) |
 | Lost data | [After a lost source, a promotion left out a table whose resync had been requested](promotion-leaves-out-a-table-in-its-resync.md) |
 | Lost data | [After a lost source, a second site was promoted beside the first](second-site-was-promoted-after-a-lost-source.md) |
+| Lost data | [After a lost source, two sites were promoted at once](two-sites-were-promoted-at-once.md) |
 | Lost data | [Capture stood in for the source's synchronous standby](capture-stood-in-for-a-synchronous-standby.md) |
 | Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
 | Lost data | [The later changes of a table that a promotion left out were thrown away](later-changes-of-a-left-out-table-were-thrown-away.md) |
@@ -90,8 +98,10 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [Two bad disks at once lost the frames of a site that lagged far behind](two-bad-disks-lose-frames-behind-a-stalled-site.md) |
 | Lost data | [With `[existing]` servers, a lost frame could not be read from the source again](existing-bookies-could-lose-frames-whose-wal-was-gone.md) |
 | Wrong answer | [`FROM ONLY` showed the children's rows](only-showed-the-childrens-rows.md) |
+| Wrong answer | [`FROM ONLY` showed the children's rows after a quote, in a policy, and in some functions](only-was-missed-after-a-quote.md) |
 | Wrong answer | [`ONLY` in a function behind a view showed the children's rows](only-behind-a-view-showed-the-childrens-rows.md) |
 | Wrong answer | [`pause` exited with 0 while the replica still moved](pause-succeeded-while-a-site-still-moved.md) |
+| Wrong answer | [`pg_dump` of a head, or with a wide pattern, exited with 0 and had no rows](dump-of-a-head-had-no-rows.md) |
 | Wrong answer | [`pg_dump` of a replica's table exited with 0, and had no rows](dump-of-a-table-had-no-rows.md) |
 | Wrong answer | [`right()` in a generated column could differ between minor releases](right-differed-between-minor-releases.md) |
 | Wrong answer | [`verify` found no difference though a GIN or GiST index of the replica lacked a row](verify-missed-rows-that-a-gin-index-lacks.md) |
@@ -103,6 +113,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A comparison brought a dropped type back](a-comparison-brought-a-dropped-type-back.md) |
 | Wrong answer | [A database that got its name back answered with an old state](database-that-got-its-name-back-answered-with-an-old-state.md) |
 | Wrong answer | [A deferred constraint left half of a transaction on promoted shards](deferred-constraint-left-half-a-transaction-on-promoted-shards.md) |
+| Wrong answer | [A deferred constraint on a user's type left half of a transaction on promoted shards](deferred-constraint-on-a-users-type-was-left-to-the-shard.md) |
 | Wrong answer | [A function changed under a new generated column, and its values stayed wrong](a-function-changed-under-a-new-generated-column.md) |
 | Wrong answer | [A gate opened a database that was still being restored](half-restored-database-was-opened.md) |
 | Wrong answer | [A generated column got other values after a change on the replica](a-generated-column-outlived-a-change-on-the-replica.md) |
@@ -147,6 +158,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A site that waits for closed tables opened below what its readers had seen](waiting-site-opened-below-what-readers-had-seen.md) |
 | Wrong answer | [A site went back when a lost copy was taken out of the file](site-went-back-when-a-lost-copy-was-taken-out.md) |
 | Wrong answer | [A stale ZooKeeper read could let the gate believe a deposed capture](stale-zookeeper-read-let-the-gate-believe-a-deposed-capture.md) |
+| Wrong answer | [A subquery or a cursor through a head lost rows, with no fault](a-subquery-through-a-head-lost-rows.md) |
 | Wrong answer | [A table that was made while its schema joined the selection was unknown](a-table-made-while-its-schema-joins-the-selection-is-unknown.md) |
 | Wrong answer | [A table whose rename failed on the replica was said not to exist](table-whose-rename-fails-is-denied.md) |
 | Wrong answer | [A temporary type hid a table's rewrite and its drop](a-temporary-type-hid-a-tables-rewrite-and-drop.md) |
@@ -162,6 +174,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A waiting site went back with queues from before their successors](waiting-site-went-back-with-queues-from-before-their-successors.md) |
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that had just got a partition](promotion-leaves-out-the-parent-of-a-new-partition.md) |
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that was made in the last moments](promotion-left-out-a-new-partitioned-table.md) |
+| Wrong answer | [After a lost source, a promotion went by a partition's old bound, and by columns' old names](promotion-kept-a-partitions-old-bound.md) |
 | Wrong answer | [After a promotion, look-ups missed rows that lay outside their partition's bound](promoted-partitions-held-rows-outside-their-bounds.md) |
 | Wrong answer | [After two bad disks, a copy could take up frames that were written again half way](frames-that-were-written-again-were-taken-up-half-way.md) |
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
@@ -178,6 +191,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [The physical decoder's rows were published before its audit, and most were never audited](physical-decoders-rows-are-published-unaudited.md) |
 | Wrong answer | [The replica showed a commit that still waited for a synchronous standby, though it held up nothing](commit-that-only-waited-for-a-standby-was-shown.md) |
 | Wrong answer | [The shards kept a closed table's last whole rows as of different LSNs](shards-keep-last-whole-rows-of-different-lsns.md) |
+| Wrong answer | [Through a head, some conditions were computed in the shards' time zone](shards-computed-a-condition-in-their-own-time-zone.md) |
 | Wrong answer | [Two heads answered after a second was added during an outage](two-heads-answered-after-a-second-was-added.md) |
 | Wrong answer | [Unreported DDL was missed if it was undone, or its table altered again, before capture looked](unreported-ddl-was-hidden-by-what-followed.md) |
 | Wrong answer | [With quoted names, a join of two portions lost its conditions](quoted-join-of-portions-lost-its-conditions.md) |
@@ -254,6 +268,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [The owner of two schemas on the replica could swap their views](the-owner-of-two-schemas-can-swap-their-views.md) |
 | Security | [What the source had revoked on a catalog or a language was open again after a promotion](revocations-came-back-after-a-promotion.md) |
 | Security | [Without a superuser on the replica, a promotion undid a change of owner in the source's last moments](plain-role-undoes-a-lost-change-of-owner.md) |
+| Stop | [`destroy` in a clone of the source dropped the slot of the original](destroy-in-a-clone-dropped-the-originals-slot.md) |
 | Stop | [`promote --source-lost` accepted another replicator's replica if that answered late](promote-accepted-a-foreign-replica-that-answered-late.md) |
 | Stop | [`run` exited if it started before its databases](run-exited-if-it-started-before-its-databases.md) |
 | Stop | [A batch that took over two minutes was tried again for ever](slow-batch-is-tried-again-for-ever.md) |
@@ -290,6 +305,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A shard waited for good for a moved row that another had dropped](shard-waited-for-a-row-that-a-closed-table-had-dropped.md) |
 | Stop | [A single server that waits for closed tables did not reopen without a gate](waiting-server-did-not-reopen-without-a-gate.md) |
 | Stop | [A site that was down kept a resynced table closed on the others](lost-site-keeps-a-table-closed-on-the-others.md) |
+| Stop | [A source that a promotion had stopped was not found among several hosts](stopped-source-was-not-found-among-several-hosts.md) |
 | Stop | [A spare copy kept the former state from being promoted](a-spare-copy-kept-a-former-state-from-being-promoted.md) |
 | Stop | [A spare copy that froze during its rebuild stopped the site](frozen-copy-in-a-rebuild-stops-the-site.md) |
 | Stop | [A spare copy whose disk hung during its rebuild stopped the site](copy-whose-disk-hangs-in-a-rebuild-stops-the-site.md) |
@@ -370,9 +386,13 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [The old slot kept all WAL after the node and the replica had returned empty](slot-was-orphaned-when-node-and-replica-returned-empty.md) |
 | Harm to the source | [The statements that undo a promotion's stop could leave the source refusing all writes](undoing-a-stop-left-its-triggers-in-force.md) |
 | Harm to the source | [Tidemark undid the user's own replica identity](tidemark-undid-the-users-replica-identity.md) |
+| Harm to the source | [Tidemark's own commits waited for a synchronous standby](tidemarks-own-commits-waited-for-a-standby.md) |
 | Harm to the source | [Under the physical decoder, the source kept ever more WAL](slot-was-advanced-ever-more-rarely.md) |
 | Harm to the source | [While Tidemark was stopped, updates failed during `DROP INDEX CONCURRENTLY` of an identity index](update-fails-while-an-identity-index-is-dropped.md) |
+| Harm to the source | [With `exit_on_error`, DDL on the source ended its session](exit-on-error-ended-a-session-at-its-ddl.md) |
+| Harm to the source | [With `pg_temp` first on the search path, `DROP INDEX CONCURRENTLY` failed](pg-temp-on-the-path-failed-a-concurrent-drop.md) |
 | Harm to the source | [With a login trigger that writes, an interrupted promotion locked everyone out of the source](login-trigger-locked-everyone-out-of-the-source.md) |
+| Stall | [A commit with `NOTIFY` that waited for a synchronous standby held up all tables](notify-that-waited-for-a-standby-held-up-capture.md) |
 | Stall | [A copy that got a late moved row just after its peer was rebuilt](copy-that-got-a-late-row-second-was-rebuilt.md) |
 | Stall | [A frozen gate held a site's only head for a minute](frozen-gate-held-the-only-head-for-a-minute.md) |
 | Stall | [A head stayed on a copy that lacked a table, though the spare copy had it](head-stayed-on-a-copy-that-lacked-a-table.md) |
@@ -399,6 +419,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [`/readyz` and the status reported health while no read was answered](ready-while-no-read-is-answered.md) |
 | Status | [`/readyz` gave 200 while no new reader could connect](ready-while-no-new-reader-could-connect.md) |
 | Status | [`resync` said "Done" while a site lacked the new rows](resync-said-done-while-a-site-lacked-the-new-rows.md) |
+| Status | [`resync` waited for ever for a table that needed an operator](resync-waited-for-a-table-that-needed-an-operator.md) |
 | Status | [`verify` called a sound index damaged, or failed on it](verify-blamed-a-sound-index.md) |
 | Status | [`verify` fixed no snapshot on the shards behind a head](verify-fixed-no-snapshot-on-the-shards.md) |
 | Status | [A damaged frame in the only queue stopped its channel, and no remedy was named](damaged-frame-names-no-remedy.md) |
