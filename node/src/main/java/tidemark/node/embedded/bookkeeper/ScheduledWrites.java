@@ -48,6 +48,16 @@ public final class ScheduledWrites {
             BookieClient.class.getClassLoader(), new Class<?>[] {BookieClient.class}, this::call));
   }
 
+  /** Leaves out the ledger's writes that have not been sent yet. It does not block. */
+  public void abandon(long ledger) {
+    try {
+      // On the ledger's thread, this comes after the adds that have been asked for.
+      client.getMainWorkerPool().chooseThread(ledger).execute(() -> scheduler.abandon(ledger));
+    } catch (RejectedExecutionException e) {
+      // The client is closed.
+    }
+  }
+
   /** How many writes have been left out because their bookie lagged. */
   public long dropped() {
     return scheduler.dropped();
@@ -117,6 +127,13 @@ public final class ScheduledWrites {
       ledgerThread =
           Objects.requireNonNullElseGet(
               (Executor) arguments[10], () -> client.getMainWorkerPool().chooseThread(ledger));
+    }
+
+    @Override
+    public int sizeBytes() {
+      return data instanceof ByteBufList list
+          ? list.readableBytes()
+          : ((ByteBuf) data).readableBytes();
     }
 
     @Override

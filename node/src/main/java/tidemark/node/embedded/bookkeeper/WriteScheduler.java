@@ -23,13 +23,24 @@ import org.apache.bookkeeper.net.BookieId;
  * <p>To the ledger, a dropped write is one that failed after the quorum was reached. So nothing is
  * acknowledged with fewer copies than before, and the bookie fetches what it lacks once the ledger
  * is closed.
+ *
+ * <p>A write that has timed out still takes its turn on the link, and its repeat would time out
+ * behind it. So after a timeout a bookie gets a small window, which grows while it answers
+ * promptly. The other writes wait here, for as long as it acknowledges any.
  */
 final class WriteScheduler {
   /** How long after an entry's quorum a bookie may still owe its answer, and not lag. */
   static final long LAG_NANOS = Duration.ofMillis(250).toNanos();
 
+  static final long SMALLEST_WINDOW_BYTES = 256 << 10;
+
+  /** What even the smallest write takes of a window, since it costs time too. */
+  private static final int SMALLEST_WRITE_BYTES = 1 << 10;
+
   /** One entry's write to one bookie. Exactly one method is called, and under no lock. */
   interface Write {
+    int sizeBytes();
+
     /** Sends it. {@code answered} must be called, after the ledger has been told. */
     void send(IntConsumer answered);
 
@@ -55,7 +66,7 @@ final class WriteScheduler {
   void submit(BookieId to, EntryId id, Write write) {
     List<Runnable> steps = new ArrayList<>();
     synchronized (this) {
-      Bookie bookie = bookies.computeIfAbsent(to, unused -> new Bookie());
+      Bookie bookie = bookies.computeIfAbsent(to, unused -> new Bookie(clock.getAsLong()));
       Entry entry = entries.computeIfAbsent(id, Entry::new);
       Pending pending = new Pending(bookie, entry, write, clock.getAsLong());
       entry.unfinished.add(pending);
@@ -65,7 +76,25 @@ final class WriteScheduler {
     steps.forEach(Runnable::run);
   }
 
-  /** How many writes have been dropped so far. */
+  /** Drops the held writes of a ledger whose writer no longer waits for them. */
+  void abandon(long ledger) {
+    List<Runnable> steps = new ArrayList<>();
+    synchronized (this) {
+      for (Bookie bookie : bookies.values()) {
+        for (var held = bookie.held.iterator(); held.hasNext(); ) {
+          Pending next = held.next();
+          if (next.entry.id.ledger() == ledger) {
+            held.remove();
+            finish(next);
+            steps.add(next.write::drop);
+          }
+        }
+      }
+    }
+    steps.forEach(Runnable::run);
+  }
+
+  /** How many writes have been dropped so far, not counting the abandoned ones. */
   synchronized long dropped() {
     return dropped;
   }
@@ -76,6 +105,8 @@ final class WriteScheduler {
       Bookie bookie = pending.bookie;
       Entry entry = pending.entry;
       bookie.sent.remove(pending);
+      bookie.sentBytes -= pending.bytes;
+      adjustWindow(pending, code);
       bookie.unreachable =
           code == BKException.Code.TimeoutException
               || code == BKException.Code.BookieHandleNotAvailableException;
@@ -93,17 +124,38 @@ final class WriteScheduler {
     steps.forEach(Runnable::run);
   }
 
-  /** Sends what the bookie can take, and drops what has been held for a write's whole timeout. */
+  /**
+   * The window grows by half in each round trip, until that takes two fifths of the timeout. So it
+   * ends at three fifths.
+   */
+  private void adjustWindow(Pending pending, int code) {
+    Bookie bookie = pending.bookie;
+    if (code == BKException.Code.TimeoutException) {
+      bookie.windowBytes = SMALLEST_WINDOW_BYTES;
+    } else if (code == BKException.Code.OK) {
+      bookie.acknowledgedNanos = clock.getAsLong();
+      if (bookie.acknowledgedNanos - pending.sentNanos < timeoutNanos * 2 / 5) {
+        bookie.windowBytes += pending.bytes / 2;
+      }
+    }
+  }
+
+  /**
+   * Sends what the bookie can take, and drops what has been held for a write's whole timeout, in
+   * which the bookie has acknowledged nothing.
+   */
   private void release(Bookie bookie, List<Runnable> steps) {
     long now = clock.getAsLong();
     for (var held = bookie.held.iterator(); held.hasNext(); ) {
       Pending next = held.next();
-      if (now - next.submittedNanos > timeoutNanos) {
+      if (Math.min(now - next.submittedNanos, now - bookie.acknowledgedNanos) > timeoutNanos) {
         drop(next, steps);
-      } else if (lags(bookie, now)) {
+      } else if (lags(bookie, now) || !bookie.hasRoomFor(next)) {
         return;
       } else {
         bookie.sent.add(next);
+        bookie.sentBytes += next.bytes;
+        next.sentNanos = now;
         steps.add(() -> next.write.send(code -> answered(next, code)));
       }
       held.remove();
@@ -137,6 +189,19 @@ final class WriteScheduler {
     final Set<Pending> sent = new LinkedHashSet<>();
     final Set<Pending> held = new LinkedHashSet<>();
     boolean unreachable;
+    long sentBytes;
+    long acknowledgedNanos;
+
+    /** No limit until a write times out. */
+    long windowBytes = Long.MAX_VALUE / 2;
+
+    Bookie(long nowNanos) {
+      acknowledgedNanos = nowNanos;
+    }
+
+    boolean hasRoomFor(Pending next) {
+      return sent.isEmpty() || sentBytes + next.bytes <= windowBytes;
+    }
   }
 
   private static final class Entry {
@@ -155,12 +220,15 @@ final class WriteScheduler {
     final Bookie bookie;
     final Entry entry;
     final Write write;
+    final int bytes;
     final long submittedNanos;
+    long sentNanos;
 
     Pending(Bookie bookie, Entry entry, Write write, long submittedNanos) {
       this.bookie = bookie;
       this.entry = entry;
       this.write = write;
+      bytes = Math.max(SMALLEST_WRITE_BYTES, write.sizeBytes());
       this.submittedNanos = submittedNanos;
     }
   }

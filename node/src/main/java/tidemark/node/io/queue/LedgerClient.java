@@ -262,6 +262,11 @@ public final class LedgerClient implements AutoCloseable {
     return connection().droppedWrites();
   }
 
+  /** Leaves out the ledger's writes that have not been sent yet. */
+  void abandon(long ledger) {
+    connected.orElseThrow().abandon(ledger);
+  }
+
   /** Lets a ledger write in the reserve of bookies that are full, or no longer. */
   void setInReserve(long ledger, boolean allowed) {
     Set<Long> ledgers = connected.orElseThrow().inReserve();

@@ -14,6 +14,7 @@ final class LedgerWriter {
 
   private final Object lock;
   private final Listener listener;
+  private final LedgerClient ledgers;
   private final LedgerHandle ledger;
   private final QueueOffset start;
   private final long startNanos = System.nanoTime();
@@ -22,10 +23,16 @@ final class LedgerWriter {
   private boolean stopped;
 
   LedgerWriter(
-      Object lock, Listener listener, LedgerHandle ledger, QueueOffset start, boolean inReserve) {
+      Object lock,
+      Listener listener,
+      LedgerClient ledgers,
+      LedgerHandle ledger,
+      QueueOffset start,
+      boolean inReserve) {
     this.inReserve = inReserve;
     this.lock = lock;
     this.listener = listener;
+    this.ledgers = ledgers;
     this.ledger = ledger;
     this.start = start;
     written = start;
@@ -76,6 +83,7 @@ final class LedgerWriter {
    */
   void stop() {
     stopped = true;
+    ledgers.abandon(ledger());
   }
 
   void release() {
@@ -85,8 +93,11 @@ final class LedgerWriter {
   private void answered(QueueOffset end, int code, long sentNanos) {
     synchronized (lock) {
       if (!stopped) {
-        stopped = code != BKException.Code.OK;
-        written = stopped ? written : end;
+        if (code == BKException.Code.OK) {
+          written = end;
+        } else {
+          stop();
+        }
         listener.answered(code, sentNanos);
       }
     }

@@ -92,6 +92,10 @@ public final class QueueClient implements AutoCloseable {
     return writes.dropped();
   }
 
+  void abandon(long ledger) {
+    writes.abandon(ledger);
+  }
+
   Set<Long> inReserve() {
     return writes.inReserve();
   }

@@ -304,7 +304,8 @@ public final class QueueWriter implements AutoCloseable {
         mayUseReserve && ledger.getCustomMetadata().containsKey(LedgerPlacementPolicy.EVEN_IF_FULL);
     shared.ledgers().setInReserve(ledger.getId(), inReserve);
     synchronized (this) {
-      LedgerWriter writer = new LedgerWriter(this, this::answered, ledger, durable, inReserve);
+      LedgerWriter writer =
+          new LedgerWriter(this, this::answered, shared.ledgers(), ledger, durable, inReserve);
       next = Optional.of(writer);
       unacknowledged.forEach(writer::write);
       return writer;
@@ -329,6 +330,8 @@ public final class QueueWriter implements AutoCloseable {
   @Override
   public synchronized void close() throws IOException {
     closed = true;
+    current.ifPresent(LedgerWriter::stop);
+    next.ifPresent(LedgerWriter::stop);
     unsent.close();
   }
 

@@ -1,15 +1,19 @@
 package tidemark.node.embedded.bookkeeper;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.apache.bookkeeper.client.api.BKException.Code.OK;
 import static org.apache.bookkeeper.client.api.BKException.Code.TimeoutException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.apache.bookkeeper.net.BookieId;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +96,58 @@ class WriteSchedulerTest {
     assertThat(dropped).containsExactly("c2", "c3");
   }
 
+  @Test
+  void aBurstIsSentAtOnceWhileNothingHasTimedOut() {
+    addLarge(1, 500);
+
+    assertThat(inFlight).hasSize(3 * 500);
+  }
+
+  /** The link carries ten writes a second, so the backlog takes many times the timeout. */
+  @Test
+  void afterATimeoutABacklogGetsThroughASlowLinkWithoutAnother() {
+    timeOut();
+    addLarge(1, 500);
+    Map<String, Long> sentNanos = new HashMap<>();
+    int mostInFlight = 0;
+
+    while (!inFlight.isEmpty()) {
+      inFlight.keySet().forEach(write -> sentNanos.putIfAbsent(write, nowNanos));
+      mostInFlight = Math.max(mostInFlight, inFlight.size());
+      String oldest = inFlight.keySet().iterator().next();
+      nowNanos += Duration.ofMillis(100).toNanos();
+      assertThat(Duration.ofNanos(nowNanos - sentNanos.get(oldest))).isLessThan(TIMEOUT);
+      answer(OK, oldest);
+    }
+
+    assertThat(sentNanos.keySet().stream().collect(groupingBy(it -> it.substring(1), counting())))
+        .hasSize(500)
+        .allSatisfy((entry, copies) -> assertThat(copies).isGreaterThanOrEqualTo(2));
+    assertThat(mostInFlight).as("the window has grown").isGreaterThan(15);
+  }
+
+  @Test
+  void theHeldWritesOfAnAbandonedLedgerAreDroppedAndCallForNoRepair() {
+    timeOut();
+    addLarge(1, 2);
+    scheduler.abandon(8);
+    assertThat(dropped).isEmpty();
+
+    scheduler.abandon(7);
+
+    assertThat(dropped).containsExactlyInAnyOrder("a2", "b2", "c2");
+    assertThat(scheduler.dropped()).isZero();
+  }
+
+  private void timeOut() {
+    add(0);
+    answer(TimeoutException, "a0", "b0", "c0");
+  }
+
+  private void addLarge(int first, int last) {
+    IntStream.rangeClosed(first, last).forEach(entry -> add(entry, 100 << 10));
+  }
+
   private void letCLag() {
     add(1);
     answer(OK, "a1", "b1");
@@ -99,11 +155,20 @@ class WriteSchedulerTest {
   }
 
   private void add(int entry) {
+    add(entry, 1);
+  }
+
+  private void add(int entry, int bytes) {
     for (String bookie : List.of("a", "b", "c")) {
       scheduler.submit(
           BookieId.parse(bookie),
           new WriteScheduler.EntryId(7, entry),
           new WriteScheduler.Write() {
+            @Override
+            public int sizeBytes() {
+              return bytes;
+            }
+
             @Override
             public void send(IntConsumer answered) {
               inFlight.put(bookie + entry, answered);
