@@ -12,4 +12,5 @@ description did not count as old. It put the partition back with the parent open
 
 **Cost.** None.
 
-**Test.** `CatalogUpdaterTest.aComparisonThatUndoesAnUnreportedMove...`, `UnreportedDdlTest.anOlderDescriptionDoesNotUndoIt`.
+**Test.** `CatalogUpdaterTest.anOlderDescriptionDoesNotPutAPartitionBack...` and `....aComparisonThatUndoesAnUnreportedMove...`. Without the change to `CatalogUpdater`,
+`UnreportedDdlTest.anOlderDescriptionDoesNotUndoIt` failed in only one run of five: it has to read before the next look closes the table.

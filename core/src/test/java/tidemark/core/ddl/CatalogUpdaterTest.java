@@ -207,6 +207,21 @@ class CatalogUpdaterTest {
     assertThat(catalog.isClosed(LEAF)).isTrue();
   }
 
+  /** The comparison read the partition before its DETACH, which the look has recorded since. */
+  @Test
+  void anOlderDescriptionDoesNotPutAPartitionBackUnderAnOpenParent() {
+    Relation attached = new Relation(LEAF).under(ROOT);
+    attached.storage = attached.storage.withParentsVersion(5);
+    start(new Relation(ROOT).partitioned(), attached);
+    TransactionSnapshot older = now();
+    apply(Origin.COMPARISON, now(), new Relation(LEAF).flag(Flag.OUTLINE));
+    assertThat(catalog.closed()).isEmpty();
+
+    apply(Origin.COMPARISON, older, attached);
+
+    assertThat(catalog.closed().keySet()).containsExactly(ROOT);
+  }
+
   @Test
   void aComparisonDoesNotBringADroppedTableBack() {
     start(new Relation(LEAF));
