@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -196,13 +198,37 @@ final class ReplicationDrain {
 
   /** A gate knows nothing until capture has told it where the queues end. */
   private Status awaitGate() throws InterruptedException {
-    for (long since = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
+    for (StartWatch start = new StartWatch(System.nanoTime()); ; Thread.sleep(POLL_MILLIS)) {
       Optional<Status> status = StatusClient.ask(config);
       if (!endPause(status) && status.filter(ReplicationDrain::knowsTheGate).isPresent()) {
         return status.get();
-      } else if (System.nanoTime() - since > STALL_TIMEOUT.toNanos()) {
+      } else if (start.hasStalled(status, System.nanoTime())) {
         throw new ProblemException("cannot learn where the queues end", reason(), WITHOUT_QUEUES);
       }
+    }
+  }
+
+  /** Nodes that are starting make progress whenever they wait for something new. */
+  static final class StartWatch {
+    private static final int MAX_STEPS = 10;
+
+    private final Set<String> steps = new HashSet<>();
+    private long movedNanos;
+
+    StartWatch(long nowNanos) {
+      movedNanos = nowNanos;
+    }
+
+    boolean hasStalled(Optional<Status> status, long nowNanos) {
+      if (status.isPresent() && steps.size() < MAX_STEPS && steps.add(step(status.get()))) {
+        movedNanos = nowNanos;
+      }
+      return nowNanos - movedNanos > STALL_TIMEOUT.toNanos();
+    }
+
+    /** Without its numbers, which may only count the time. */
+    private static String step(Status status) {
+      return status.waitingFor() == null ? "" : status.waitingFor().reason().replaceAll("\\d", "");
     }
   }
 
