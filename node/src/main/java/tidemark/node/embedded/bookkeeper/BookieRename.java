@@ -29,7 +29,7 @@ import tidemark.node.base.security.AtomicFileWriter;
  * journal's cookie is changed last, so the next start completes a change that was cut short.
  */
 final class BookieRename {
-  private static final Pattern ID = Pattern.compile("bookieHost: \"([^\"]*)\"");
+  static final Pattern ID = Pattern.compile("bookieHost: \"([^\"]*)\"");
 
   private BookieRename() {}
 
@@ -76,7 +76,7 @@ final class BookieRename {
         .info("queue: the bookie {} is now known as {}", from, to);
   }
 
-  private static Path cookieIn(String folder) {
+  static Path cookieIn(String folder) {
     return Path.of(folder, "current", "VERSION");
   }
 

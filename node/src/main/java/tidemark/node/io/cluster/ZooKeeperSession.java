@@ -160,6 +160,15 @@ public final class ZooKeeperSession implements AutoCloseable {
     }
   }
 
+  /** Leaves a znode that exists as it is. */
+  public void createPath(String absolute, byte[] data) throws Exception {
+    try {
+      client.create().creatingParentsIfNeeded().forPath(absolute, data);
+    } catch (KeeperException.NodeExistsException e) {
+      // Someone else was quicker.
+    }
+  }
+
   public void deletePath(String absolute) throws Exception {
     client.delete().quietly().forPath(absolute);
   }

@@ -16,6 +16,13 @@ import tidemark.node.io.cluster.ZooKeeperSession;
 final class ClaimedLedgerChain {
   static final String FOLDER = "/queues";
 
+  /** Where a queue ends, and whether that is outside any body that spans frames. */
+  record End(QueueOffset offset, boolean atBoundary) {
+    static End after(Frame frame) {
+      return new End(frame.end(), !frame.continues());
+    }
+  }
+
   private final LedgerClient ledgers;
   private final String path;
   private LedgerChain chain;
@@ -42,7 +49,7 @@ final class ClaimedLedgerChain {
   }
 
   /** Fences the last ledger, and returns where the queue ends, if it has ever had a ledger. */
-  synchronized Optional<QueueOffset> fence(int queue) throws Exception {
+  synchronized Optional<End> fence(int queue) throws Exception {
     if (chain.last().isEmpty()) {
       return Optional.empty();
     }
@@ -50,14 +57,14 @@ final class ClaimedLedgerChain {
     try (LedgerHandle ledger = ledgers.fence(last.ledger())) {
       long entry = ledger.getLastAddConfirmed();
       if (entry < 0) {
-        return Optional.of(last.start());
+        return Optional.of(new End(last.start(), last.atBoundary()));
       }
       Frame frame = Frame.decode(ledger.readEntries(entry, entry).nextElement().getEntry());
       if (frame.queue() != queue || frame.start().frames() != last.start().frames() + entry) {
         throw new CorruptException(
             "queue " + queue, "The queue's last frame is not at the expected position.");
       }
-      return Optional.of(frame.end());
+      return Optional.of(End.after(frame));
     } catch (BKException.BKDigestMatchException e) {
       throw ledgers.damaged(queue, e);
     }
@@ -67,8 +74,8 @@ final class ClaimedLedgerChain {
     return chain;
   }
 
-  synchronized LedgerChain.Segment extend(long ledger, QueueOffset start) throws Exception {
-    store(chain.plus(ledger, start));
+  synchronized LedgerChain.Segment extend(long ledger, End start) throws Exception {
+    store(chain.plus(ledger, start.offset(), start.atBoundary()));
     return chain.last().orElseThrow();
   }
 

@@ -20,8 +20,10 @@ record LedgerChain(long attempt, List<Segment> segments, List<Long> dropped) {
    * A ledger, whose entry 0 is the frame at {@code start}.
    *
    * @param number one more than that of the segment before it
+   * @param atBoundary whether {@code start} is outside any body that spans frames. Only the frame
+   *     before it says so, and that may be trimmed
    */
-  record Segment(long number, long ledger, QueueOffset start) {
+  record Segment(long number, long ledger, QueueOffset start, boolean atBoundary) {
     QueueEnd.Segment summary() {
       return new QueueEnd.Segment(number, ledger, start.frames());
     }
@@ -36,10 +38,10 @@ record LedgerChain(long attempt, List<Segment> segments, List<Long> dropped) {
   }
 
   /** Adds a ledger. It takes the place of the last one if that has no frame that counts. */
-  LedgerChain plus(long ledger, QueueOffset start) {
+  LedgerChain plus(long ledger, QueueOffset start, boolean atBoundary) {
     List<Segment> longer = new ArrayList<>(segments);
     longer.removeIf(segment -> segment.start().frames() == start.frames());
-    longer.add(new Segment(lastNumber() + 1, ledger, start));
+    longer.add(new Segment(lastNumber() + 1, ledger, start, atBoundary));
     return keeping(longer);
   }
 

@@ -78,12 +78,27 @@ public final class QueueReader {
    */
   public Optional<QueueOffset> lastFrameBoundary(QueueEnd end) throws Exception {
     for (long index = end.tail().frames() - 1; index >= 0; index--) {
+      if (index < end.segment().firstFrame()) {
+        Optional<QueueOffset> known = ledgerAtBoundary(index + 1);
+        if (known.isPresent()) {
+          return known;
+        }
+      }
       Frame frame = read(index, end, 1).get().get(0);
       if (!frame.continues()) {
         return Optional.of(frame.end());
       }
     }
     return Optional.empty();
+  }
+
+  /** The start of a ledger that begins with this frame. The one before it may have been trimmed. */
+  private Optional<QueueOffset> ledgerAtBoundary(long frame) throws Exception {
+    return ledgers.coordinator().read(ClaimedLedgerChain.path(queue), LedgerChain.class).stream()
+        .flatMap(chain -> chain.segments().stream())
+        .filter(segment -> segment.atBoundary() && segment.start().frames() == frame)
+        .map(LedgerChain.Segment::start)
+        .findAny();
   }
 
   private Opened open(long ledger) throws Exception {

@@ -78,6 +78,7 @@ public final class QueueWriter implements AutoCloseable {
   private final UnsentFrames unsent;
 
   private QueueOffset durable;
+  private boolean atBoundary;
   private long waitingSinceNanos;
   private String failure = "";
 
@@ -85,6 +86,7 @@ public final class QueueWriter implements AutoCloseable {
   private Optional<LedgerWriter> current = Optional.empty();
 
   private Optional<LedgerWriter> next = Optional.empty();
+  private volatile boolean nextAtBoundary;
   private volatile QueueEnd.Segment segment;
   private long nodeChangesSeen;
   private long mayUseReserveNanos = System.nanoTime();
@@ -97,7 +99,10 @@ public final class QueueWriter implements AutoCloseable {
     this.shared = shared;
     this.rolloverBytes = rolloverBytes;
     chain = new ClaimedLedgerChain(shared.ledgers(), queue, shared.attempt());
-    durable = chain.fence(queue).orElse(QueueOffset.start(start));
+    ClaimedLedgerChain.End end =
+        chain.fence(queue).orElse(new ClaimedLedgerChain.End(QueueOffset.start(start), true));
+    durable = end.offset();
+    atBoundary = end.atBoundary();
     shared.furthest().accumulateAndGet(durable.watermark(), TimedLsn::max);
     unsent = new UnsentFrames(shared.spillArea());
     segment = chain.chain().last().map(LedgerChain.Segment::summary).orElse(QueueEnd.Segment.NONE);
@@ -239,6 +244,7 @@ public final class QueueWriter implements AutoCloseable {
     while (durable.frames() < written) {
       Frame frame = unacknowledged.removeFirst();
       durable = frame.end();
+      atBoundary = !frame.continues();
       waitingSinceNanos = System.nanoTime();
       failure = "";
       shared.acknowledged().accept(frame);
@@ -275,8 +281,8 @@ public final class QueueWriter implements AutoCloseable {
   private void changeLedgers() {
     try {
       LedgerWriter writer = nextWriter();
-      switchTo(writer, chain.extend(writer.ledger(), writer.start()))
-          .ifPresent(LedgerWriter::release);
+      ClaimedLedgerChain.End start = new ClaimedLedgerChain.End(writer.start(), nextAtBoundary);
+      switchTo(writer, chain.extend(writer.ledger(), start)).ifPresent(LedgerWriter::release);
     } catch (LeadershipLostException e) {
       shared.ended().accept(e);
     } catch (Exception e) {
@@ -307,6 +313,7 @@ public final class QueueWriter implements AutoCloseable {
       LedgerWriter writer =
           new LedgerWriter(this, this::answered, shared.ledgers(), ledger, durable, inReserve);
       next = Optional.of(writer);
+      nextAtBoundary = atBoundary;
       unacknowledged.forEach(writer::write);
       return writer;
     }

@@ -1,8 +1,12 @@
 package tidemark.node.role.queue;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
@@ -17,7 +21,9 @@ import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.PrivateFolder;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.embedded.bookkeeper.BookKeeperTls;
+import tidemark.node.embedded.bookkeeper.BookieAdoption;
 import tidemark.node.embedded.bookkeeper.BookieCookies;
 import tidemark.node.embedded.bookkeeper.EmbeddedBookie;
 import tidemark.node.embedded.bookkeeper.UnpackedLibraries;
@@ -47,6 +53,8 @@ public final class QueueServer {
   private static final long FREE_TO_START_BYTES = 32 << 20;
   private static final int PROBE_BYTES = 1 << 20;
   private static final long WATCH_MILLIS = 100;
+  private static final long PREPARE_MILLIS = 2000;
+  private static final String INSTANCE = "/ledgers/INSTANCEID";
 
   private final Config config;
   private final NodeConfig self;
@@ -78,21 +86,20 @@ public final class QueueServer {
     // The registration of our last run would linger until its session expires.
     zooKeeper.deletePath("/ledgers/available/" + settings.getBookieId());
     zooKeeper.deletePath("/ledgers/available/readonly/" + settings.getBookieId());
-    if (!zooKeeper.hasPath("/ledgers/INSTANCEID")) {
-      BookKeeperAdmin.initNewCluster(settings);
-    }
+    prepareZooKeeper(settings);
     checkFolder(folder, "/ledgers/cookies/" + settings.getBookieId());
     Path options = Files.writeString(folder.resolve(BookieCookies.OPTIONS), LEDGER_INDEX_OPTIONS);
     settings.setLedgerMetadataRocksdbConf(options.toString());
     // Its id changes between its name and its address when the cluster grows from one node, or
     // shrinks to it.
-    EmbeddedBookie server =
-        new EmbeddedBookie(
-            scope,
-            settings,
-            earlier ->
-                earlier.equals(self.name())
-                    || (config.isAlone() && earlier.equals(self.queueAddress())));
+    Predicate<String> wasThisBookie =
+        earlier ->
+            earlier.equals(self.name())
+                || (config.isAlone() && earlier.equals(self.queueAddress()));
+    // Until there are new queues, the old ones may be all that is left of a lost source.
+    BookieAdoption.ifNeeded(
+        settings, wasThisBookie.or(settings.getBookieId()::equals), () -> Setup.await(zooKeeper));
+    EmbeddedBookie server = new EmbeddedBookie(scope, settings, wasThisBookie);
     UnpackedLibraries.remove();
     BookieCookies.sync(folder);
     if (config.queue().replicationFactor() > 1) {
@@ -106,9 +113,33 @@ public final class QueueServer {
     } else {
       server.start(LedgerClient.key());
     }
+    scope.spawn("watching ZooKeeper", () -> keepZooKeeperPrepared(settings));
     while (true) {
       server.check();
       Thread.sleep(WATCH_MILLIS);
+    }
+  }
+
+  /** No client connects to the bookies before this has been done. */
+  private void prepareZooKeeper(ServerConfiguration settings) throws Exception {
+    if (!zooKeeper.hasPath(INSTANCE) && !BookKeeperAdmin.initNewCluster(settings)) {
+      // BookKeeper declines if a client or bookie that was running has made some znodes again.
+      zooKeeper.createPath("/ledgers/available/readonly", new byte[0]);
+      zooKeeper.createPath(INSTANCE, UUID.randomUUID().toString().getBytes(UTF_8));
+    }
+  }
+
+  /** ZooKeeper may lose its data while the bookie runs. */
+  private void keepZooKeeperPrepared(ServerConfiguration settings) throws InterruptedException {
+    while (true) {
+      Thread.sleep(PREPARE_MILLIS);
+      try {
+        prepareZooKeeper(settings);
+      } catch (InterruptedException e) {
+        throw e;
+      } catch (Exception e) {
+        LOG.debug("cannot look at ZooKeeper, which the other roles report", e);
+      }
     }
   }
 

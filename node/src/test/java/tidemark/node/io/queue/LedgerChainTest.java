@@ -10,7 +10,8 @@ import tidemark.core.log.TimedLsn;
 class LedgerChainTest {
   @Test
   void aLedgerThatLeavesTheChainIsRememberedUntilItIsDeleted() {
-    LedgerChain chain = LedgerChain.EMPTY.plus(10, at(0)).plus(11, at(5)).plus(12, at(5));
+    LedgerChain chain =
+        LedgerChain.EMPTY.plus(10, at(0), true).plus(11, at(5), true).plus(12, at(5), true);
     assertThat(chain.dropped()).as("the empty ledger was replaced").containsExactly(11L);
 
     LedgerChain trimmed = chain.trimmed(end -> true);

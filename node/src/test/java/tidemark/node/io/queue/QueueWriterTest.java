@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -22,7 +23,9 @@ import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueEnd;
+import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.log.VersionedFormat;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.config.NodeConfig;
@@ -107,6 +110,62 @@ class QueueWriterTest {
     Files.move(image, coordination);
 
     assertThat(writeOneFrame(config)).isNotEqualTo(lost);
+  }
+
+  @Test
+  void aBookieWaitsForTheNewQueuesOfAZooKeeperThatHasLostItsDataAndThenServesThem()
+      throws Exception {
+    Config config = config("");
+    long old = writeOneFrame(config);
+    PathUtils.deleteDirectory(config.member("a").dataDir().resolve("coordination"));
+    EmbeddedZooKeeper.start(scope, config, config.member("a"));
+    LedgerClient ledgers = startBookies(scope, config);
+    ledgers.connect();
+    Thread.sleep(3000);
+    assertThat(ledgers.register().all()).as("it would collect the old ledgers").isEmpty();
+
+    setUpQueues(ledgers);
+    QueueWriter writer = takeOver(scope, ledgers);
+    append(writer);
+
+    await(() -> writer.end().frames() == 1);
+    assertThat(writer.segment().ledger()).isNotEqualTo(old);
+  }
+
+  @Test
+  void aBookieThatRanWhileZooKeeperLostItsDataKeepsItsNewFramesAtItsNextStart() throws Exception {
+    Config config = config("");
+    EmbeddedZooKeeper.start(scope, config, config.member("a"));
+    try (Scope first = new Scope()) {
+      LedgerClient ledgers = startBookies(first, config);
+      QueueWriter writer = takeOver(first, ledgers);
+      append(writer);
+      await(() -> writer.end().frames() == 1);
+      ledgers.coordinator().deletePath("/ledgers/cookies/" + config.member("a").queueAddress());
+      ledgers.coordinator().deletePath("/ledgers/INSTANCEID");
+      setUpQueues(ledgers);
+      first.own(new LedgerClient(config, ledgers.coordinator())).connect();
+    }
+
+    assertThat(takeOver(scope, startBookies(scope, config)).end().frames()).isEqualTo(1);
+  }
+
+  @Test
+  void aReaderCanBeginAtTheEndOfAQueueWhoseLastFrameIsTrimmed() throws Exception {
+    writeOneFrame();
+    LedgerClient ledgers = startBookies(scope, config(""));
+    QueueWriter writer = takeOver(scope, ledgers);
+    QueueOffset boundary = writer.end();
+    await(() -> writer.segment().firstFrame() == 1);
+    writer.trim(end -> true);
+    assertThat(writer.start()).isEqualTo(boundary);
+
+    assertThat(new QueueReader(ledgers, 0).lastFrameBoundary(endOf(writer))).contains(boundary);
+
+    // This fills the ledger, so the next one begins inside the body.
+    writer.append(new Frame(0, 1, false, boundary, TimedLsn.ZERO, true, new byte[1 << 20]));
+    await(() -> writer.segment().firstFrame() == 2);
+    assertThat(new QueueReader(ledgers, 0).lastFrameBoundary(endOf(writer))).contains(boundary);
   }
 
   @Test
@@ -196,9 +255,7 @@ class QueueWriterTest {
           new Frame(
               0, 1, false, writer.end(), TimedLsn.ZERO, false, "needle".getBytes(ISO_8859_1)));
       await(() -> writer.end().frames() == 1);
-      end =
-          new QueueEnd(
-              new DurableWatermark(1, writer.end().bytes(), TimedLsn.ZERO), writer.segment());
+      end = endOf(writer);
     }
     try (Stream<Path> files = Files.walk(config.member("a").dataDir().resolve("queue"))) {
       for (Path file : files.filter(it -> it.toString().matches(".*\\.(log|txn)")).toList()) {
@@ -241,6 +298,16 @@ class QueueWriterTest {
       await(() -> writer.end().frames() == 1);
       return writer.segment().ledger();
     }
+  }
+
+  private static QueueEnd endOf(QueueWriter writer) {
+    QueueOffset end = writer.end();
+    return new QueueEnd(
+        new DurableWatermark(end.frames(), end.bytes(), end.watermark()), writer.segment());
+  }
+
+  private static void setUpQueues(LedgerClient ledgers) throws Exception {
+    ledgers.coordinator().write("/setup", Map.of("format", VersionedFormat.STATE.written()));
   }
 
   private static void append(QueueWriter writer) {

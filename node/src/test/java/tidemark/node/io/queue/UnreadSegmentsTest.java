@@ -28,7 +28,11 @@ class UnreadSegmentsTest {
     assertThat(route.moveTo(5)).isEmpty();
 
     route.complete(
-        LedgerChain.EMPTY.plus(10, at(0)).plus(20, at(4)).plus(30, at(9)).plus(40, at(12)));
+        LedgerChain.EMPTY
+            .plus(10, at(0), true)
+            .plus(20, at(4), true)
+            .plus(30, at(9), true)
+            .plus(40, at(12), true));
 
     assertThat(route.moveTo(5).map(Segment::ledger)).contains(20L);
     assertThat(route.moveTo(13).map(Segment::ledger)).as("40 was not announced").contains(30L);
