@@ -172,7 +172,8 @@ final class CatalogUpdater {
               known.storage().withParentsVersion(state.storage().parentsVersion()),
               known.changedBy(),
               "",
-              known.partitionKey()));
+              known.partitionKey(),
+              known.uniqueIndexes()));
     }
   }
 
@@ -291,14 +292,18 @@ final class CatalogUpdater {
             known.storage(),
             union(known.changedBy(), List.of(ddl.snapshot().transaction())),
             "",
-            known.partitionKey()));
+            known.partitionKey(),
+            known.uniqueIndexes()));
     draft.requireResync(state.id(), Cause.CONCURRENT_DDL);
   }
 
   private void accept(RelationState state, List<Long> changedBy, Optional<Table> before) {
     Table table = state.table(schemaOf(state));
+    List<String> unique = state.uniqueIndexes();
     if (before.isPresent()) {
       boolean concurrent = ddl.command().equals("CREATE INDEX");
+      unique =
+          union(concurrent ? draft.tracked.get(state.id()).uniqueIndexes() : List.of(), unique);
       List<String> indexes =
           union(concurrent ? before.get().indexes() : List.of(), table.indexes());
       table = table.with(table.columns(), indexes, before.get().writes());
@@ -315,7 +320,8 @@ final class CatalogUpdater {
             state.storage(),
             changedBy,
             boundOf(state),
-            partitionKeyOf(state)));
+            partitionKeyOf(state),
+            unique));
     if (state.kind() == Kind.PARTITIONED) {
       draft.partitioned.add(state.id());
     }

@@ -18,7 +18,8 @@ import tidemark.core.schema.Table;
  *
  * @param parents the relations directly above it
  * @param flags what the describing transaction knows beyond the catalogs' contents
- * @param indexes the indexes other than the key's, as in {@link Table#indexes}
+ * @param indexes the indexes other than the key's, as in {@link Table#indexes}, but with {@code
+ *     UNIQUE} before those that are
  * @param bound a partition's, if a trigger describes it and can print that; otherwise empty
  * @param partitionKey as in {@link TrackedRelation}, if a trigger describes it
  */
@@ -40,6 +41,8 @@ public record RelationState(
   static final int MAX_COLUMNS = 1594;
 
   static final String RESERVED_PREFIX = "_tm_";
+
+  private static final String UNIQUE = "UNIQUE ";
 
   public RelationState {
     name = requireNonNullElse(name, "");
@@ -204,8 +207,19 @@ public record RelationState(
         carried,
         positions,
         computed,
-        indexes,
+        indexes.stream().map(RelationState::withoutUnique).toList(),
         kind == Kind.PARTITIONED ? 0 : writes);
+  }
+
+  List<String> uniqueIndexes() {
+    return indexes.stream()
+        .filter(index -> index.startsWith(UNIQUE))
+        .map(RelationState::withoutUnique)
+        .toList();
+  }
+
+  private static String withoutUnique(String index) {
+    return index.startsWith(UNIQUE) ? index.substring(UNIQUE.length()) : index;
   }
 
   /** By column number, the value that rows from before the column was added have there. */

@@ -240,7 +240,8 @@ public sealed interface SchemaChange extends SourceMessage {
                 storage,
                 changedBy,
                 known.bound(),
-                known.partitionKey()));
+                known.partitionKey(),
+                known.uniqueIndexes()));
       } else {
         draft.requireResync(table, ClosureReason.Cause.UNPUBLISHED);
       }

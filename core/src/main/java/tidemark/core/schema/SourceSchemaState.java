@@ -44,6 +44,7 @@ public record SourceSchemaState(
    * @param changedBy a description counts only if its snapshot saw all of these transactions
    * @param bound for a promotion whose definitions lack this partition; empty if it is not known
    * @param partitionKey likewise, with numbers in the place of columns, as in {@code RANGE (2, 1)}
+   * @param uniqueIndexes likewise, those of {@link Table#indexes} that are unique on the source
    */
   public record TrackedRelation(
       int schemaId,
@@ -51,10 +52,12 @@ public record SourceSchemaState(
       Storage storage,
       List<Long> changedBy,
       String bound,
-      String partitionKey) {
+      String partitionKey,
+      List<String> uniqueIndexes) {
     public TrackedRelation alsoChangedBy(long transaction) {
       List<Long> all = Stream.concat(changedBy.stream(), Stream.of(transaction)).toList();
-      return new TrackedRelation(schemaId, parents, storage, all, bound, partitionKey);
+      return new TrackedRelation(
+          schemaId, parents, storage, all, bound, partitionKey, uniqueIndexes);
     }
   }
 

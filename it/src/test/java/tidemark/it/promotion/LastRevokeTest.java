@@ -231,6 +231,34 @@ class LastRevokeTest {
 
   @SideBySide
   @Test
+  void aTableThatWasNotReadHasItsUniqueIndexes() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA + "; CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1")) {
+      Database replica = replication.replica();
+      PromotionReport report =
+          promoteAfterUnread(
+              replication,
+              """
+              CREATE TABLE fresh (id int PRIMARY KEY, ref int UNIQUE, name text, v int, gone int UNIQUE);
+              CREATE UNIQUE INDEX ON fresh (lower(name)) WHERE v > 0; CREATE INDEX ON fresh (v);
+              CREATE UNIQUE INDEX ON fresh (twice(v));
+              ALTER TABLE fresh DROP CONSTRAINT fresh_gone_key; ALTER TABLE fresh RENAME ref TO reference;
+              INSERT INTO fresh VALUES (1, 1, 'a', 1, 1)
+              """);
+
+      assertThat(
+              Stream.of("1, 2, 'b', 2", "2, 1, 'b', 2", "2, 2, 'A', 2", "2, 2, 'A', 0, 1")
+                  .map(row -> refusal(replica, "INSERT INTO fresh VALUES (" + row + ")")))
+          .containsExactly("23505", "23505", "23505", "");
+      assertThat(replica.rows("SELECT FROM pg_indexes WHERE tablename = 'fresh'")).hasSize(4);
+      assertThat(whatIsLeftOut(report))
+          .contains("the uniqueness of btree (public.twice(v)) in public.fresh");
+    }
+  }
+
+  @SideBySide
+  @Test
   void aNewPartitionThatTakesAnothersNameGetsItsOwnIndexes() throws SQLException {
     try (Replication replication =
         Replication.of(

@@ -90,6 +90,10 @@ final class IndexSteps {
       indexes.forEach(this::provide);
       boolean builds = indexes.stream().anyMatch(index -> isLate(index.qualifiedName()));
       for (Existing index : extraIndexes.getOrDefault(relation.owner(), List.of())) {
+        if (promotedTables.isNewTable(relation.owner())
+            && indexes.stream().noneMatch(each -> each.method().equals(index.method()))) {
+          continue; // The source has it, though the definitions do not.
+        }
         // Readers use the old index until its replacement exists.
         steps
             .add(

@@ -16,9 +16,11 @@ import java.util.stream.Stream;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.Definitions.Column;
+import tidemark.node.command.promote.convert.Definitions.Index;
 import tidemark.node.command.promote.convert.Definitions.Item;
 import tidemark.node.command.promote.convert.Definitions.Name;
 import tidemark.node.command.promote.convert.Definitions.Portability;
@@ -40,6 +42,8 @@ public final class PromotedTables {
   private final Map<Integer, Set<Integer>> members = new HashMap<>();
   private final Set<String> mismatches = new TreeSet<>();
   private final Set<Integer> newPartitions;
+  private final Set<Integer> newTables;
+  private final List<String> unenforced = new ArrayList<>();
 
   public PromotedTables(Catalog catalog, Definitions reading) {
     this.catalog = catalog;
@@ -86,15 +90,46 @@ public final class PromotedTables {
     // What was added for a new table has its present name, which another may have had then.
     Set<Integer> unread = new HashSet<>(newPartitions);
     reading.all(Relation.class).forEach(relation -> unread.remove(relation.owner()));
-    this.definitions =
+    Definitions renamed =
         TableRenames.between(read, kept)
             .applyTo(ColumnRenames.applyToIndexes(definitions, read, kept), unread);
+    newTables = new TreeSet<>(tables.keySet());
+    reading.all(Relation.class).forEach(relation -> newTables.remove(relation.owner()));
+    this.definitions = withUniqueIndexesOfNewTables(renamed);
     for (Relation relation : kept.values()) {
       parents(relation)
           .forEach(
               parent ->
                   children.computeIfAbsent(parent.owner(), id -> new ArrayList<>()).add(relation));
     }
+  }
+
+  /** Only a reading says whose rights a user's function or operator class needs. */
+  private Definitions withUniqueIndexesOfNewTables(Definitions known) {
+    List<Item> items = new ArrayList<>(known.items());
+    Set<List<Object>> made =
+        known.all(Index.class).stream()
+            .filter(Index::unique)
+            .map(index -> List.<Object>of(index.owner(), index.method()))
+            .collect(Collectors.toSet());
+    for (int id : newTables) {
+      Table table = tables.get(id);
+      TrackedRelation now = catalog.source().relations().get(id);
+      for (String method : now == null ? List.<String>of() : now.uniqueIndexes()) {
+        if (made.contains(List.of(id, method))) {
+          continue;
+        } else if (!SqlText.qualifiedNames(method).isEmpty()) {
+          unenforced.add("the uniqueness of %s in %s".formatted(method, table.qualifiedName()));
+          continue;
+        }
+        String name = "table_%s_unique_%d".formatted(table.oid(), items.size());
+        String qualified = Sql.name(table.schema()) + "." + name;
+        items.add(
+            new Index(
+                id, kept.get(id).name(), name, qualified, true, false, method, "", "", false));
+      }
+    }
+    return new Definitions(List.copyOf(items));
   }
 
   private static boolean isBelow(int relation, int ancestor, Map<Integer, Relation> read) {
@@ -213,6 +248,7 @@ public final class PromotedTables {
     all(Statement.class).stream()
         .filter(statement -> statement.stage() == Stage.UNSUPPORTED)
         .forEach(each -> omissions.put(each.subject(), "promotion does not make such objects"));
+    unenforced.forEach(each -> omissions.put(each, "its definition had not been read"));
     return omissions;
   }
 
@@ -248,6 +284,11 @@ public final class PromotedTables {
   /** Whether the reading of the definitions did not have it as a partition with this bound. */
   boolean isNewPartition(int id) {
     return newPartitions.contains(id);
+  }
+
+  /** Whether the reading of the definitions did not have the table at all. */
+  boolean isNewTable(int id) {
+    return newTables.contains(id);
   }
 
   Optional<Relation> relation(int id) {

@@ -170,10 +170,11 @@ LEFT JOIN LATERAL (
       array_remove(
         array_agg(
           -- Only the printed text can say where its names end: they may be renamed at any moment.
-          regexp_replace(pg_get_indexdef(indexrelid), '^(?:"[^"]*"|[^"])*? USING ', '')) FILTER (WHERE NOT is_key),
+          CASE WHEN indisunique THEN 'UNIQUE ' ELSE '' END
+            || regexp_replace(pg_get_indexdef(indexrelid), '^(?:"[^"]*"|[^"])*? USING ', '')) FILTER (WHERE NOT is_key),
         NULL) AS others
     FROM (
-      SELECT indexrelid, indkey, indclass, indnkeyatts,
+      SELECT indexrelid, indkey, indclass, indnkeyatts, indisunique,
         {thorough} AND indisreplident AND NOT indisprimary AND {has_own_equality} AS own_equality,
         indimmediate AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
           AND NOT ({thorough} AND {is_unreliable_key}) AS is_key
