@@ -115,6 +115,7 @@ public final class ServerReopener {
       return;
     }
     Installation.requireRestored(session);
+    new RestoredCopy(session).forbidRowLocks();
     session.call(CLAIM, self);
     boolean allowing = false;
     for (long queriedNanos = System.nanoTime() - PING_NANOS; ; Thread.sleep(POLL_MILLIS)) {

@@ -394,24 +394,27 @@ BEGIN
     WHERE pg_get_userbyid(setrole) = 'tidemark_views' AND 'tidemark.owns_views=on' = ANY (setconfig));
 END $$;
 
-DO $$ BEGIN
-  IF current_setting('is_superuser')::bool AND to_regrole('tidemark_views') IS NULL THEN
-    CREATE ROLE tidemark_views NOLOGIN IN ROLE pg_read_all_data;
-    ALTER ROLE tidemark_views SET tidemark.owns_views = on;
+-- A dump does not bring the role along, so this is not only for the installation.
+CREATE FUNCTION tidemark_data.make_views_role() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF to_regrole('tidemark_views') IS NULL THEN
+    BEGIN
+      CREATE ROLE tidemark_views NOLOGIN IN ROLE pg_read_all_data;
+      ALTER ROLE tidemark_views SET tidemark.owns_views = on;
+    EXCEPTION WHEN duplicate_object OR unique_violation THEN
+      NULL; -- Another session of this server has just made it.
+    END;
   END IF;
-EXCEPTION WHEN duplicate_object OR unique_violation THEN
-  NULL; -- Another database of this server is being installed too.
-END $$;
-
-DO $$ BEGIN
-  IF current_setting('is_superuser')::bool AND NOT tidemark_data.has_views_role() THEN
+  IF NOT tidemark_data.has_views_role() THEN
     RAISE 'the role tidemark_views on the replica is not Tidemark''s; rename or drop it' USING ERRCODE = '42501';
   END IF;
 END $$;
+SELECT tidemark_data.make_views_role() WHERE current_setting('is_superuser')::bool;
 
 CREATE FUNCTION tidemark_data.forbid_row_locks(view regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF current_setting('is_superuser')::bool AND tidemark_data.has_views_role() THEN
+  IF current_setting('is_superuser')::bool THEN
+    PERFORM tidemark_data.make_views_role();
     EXECUTE format('ALTER VIEW %s OWNER TO tidemark_views', view);
   END IF;
 END $$;

@@ -9,6 +9,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /**
@@ -39,6 +40,20 @@ public record RestoredCopy(Session session) {
           .add(catalog, table.id(), from, "a restore from a dump has left the table empty");
     }
     session.execute(FORGET + "; COMMIT");
+  }
+
+  /**
+   * Comes before the copy is opened. Only owners and privileges make the views refuse {@code FOR
+   * SHARE}, and a restore may have left those out.
+   */
+  public void forbidRowLocks() throws SQLException {
+    session.execute(
+        "BEGIN; SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on; SET LOCAL jit = off");
+    List<String> repairs = session.texts(Sql.load(RestoredCopy.class, "forbid-row-locks.sql"));
+    session.execute("COMMIT");
+    for (String repair : repairs) {
+      session.execute("BEGIN; SET LOCAL lock_timeout = '1s'; " + repair + "; COMMIT");
+    }
   }
 
   /** Before a promotion: names those that {@link #closeEmptyTables} would close. */

@@ -137,6 +137,7 @@ public final class CopyConnection {
       session.renewMark();
     }
     session.closeTablesThatARestoreLeftEmpty(term.setup().plan(), copy.shard());
+    session.forbidRowLocks();
     session.showDeferredViews(
         new ReaderEviction(Database.replica(copy.uri()), term.config().apply().evictAfter()));
     session.watchQuarantine(

@@ -100,6 +100,10 @@ public final class PublishSession {
         .closeEmptyTables(table -> plan.slicesOf(table).stream().anyMatch(shard::holds));
   }
 
+  void forbidRowLocks() throws SQLException {
+    new RestoredCopy(session).forbidRowLocks();
+  }
+
   /**
    * From the next proposal on, the copy takes none from gates of earlier terms. A session without a
    * term only reads, once any gate has published.

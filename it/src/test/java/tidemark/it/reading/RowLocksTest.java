@@ -1,0 +1,123 @@
+package tidemark.it.reading;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Site;
+
+/**
+ * A copy whose owners or privileges were lost, as in a restore, opens with no row locks allowed.
+ */
+class RowLocksTest {
+  private static final String TABLES =
+      """
+      CREATE TABLE items (k int PRIMARY KEY, v int); INSERT INTO items VALUES (1, 0);
+      CREATE TABLE days (day int PRIMARY KEY) PARTITION BY LIST (day);
+      CREATE TABLE today PARTITION OF days FOR VALUES IN (1); INSERT INTO days VALUES (1)
+      """;
+
+  /** What "pg_dump --no-owner" leaves in another server. */
+  private static final String LOSE_ROLE =
+      "REASSIGN OWNED BY tidemark_views TO CURRENT_USER; DROP ROLE tidemark_views";
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSuperusersViewsGetTheirOwnerBack(int heads) {
+    try (Site site = Site.start(new Site.Layout(1, 1, heads, false), Site::smallServer);
+        Replication replication = stopped(site)) {
+      Database copy = site.copies().get(0).database();
+      copy.execute(LOSE_ROLE, "CREATE VIEW own AS SELECT lsn FROM tidemark.consistent");
+
+      replication.run().restart();
+      replication.assertSameAfter("UPDATE items SET v = 1");
+      assertRefusesRowLocks(replication, "items", "days", "today");
+      assertThat(copy.value("SELECT viewowner = current_user FROM pg_views WHERE viewname = 'own'"))
+          .isEqualTo("t");
+
+      replication.assertSameAfter("CREATE TABLE later (k int PRIMARY KEY)");
+      assertRefusesRowLocks(replication, "later");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aCopyStaysClosedWhileAnotherRoleHasTheName() {
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = stopped(site)) {
+      Database replica = replication.replica();
+      replica.execute(LOSE_ROLE, "CREATE ROLE tidemark_views", "DELETE FROM tidemark.serving");
+
+      replication.run().restart();
+      eventually(
+          () ->
+              assertThat(
+                      replication.run().log().contains("is not Tidemark's; rename or drop it")
+                          || refusal(replica, "TABLE items").isEmpty())
+                  .isTrue());
+      assertThat(refusal(replica, "TABLE items")).isEqualTo("40001");
+
+      replica.execute("DROP ROLE tidemark_views");
+      replication.awaitOpen();
+      assertRefusesRowLocks(replication, "items");
+    }
+  }
+
+  /** After "pg_dump --no-privileges", an owner has them all. */
+  @SideBySide
+  @Test
+  void aPlainRoleGivesUpItsPrivilegeAgain() {
+    try (Replication replication = Replication.withoutSuperuser(TABLES)) {
+      Database replica = replication.replica();
+      replication.assertSame();
+      replication.run().kill();
+      replica.execute(
+          "GRANT UPDATE ON ALL TABLES IN SCHEMA tidemark_data TO "
+              + replica.value("SELECT viewowner FROM pg_views WHERE viewname = 'items'"));
+
+      replication.run().restart();
+      replication.assertSameAfter("UPDATE items SET v = 1");
+      assertRefusesRowLocks(replication, "items", "days", "today");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aPlainRoleThatCannotGiveItUpIsRefused() {
+    try (Replication replication = Replication.withoutSuperuser(TABLES)) {
+      Database replica = replication.replica();
+      replication.assertSame();
+      replica.execute(
+          "GRANT pg_write_all_data TO "
+              + replica.value("SELECT viewowner FROM pg_views WHERE viewname = 'items'"));
+
+      assertThat(refusal(replica, "SELECT * FROM items FOR SHARE")).isEmpty();
+      assertThat(finish(replication.cluster().command("check"), 2)).contains("pg_write_all_data");
+    }
+  }
+
+  private static void assertRefusesRowLocks(Replication replication, String... tables) {
+    assertThat(List.of(tables))
+        .map(table -> refusal(replication.replica(), "SELECT * FROM " + table + " FOR SHARE"))
+        .containsOnly("42501");
+  }
+
+  private static Replication stopped(Site site) {
+    Database source = Servers.newDatabase();
+    source.execute(TABLES);
+    Replication replication = Replication.between(source, site, cluster -> cluster);
+    replication.assertSame();
+    replication.run().kill();
+    return replication;
+  }
+}
