@@ -1,6 +1,7 @@
 package tidemark.it.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
@@ -320,6 +321,26 @@ class SourceRestoreTest {
             assertThat(source.value("SELECT wal_status" + OURS)).isEqualTo("lost");
           });
       assertStoppedAt(replication, "dropped or invalidated", "1", "2");
+    }
+  }
+
+  /** Its request would lie below the replica's LSN, and never be read. */
+  @SideBySide
+  @Test
+  void aResyncOfATableIsRefused() {
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Pairing.NEW_TO_OLD.start(createSource(server, TABLE)).replication()) {
+      replication.catchUp();
+      keepImage(server);
+      replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
+      restoreImage(server);
+      assertThat(finish(replication.cluster().command("resync", "t"), 1))
+          .contains("The source's WAL ends below");
+
+      replication.run().kill();
+      assertThat(finish(replication.cluster().command("resync", "t", "--no-wait"), 1))
+          .contains("The source's WAL ends below");
     }
   }
 

@@ -1,12 +1,17 @@
 package tidemark.node.bootstrap.setup;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.SlotProblems;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
@@ -18,6 +23,17 @@ import tidemark.node.status.StatusClient;
  */
 public final class SourcePositionCheck {
   private SourcePositionCheck() {}
+
+  /** As {@link #endOfWal(Config, Session, Lsn)}, on a connection of its own. */
+  public static Lsn endOfWal(Config config, DatabaseUri uri, Lsn replica)
+      throws InterruptedException {
+    Database source = Database.source(uri);
+    try (Scope scope = new Scope()) {
+      return endOfWal(config, source.open(scope, "wait"), replica);
+    } catch (SQLException e) {
+      throw new ProblemException(List.of(source.cannotUse(e)));
+    }
+  }
 
   /**
    * Returns the end of the source's WAL. Fails if that lies below what the queues hold, or below

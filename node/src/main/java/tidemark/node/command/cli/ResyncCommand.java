@@ -21,11 +21,13 @@ import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.terminal.ProgressBar;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.SourcePositionCheck;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.source.Source;
@@ -116,6 +118,7 @@ final class ResyncCommand implements Callable<Integer> {
     SameReplicatorCheck.ofAll(config);
     List<Integer> tables = new ArrayList<>();
     try (Scope scope = new Scope()) {
+      checkedPosition(config); // A request below it would never be read.
       Lsn asked =
           ask(scope, config, onAnyCopy(config, copy -> Setup.on(new Installation(copy))), tables);
       if (!replicator.json) {
@@ -124,7 +127,8 @@ final class ResyncCommand implements Callable<Integer> {
       List<String> pending = List.of();
       if (!noWait) {
         await(config, asked, tables);
-        Lsn opened = onAnyCopy(config, copy -> new Installation(copy).consistent());
+        // Queues that were stopped may have taken the replica past the request, with lost WAL.
+        Lsn opened = checkedPosition(config);
         pending = SiteWait.pending(config.sites(), () -> replicator.findAgain(config), opened);
       }
       if (replicator.json) {
@@ -137,6 +141,15 @@ final class ResyncCommand implements Callable<Integer> {
       }
       return 0;
     }
+  }
+
+  /** Returns the consistent LSN. Fails if the source has been restored to below it. */
+  private static Lsn checkedPosition(Config config) throws InterruptedException {
+    Lsn consistent = onAnyCopy(config, copy -> new Installation(copy).consistent());
+    if (config.source() instanceof DatabaseUri source) {
+      SourcePositionCheck.endOfWal(config, source, consistent);
+    }
+    return consistent;
   }
 
   private interface CopyQuery<T> {

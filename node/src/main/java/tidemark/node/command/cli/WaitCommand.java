@@ -1,6 +1,5 @@
 package tidemark.node.command.cli;
 
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -15,8 +14,6 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
-import tidemark.node.base.postgres.Database;
-import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.SourcePositionCheck;
 import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.ClosedTables;
@@ -154,11 +151,6 @@ final class WaitCommand implements Callable<Integer> {
     if (!(config.source() instanceof DatabaseUri uri)) {
       throw new ConfigException("a generator has no current LSN", "", "Give --lsn.");
     }
-    Database source = Database.source(uri);
-    try (Scope scope = new Scope()) {
-      return SourcePositionCheck.endOfWal(config, source.open(scope, "wait"), reached);
-    } catch (SQLException e) {
-      throw new ProblemException(List.of(source.cannotUse(e)));
-    }
+    return SourcePositionCheck.endOfWal(config, uri, reached);
   }
 }
