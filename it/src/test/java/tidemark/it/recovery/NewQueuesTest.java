@@ -81,6 +81,29 @@ class NewQueuesTest {
     }
   }
 
+  /** It names a slot that is gone, while the replica has a later one. */
+  @SideBySide
+  @Test
+  void aDataDirectoryFromBeforeAResyncOfAllIsReplaced() {
+    try (Replication replication = Replication.of(TABLE)) {
+      replication.assertSameAfter(ROWS.formatted(1, 100));
+      replication.run().kill();
+      dataDirectory(replication).keepImage();
+      replication.run().restart();
+      replication.assertSameAfter(ROWS.formatted(101, 200));
+      finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+      replication.assertSameAfter(ROWS.formatted(201, 300));
+      List<String> slots = replication.source().rows("SELECT slot_name " + SLOT);
+      replication.run().kill();
+      dataDirectory(replication).restoreImage();
+      replication.source().execute(ROWS.formatted(301, 400));
+      replication.run().restart();
+
+      replication.assertSameAfter(ROWS.formatted(401, 500));
+      assertThat(replication.source().rows("SELECT slot_name " + SLOT)).isEqualTo(slots);
+    }
+  }
+
   /** One channel has passed the slot's position, and the others have had nothing to apply. */
   @SideBySide
   @Test

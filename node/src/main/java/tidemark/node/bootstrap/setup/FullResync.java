@@ -68,6 +68,37 @@ public final class FullResync {
   }
 
   /**
+   * Discards a {@link Setup} that has come back with an old disk, from before a resync that the
+   * first copy has finished. {@link ClusterBootstrap} then makes new queues for that copy's slot.
+   */
+  public void discardOutdatedSetup(Session first, ZooKeeperSession zooKeeper, Leadership leadership)
+      throws Exception {
+    // Read in this order. A resync discards the earlier Setup before a copy gets the later one.
+    Optional<Setup> later = Setup.on(new Installation(first));
+    Optional<Setup> present = Setup.read(zooKeeper);
+    if (later.isPresent()
+        && present.isPresent()
+        && later.get().id().equals(present.get().id())
+        && later.get().slot().attempt() > present.get().slot().attempt()
+        && hasLostSlot(present.get())) {
+      LOG.warn("the queues are older than the last resync, so they are rebuilt from the source");
+      Setup.discard(leadership);
+      new SchemaHistory(zooKeeper, present.get()).erase();
+    }
+  }
+
+  private boolean hasLostSlot(Setup setup) throws IOException, SQLException {
+    try (Scope scope = new Scope()) {
+      source.released(scope, setup.slot());
+      return false;
+    } catch (ConfigException anotherSource) {
+      throw anotherSource.asRetryable();
+    } catch (ProblemException lost) {
+      return true;
+    }
+  }
+
+  /**
    * Checks that a resync is possible, and returns the request with all that the copies know.
    * Nothing is discarded before this has passed: if the source is gone, an old state is better than
    * none.

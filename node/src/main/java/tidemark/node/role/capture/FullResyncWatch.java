@@ -37,6 +37,7 @@ final class FullResyncWatch {
         scope -> {
           Session first =
               Database.replica(config.replica()).open(scope, "resync").withNetworkTimeout(TIMEOUT);
+          new FullResync(config).discardOutdatedSetup(first, zooKeeper, leadership);
           for (; ; Thread.sleep(POLL_MILLIS)) {
             // Not while paused: a pause guarantees readers one fixed LSN until it ends.
             if (FullResyncRequest.on(first).isPresent() && StoredPause.read(zooKeeper).isEmpty()) {
