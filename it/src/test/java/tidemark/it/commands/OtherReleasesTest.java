@@ -17,13 +17,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Frame;
 import tidemark.core.log.VersionException;
 import tidemark.core.log.VersionedFormat;
 import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Site;
 import tidemark.node.Json;
 import tidemark.node.base.security.CertificateFolder;
 import tidemark.node.base.security.TlsIdentity;
@@ -78,6 +83,31 @@ class OtherReleasesTest {
 
       replication.run().restart();
       replication.assertSameAfter("INSERT INTO t VALUES (1)");
+    }
+  }
+
+  /** The server of another release is a single one, a head, and a copy behind a head. */
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"0, 0, setup", "1, 0, head", "1, 1, setup"})
+  void aPromotionReadsNoOtherLayout(int heads, int server, String record) {
+    Database source = Servers.newDatabase();
+    source.execute("CREATE TABLE t (k int PRIMARY KEY)");
+    try (Site site = Site.start(new Site.Layout(1, 1, heads, false), Site::smallServer);
+        Replication replication = Replication.between(source, site, cluster -> cluster)) {
+      replication.assertSame();
+      replication.run().kill();
+      Database other = site.servers().get(server).database();
+      other.execute(
+          "SET default_transaction_read_only = off",
+          "UPDATE tidemark_data.%s SET format = 99".formatted(record));
+
+      String only = "--replica=" + replication.replica().uri();
+      assertRefuses(
+          replication.cluster().command("promote", "--source-lost", "--yes", only),
+          1,
+          "layout format is 99");
+      assertThat(other.value("SELECT to_regclass('tidemark.promotion') IS NULL")).isEqualTo("t");
     }
   }
 

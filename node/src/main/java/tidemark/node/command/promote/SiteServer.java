@@ -97,6 +97,11 @@ final class SiteServer {
     session.execute(
         "DO $$ BEGIN SET client_connection_check_interval = '1s';"
             + " EXCEPTION WHEN invalid_parameter_value THEN NULL; END $$");
+    for (String record : List.of("setup", "head")) {
+      if (session.hasRelation("tidemark_data." + record)) {
+        Installation.requireReadable(session, record);
+      }
+    }
     Optional<String> place = place(session);
     if (place.isEmpty()) {
       return Optional.empty();
