@@ -69,6 +69,33 @@ class ChangedSiteTest {
 
   @SideBySide
   @Test
+  void runFillsANewSiteWhoseNameSortsFirst() {
+    Database added = Servers.newDatabase();
+    Database source = Servers.newDatabase();
+    source.execute(ITEMS);
+    try (Site main = Site.start("main", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = Replication.between(source, main, cluster -> cluster)) {
+      replication.assertSame();
+      replication.run().kill();
+
+      replication.cluster().set("sites.dr.replica", added.uri());
+      assertThat(replication.cluster().config().sites().get(0).name()).isEqualTo("dr");
+      replication.run().restart();
+      replication.source().execute("UPDATE items SET v = 1");
+
+      eventually(
+          () ->
+              assertThat(!replication.run().isAlive() || refusal(added, "TABLE items").isEmpty())
+                  .isTrue());
+      replication.run().requireAlive();
+      for (Database site : List.of(added, replication.replica())) {
+        eventually(() -> assertThat(site.value("SELECT v FROM items")).isEqualTo("1"));
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
   void aSecondHeadWaitsUntilTheOnlyOneHasBeenFencedOnEveryCopy() {
     Database source = Servers.newDatabase();
     source.execute(ITEMS);

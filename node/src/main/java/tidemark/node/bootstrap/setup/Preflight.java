@@ -97,18 +97,25 @@ public final class Preflight {
    *
    * @param replicator the data directory's, if it has got as far as having one
    */
-  public static void checkMove(DatabaseUri earlier, DatabaseUri now, Optional<String> replicator) {
-    if (earlier.isSameDatabase(now)) {
+  public static void checkMove(Config earlier, Config now, Optional<String> replicator) {
+    if (earlier.replica().isSameDatabase(now.replica())) {
       return;
     }
-    Database replica = Database.replica(now);
+    // A new site, or a new copy, may come before those that are kept.
+    boolean keepsACopy =
+        now.copies().stream()
+            .anyMatch(
+                copy ->
+                    earlier.copies().stream()
+                        .anyMatch(old -> old.uri().isSameDatabase(copy.uri())));
+    Database replica = Database.replica(now.replica());
     try (Scope scope = new Scope()) {
       Optional<String> found =
           new Installation(replica.open(scope, "check")).stored().map(Installation.Stored::id);
-      if (found.isEmpty() || !found.equals(replicator)) {
+      if (replicator.isEmpty() || (found.isEmpty() ? !keepsACopy : !found.equals(replicator))) {
         throw new ConfigException(
             "the data directory belongs to another replica",
-            "The directory was last used for " + earlier + ".",
+            "The directory was last used for " + earlier.replica() + ".",
             "Check the replica's URI. To start over, run \"tidemark destroy\" first.");
       }
     } catch (SQLException e) {

@@ -97,9 +97,7 @@ final class RunCommand implements Callable<Integer> {
   private static void checkIsOurs(Path dataDir, Config given) {
     NodeConfig self = DataDir.member(dataDir, 0);
     Preflight.checkMove(
-        DataDir.readLastRun(dataDir).replica(),
-        given.replica(),
-        DataDir.owner(dataDir).map(DataDir.Owner::id));
+        DataDir.readLastRun(dataDir), given, DataDir.owner(dataDir).map(DataDir.Owner::id));
     SameReplicatorCheck.ofNode(given, self).andSource();
   }
 }
