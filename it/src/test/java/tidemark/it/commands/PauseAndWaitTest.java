@@ -165,6 +165,30 @@ class PauseAndWaitTest {
     }
   }
 
+  /** The request would outlast the data directory, and then end the pause. */
+  @SideBySide
+  @Test
+  void aPauseRefusesAResyncOfAllWhileTidemarkIsStopped() {
+    try (Replication replication =
+        Replication.between(withTables(Servers.newDatabase()), Servers.newDatabase())) {
+      LocalCluster cluster = replication.cluster();
+      replication.catchUp();
+      Lsn at = pause(cluster);
+      replication.run().kill();
+
+      assertThat(finish(cluster.command("resync", "--all", "--yes", "--no-wait"), 1))
+          .contains("the replica is paused");
+      assertThat(replication.replica().value("SELECT requested FROM tidemark_data.full_resync"))
+          .isEqualTo("f");
+
+      replication.run().restart();
+      assertHeld(replication, at);
+      finish(cluster.command("resume"), 0);
+      replication.run().kill();
+      finish(cluster.command("resync", "--all", "--yes", "--no-wait"), 0);
+    }
+  }
+
   @SideBySide
   @Test
   void aResyncNamesTheSiteAtWhichItIsNotDone() {

@@ -19,6 +19,8 @@ import tidemark.node.bootstrap.setup.FullResync;
 import tidemark.node.bootstrap.setup.FullResyncRequest;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.replica.Installation;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.SourceNotes;
 import tidemark.node.role.LocalNodes;
 import tidemark.node.status.LsnWaiter;
 import tidemark.node.status.Status;
@@ -60,12 +62,30 @@ final class FullResyncRun {
             "Start Tidemark. If that database is new, list a fully synced copy as the first of its shard.");
       }
       new FullResync(config).check(first);
+      if (status().isEmpty() && isPauseNoted(scope, first)) {
+        throw new ProblemException(
+            "the replica is paused", "", "Start Tidemark, and run \"tidemark resume\" first.");
+      }
       confirmation.ask(
           "Replace all the replica's rows with the source's? Readers are refused until that is done, and the replica needs room for both.",
           "nothing was changed");
       FullResyncRequest.make(first);
     } catch (SQLException e) {
       throw new ProblemException(List.of(replica.cannotUse(e)));
+    }
+  }
+
+  /** The source's note is all that tells of a pause while Tidemark is stopped. */
+  private boolean isPauseNoted(Scope scope, Session first) throws SQLException {
+    Optional<Setup> setup = Setup.on(new Installation(first));
+    if (setup.isEmpty()) {
+      return false;
+    }
+    try {
+      Optional<SourceNotes> notes = Source.of(config).notes(scope, setup.get().slot());
+      return notes.isPresent() && notes.get().pause().isPresent();
+    } catch (SQLException | ProblemException e) {
+      return false; // A resync is the remedy for damaged objects on the source.
     }
   }
 
