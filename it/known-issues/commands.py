@@ -46,3 +46,25 @@ while not server.accept()[0].recv(1):
         impostor.stdout.readline()
         rig.start()
         assert impostor.wait() != 0, "the node has asked another user's process for a session"
+
+
+@expected_to_fail("pg-upgrade-loses-the-old-replica-identities", fails_with="keeps REPLICA IDENTITY FULL")
+@case()
+def destroy_after_pg_upgrade(rig):
+    """The source is upgraded with Tidemark's objects in it, and they are destroyed afterwards."""
+    identity = "SELECT relreplident FROM pg_class WHERE relname = 'keyless'"
+    rig.follow("CREATE TABLE keyless (x int)")
+    rig.kill()
+    source, new = rig.source, Path(f"{rig.source.folder}.new")
+    assert source.sql(identity) == [("f",)], "the set-up has failed"
+    source.tool("pg_ctl", "-D", source.folder, "-m", "fast", "stop")
+    source.tool("initdb", "-D", new, "-A", "trust", "--no-sync", "-E", "UTF8", "--locale=C.utf8")
+    for name in ("postgresql.conf", "pg_hba.conf"):
+        shutil.copyfile(source.folder / name, new / name)
+    subprocess.run([source.binaries / "pg_upgrade", "-b", source.binaries, "-d", source.folder, "-D", new, "--no-sync"],
+                   user="postgres", cwd=new, capture_output=True, check=True)
+    source.folder = new
+    source.start()
+    code, said = rig.command("destroy", "--yes")
+    assert code == 0, said
+    assert source.sql(identity) == [("d",)], "the table keeps REPLICA IDENTITY FULL"
