@@ -3,6 +3,7 @@
 Open. Stall.
 
 **How it showed.** `run` and the replica restart together, with intact disks. Readers get 40001 for as long as the source is down, or cannot be followed.
+With the source up, they get it until the replica has applied all that capture had read, which took 20 to 75 s on an overloaded machine.
 
 **Cause.** An only copy of the queues [may have gone back](consistent-lsn-went-back-with-new-or-old-queues.md) together with the replica. The source is the only other witness, and a restored one has old notes.
 

@@ -47,6 +47,23 @@ class FreshStartTest {
 
   @SideBySide
   @Test
+  void runWaitsForADatabaseThatHasNoRoomForASession() {
+    try (Postgres server = Site.smallServer()) {
+      Database replica = server.createDatabase("copy");
+      replica.execute(
+          "CREATE ROLE limited LOGIN CONNECTION LIMIT 0; ALTER DATABASE copy OWNER TO limited");
+      String uri = replica.uri().replace("postgres@", "limited@");
+      try (Replication replication =
+          Replication.between(source(), replica, cluster -> cluster.set("replica", uri))) {
+        eventually(() -> assertThat(replication.run().log()).contains("too many connections"));
+        replica.execute("ALTER ROLE limited CONNECTION LIMIT -1");
+        replication.assertSame();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
   void aSlotThatWasLeftForThisReplicaIsNamedUntilItIsGone() throws IOException {
     Database source = source();
     try (Postgres server = Site.smallServer();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Replication.refusal;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.WatchedSource;
 import tidemark.lab.rig.Postgres;
@@ -85,6 +87,30 @@ class SourceNotesTest {
       assertThatThrownBy(() -> notes(scope, source).raise(Note.READ_LIMIT, new Lsn(7)))
           .hasMessageContaining("read_limit is locked on the source")
           .hasMessageContaining(pid);
+    }
+  }
+
+  /** Capture keeps a verdict on the WAL for a minute. */
+  @Test
+  void aLockIsNotRememberedAsAVerdictOnTheWal() throws SQLException {
+    try (Replication replication =
+        Replication.between(server.createDatabase("locked"), Servers.newDatabase())) {
+      replication.catchUp();
+      replication.run().stop();
+      String slot =
+          replication
+              .source()
+              .value(
+                  "SELECT slot_name FROM pg_replication_slots WHERE database = 'locked' AND NOT temporary");
+      try (OpenTransaction unused =
+          OpenTransaction.on(
+              replication.source(),
+              "BEGIN; ALTER SEQUENCE %s_notes.commit_limit CACHE 1".formatted(slot))) {
+        replication.run().restart();
+        Replication.eventually(
+            () -> assertThat(replication.run().log()).contains("commit_limit is locked"));
+      }
+      replication.cluster().awaitLsn(replication.sourceLsn(), Duration.ofSeconds(55));
     }
   }
 

@@ -168,6 +168,11 @@ public final class Database {
     return (state.startsWith("08") && !state.equals("08004")) || state.startsWith("57P");
   }
 
+  /** Whether the server lacked disk space, memory or a connection slot. */
+  public static boolean isOutOfResources(SQLException failure) {
+    return Objects.toString(failure.getSQLState(), "").startsWith("53");
+  }
+
   /** Whether a statement failed for want of a privilege. */
   public static boolean isDenied(SQLException failure) {
     return "42501".equals(failure.getSQLState());

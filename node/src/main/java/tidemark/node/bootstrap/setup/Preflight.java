@@ -221,7 +221,10 @@ public final class Preflight {
   }
 
   private void failed(Exception failure, Problem explained) {
-    boolean away = !(failure instanceof SQLException sql) || Database.isUnavailable(sql);
+    boolean away =
+        !(failure instanceof SQLException sql)
+            || Database.isUnavailable(sql)
+            || Database.isOutOfResources(sql);
     (away ? outages : problems).add(explained);
   }
 }

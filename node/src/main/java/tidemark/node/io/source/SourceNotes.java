@@ -1,6 +1,7 @@
 package tidemark.node.io.source;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -109,11 +110,19 @@ public final class SourceNotes {
       }
     }
     String sequence = objectsSchema + "_notes." + note.sequence();
-    throw new ProblemException(
-        "the sequence %s is locked on the source".formatted(sequence),
-        "The processes %s have a lock on it, or wait for one."
-            .formatted(session.texts(LOCKERS, sequence)),
-        "End their transactions.");
+    throw new LockedException(sequence, session.texts(LOCKERS, sequence));
+  }
+
+  /** Says nothing about the source's WAL, and ends with the lock. */
+  public static final class LockedException extends ProblemException {
+    private static final long serialVersionUID = 1L;
+
+    private LockedException(String sequence, List<String> lockers) {
+      super(
+          "the sequence %s is locked on the source".formatted(sequence),
+          "The processes %s have a lock on it, or wait for one.".formatted(lockers),
+          "End their transactions.");
+    }
   }
 
   /** Returns that LSN. It is higher each time, since raising a note writes WAL. */

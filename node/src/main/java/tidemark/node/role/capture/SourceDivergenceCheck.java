@@ -17,6 +17,7 @@ import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.source.MonotonicCommitClock;
 import tidemark.node.io.source.Source;
+import tidemark.node.io.source.SourceNotes;
 import tidemark.node.io.source.WalFingerprint;
 
 /**
@@ -102,7 +103,9 @@ final class SourceDivergenceCheck {
           new WalFingerprint(before, knownCommit(), queued, copies, amidLargeTransaction()),
           resume.lsn());
     } catch (ProblemException e) {
-      refusal = Optional.of(new Refusal(now, e, System.nanoTime()));
+      if (!(e instanceof SourceNotes.LockedException)) {
+        refusal = Optional.of(new Refusal(now, e, System.nanoTime()));
+      }
       throw e;
     }
     if (config.canQueuesGoBack()) {
