@@ -49,3 +49,18 @@ def locked_table_of_a_user_holds_up_a_head(rig):
     waiting = "SELECT 1 FROM pg_locks WHERE relation = 'reports'::regclass AND NOT granted"
     assert eventually(lambda: rig.replica.sql(waiting) or rig.caught_up(0.1), 150), "the set-up has failed"
     assert rig.caught_up(20), "the site stands still"
+
+
+@expected_to_fail("head-that-alone-survives-is-left-behind", fails_with="the head is refused")
+@case(Cluster, **ONE_COPY)
+def head_alone_survives(rig):
+    """The only node and the only copy return empty."""
+    rig.follow()
+    rig.kill()
+    shutil.rmtree(rig.folder / "one")
+    rig.a.wipe()
+    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+    rig.start()
+    refusal = "is not a head of this replicator"
+    assert eventually(lambda: refusal in rig.log() or attempt(rig.head, "TABLE bystander") == [(1,)], 150), "the set-up has failed"
+    assert refusal not in rig.log(), "the head is refused"

@@ -3,12 +3,16 @@ package tidemark.it.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
 
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.function.Supplier;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -21,6 +25,9 @@ import tidemark.lab.rig.Site;
 class FreshStartTest {
   private static final String SLOTS =
       "SELECT slot_name FROM pg_replication_slots WHERE database = current_database() AND NOT temporary";
+
+  /** Fails on a copy that is not. */
+  private static final String WHOLE = "SELECT 1 / count(setup) FROM tidemark_data.setup";
 
   @SideBySide
   @Test
@@ -123,6 +130,73 @@ class FreshStartTest {
         assertThat(source.rows(SLOTS)).hasSize(1);
       }
     }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondSiteOutlastsTheNodeAndTheFirstCopy(boolean isAway) throws IOException {
+    Database source = source();
+    try (Postgres server = Site.smallServer();
+        Site other = Site.start("other", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication =
+            Replication.between(source, server.createDatabase("copy"), it -> it.site(other))) {
+      Site.Server far = other.servers().get(0);
+      awaitRows(replication, far.database(), "1");
+      replication.run().kill();
+      PathUtils.delete(replication.cluster().dataFolder("run"));
+      server
+          .database("postgres")
+          .execute("DROP DATABASE copy WITH (FORCE)", "CREATE DATABASE copy");
+      source.execute("INSERT INTO t VALUES (2)");
+      if (isAway) {
+        far.postgres().stop();
+      }
+
+      replication.run().restart();
+      if (isAway) {
+        eventually(() -> assertThat(replication.run().log()).contains("may belong to"));
+        far.postgres().restart();
+      }
+
+      awaitRows(replication, far.database(), "1", "2");
+      replication.assertSame();
+      assertThat(source.rows(SLOTS)).hasSize(1);
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1"})
+  void aHeadOutlastsTheNodeAndTheFirstCopy(int shards, int copies) throws IOException {
+    Database source = source();
+    try (Site site = Site.start(new Site.Layout(shards, copies, 1, false), Site::smallServer);
+        Replication replication = Replication.between(source, site, it -> it)) {
+      replication.assertSame();
+      for (Site.Server copy : site.copies()) {
+        eventually(() -> assertThat(refusal(copy.database(), WHOLE)).isEmpty());
+      }
+      replication.run().kill();
+      PathUtils.delete(replication.cluster().dataFolder("run"));
+      Site.Server first = site.copies().get(0);
+      first.postgres().halt();
+      first.wipe();
+      first.postgres().restart();
+      source.execute("INSERT INTO t VALUES (2)");
+
+      replication.run().restart();
+
+      awaitRows(replication, replication.replica(), "1", "2");
+      assertThat(source.rows(SLOTS)).hasSize(1);
+    }
+  }
+
+  private static void awaitRows(Replication replication, Database server, String... rows) {
+    eventually(
+        () -> {
+          assertThat(refusal(server, "TABLE t")).as(replication.cluster()::logTails).isEmpty();
+          assertThat(server.rows("TABLE t ORDER BY k")).containsExactly(rows);
+        });
   }
 
   private static Database source() {

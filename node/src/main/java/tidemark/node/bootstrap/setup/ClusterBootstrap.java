@@ -15,6 +15,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
+import tidemark.core.capture.Admissions;
 import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.NewQueues;
 import tidemark.core.controller.Pause;
@@ -105,9 +106,15 @@ public final class ClusterBootstrap {
       Installation installation = new Installation(replica.open(scope, "setup"));
       Optional<Installation.Stored> whole =
           installation.stored().filter(s -> s.setup().isPresent() && resync.isEmpty());
+      StoredAdmissions.restore(installation.session(), zooKeeper, leadership);
+      if (resync.filter(FullResyncRequest::byOperator).isPresent()) {
+        StoredAdmissions.add(zooKeeper, leadership, Admissions.Limits.NONE);
+      } else if (resync.isEmpty() && whole.isEmpty()) {
+        resyncIfACopySurvives(scope, installation, begun, zooKeeper, leadership);
+      }
       Setup setup =
           whole.isPresent()
-              ? adopt(scope, installation, whole.get(), StoredPause.read(zooKeeper).isPresent())
+              ? adopt(scope, installation, whole.get(), zooKeeper, leadership)
               : copy(scope, installation, resync, begun, leadership);
       if (whole.isPresent()) {
         takeOverNotes(scope, setup, zooKeeper, leadership);
@@ -159,7 +166,7 @@ public final class ClusterBootstrap {
           return Optional.empty(); // The preflight check explains it.
         }
         if (FullResyncRequest.on(session).isPresent()) {
-          return Optional.of(new FullResync(config).checked(session, Optional.empty()));
+          return Optional.of(new FullResync(config).checked(session, Optional.empty(), Lsn.ZERO));
         } else if (new Installation(session).stored().isPresent()) {
           break;
         }
@@ -180,7 +187,11 @@ public final class ClusterBootstrap {
     previous.ifPresent(setup -> new EmptiedHeads(config, source, setup).watch(scope));
     Optional<Installation.Stored> earlier =
         earlierAttempt(scope, installation).or(() -> remembered.map(BegunSync::stored));
-    String id = earlier.map(Installation.Stored::id).orElseGet(ClusterBootstrap::newId);
+    String id =
+        earlier
+            .map(Installation.Stored::id)
+            .or(() -> previous.map(Setup::id))
+            .orElseGet(ClusterBootstrap::newId);
     int attempt =
         1
             + Math.max(
@@ -282,8 +293,13 @@ public final class ClusterBootstrap {
 
   /** For a complete replica whose queues are gone. The source still has the WAL that they held. */
   private Setup adopt(
-      Scope scope, Installation installation, Installation.Stored stored, boolean paused)
+      Scope scope,
+      Installation installation,
+      Installation.Stored stored,
+      ZooKeeperSession zooKeeper,
+      Leadership leadership)
       throws Exception {
+    boolean paused = StoredPause.read(zooKeeper).isPresent();
     for (int polls = 0; installation.isBeingFed(); polls++) {
       if (polls == FEEDING_POLLS) {
         throw ReplicaAdvisoryLock.refusal(config.replica());
@@ -319,9 +335,7 @@ public final class ClusterBootstrap {
             || (!paused && reliedOnQueues(scope, earlier, released)))
         && source.isIdleSlotOfReplica(scope, earlier.slot())) {
       // No other disk has the frames, and the slot is of no use to anyone any more.
-      checkNotRestored(scope, earlier, released);
-      new FullResync(config).check(installation.session());
-      FullResyncRequest.make(installation.session());
+      requestResync(scope, installation, earlier, zooKeeper, leadership);
       throw new IOException(
           "the queues are gone and the replica is behind the slot, so all tables are copied again");
     }
@@ -347,9 +361,51 @@ public final class ClusterBootstrap {
         && notes.get().pause().isEmpty();
   }
 
-  /** A copy that is beyond the slot may have the only trace of commits that the source has lost. */
-  private void checkNotRestored(Scope parent, Setup earlier, Lsn released) throws Exception {
+  /** Returns only if no other copy is whole. Otherwise the replicator stays the same. */
+  private void resyncIfACopySurvives(
+      Scope scope,
+      Installation first,
+      Optional<BegunSync> begun,
+      ZooKeeperSession zooKeeper,
+      Leadership leadership)
+      throws Exception {
+    Optional<Installation.Stored> found = first.stored();
+    Optional<Installation.Stored> known = found.or(() -> begun.map(BegunSync::stored));
+    Optional<Setup> survivor =
+        new SurvivingCopies(config, source).find(scope, known.map(Installation.Stored::id));
+    if (survivor.isEmpty() || found.flatMap(Installation.Stored::setup).isPresent()) {
+      return;
+    }
+    Setup earlier = survivor.get();
+    if (found.isEmpty()) {
+      // Before the checks: "resync --all", which is their remedy, leaves its request there.
+      first.beginSync(
+          earlier.id(),
+          config.copies().get(0),
+          found,
+          known.map(Installation.Stored::attempt).orElse(1));
+    }
+    Optional<SourceNotes> noted = source.notes(scope, earlier.slot());
+    if (noted.isPresent() && noted.get().pause().isPresent()) {
+      throw new ProblemException(
+          "the queues and the first copy are gone, and a pause is in force",
+          "All tables have to be copied again, which would end the pause.",
+          "List a fully synced copy as the first of its shard, or run \"tidemark resync --all\".");
+    }
+    requestResync(scope, first, earlier, zooKeeper, leadership);
+    throw new IOException("the queues and the first copy are gone, so all tables are copied again");
+  }
+
+  /** Fails if a copy has the only trace of commits that the source has lost. */
+  private void requestResync(
+      Scope parent,
+      Installation first,
+      Setup earlier,
+      ZooKeeperSession zooKeeper,
+      Leadership leadership)
+      throws Exception {
     try (Scope scope = parent.own(new Scope())) {
+      Lsn released = source.released(scope, earlier.slot());
       WalFingerprint fingerprint =
           new WalFingerprint(
               Optional.empty(),
@@ -357,8 +413,18 @@ public final class ClusterBootstrap {
               new TimedLsn(released, 0),
               ReceivedWal.ask(scope, config, earlier),
               false);
-      source.wal(scope, earlier.slot()).checkContinues(fingerprint, released);
+      Source.Wal wal = source.wal(scope, earlier.slot());
+      wal.checkContinues(fingerprint, released);
+      // For the copies that are away: the notes go with the slot.
+      StoredAdmissions.add(zooKeeper, leadership, wal.limits());
+      Admissions admissions = StoredAdmissions.read(zooKeeper);
+      for (Copy copy : firstCopies(config)) {
+        StoredAdmissions.checkNotLost(
+            admissions, copy, Installation.open(scope, copy.uri(), "check"), earlier.id());
+      }
     }
+    new FullResync(config).check(first.session(), Lsn.ZERO);
+    FullResyncRequest.make(first.session());
   }
 
   private static void checkNothingLost(Lsn consistent, Lsn released) {

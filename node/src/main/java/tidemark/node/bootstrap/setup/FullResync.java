@@ -47,19 +47,40 @@ public final class FullResync {
     source = Source.of(config);
   }
 
-  /** Changes nothing, and fails if the tables could not be copied now. */
-  public void check(Session first) throws SQLException {
-    checked(first, Optional.empty());
+  /**
+   * Changes nothing, and fails if the tables could not be copied now.
+   *
+   * @param queued readers may have seen this LSN, whatever the copies say
+   */
+  public void check(Session first, Lsn queued) throws SQLException {
+    checked(first, Optional.empty(), queued);
+  }
+
+  /** Fails if the source answers, and a resync would move the consistent LSN backward. */
+  public void checkFloor(Lsn floor) {
+    try (Scope scope = new Scope()) {
+      checkNotBehind(source.positionProbe(scope, "").read().flushed(), floor);
+    } catch (IOException | SQLException e) {
+      // The resync waits for the source, and checks this itself.
+    }
   }
 
   /** Discards the current {@link Setup}, if a full resync has been requested and is possible. */
-  public void discardSetup(Session first, ZooKeeperSession zooKeeper, Leadership leadership)
+  public void discardSetup(
+      Session first, Lsn queued, ZooKeeperSession zooKeeper, Leadership leadership)
       throws Exception {
     // Read in this order. A request is fulfilled before its new Setup is stored, so the Setup read
     // here cannot be the result of the pending request.
     Optional<Setup> present = Setup.read(zooKeeper);
     if (present.isPresent() && FullResyncRequest.on(first).isPresent()) {
-      checked(first, present).save(first);
+      Lsn floor =
+          VerifiedSourceRecord.read(zooKeeper)
+              .map(record -> record.knownCommit().commit().lsn().max(record.copied()))
+              .orElse(Lsn.ZERO)
+              .max(queued);
+      // First, so that a command that waits for the resync learns why it does not begin.
+      new FullResyncRequest(false, floor, Optional.empty()).save(first);
+      checked(first, present, floor).save(first);
       LOG.info(
           "discarding slot {} and the queues, to resync all tables", present.get().slot().name());
       Setup.discard(leadership);
@@ -103,12 +124,13 @@ public final class FullResync {
    * Nothing is discarded before this has passed: if the source is gone, an old state is better than
    * none.
    */
-  FullResyncRequest checked(Session first, Optional<Setup> present) throws SQLException {
+  FullResyncRequest checked(Session first, Optional<Setup> present, Lsn queued)
+      throws SQLException {
     Optional<Problem> promoted = PromotedCheck.problem(first, config.replica());
     if (promoted.isPresent()) {
       throw new ProblemException(List.of(promoted.get()));
     }
-    FullResyncRequest request = buildRequest(present);
+    FullResyncRequest request = buildRequest(present, queued);
     try (Scope scope = new Scope()) {
       if (request.previous().isPresent()) {
         source.tableResyncSource(
@@ -149,8 +171,9 @@ public final class FullResync {
     }
   }
 
-  private FullResyncRequest buildRequest(Optional<Setup> present) {
-    Lsn floor = Lsn.ZERO;
+  private FullResyncRequest buildRequest(Optional<Setup> present, Lsn queued) {
+    Lsn floor = queued;
+    boolean byOperator = false;
     Optional<Setup> previous = present;
     for (Copy copy : config.copies()) {
       Database database = Database.replica(copy.uri());
@@ -163,6 +186,9 @@ public final class FullResync {
                 .or(() -> request.flatMap(FullResyncRequest::previous))
                 .or(() -> stored.flatMap(Setup::in));
         floor = floor.max(request.map(FullResyncRequest::floor).orElse(Lsn.ZERO));
+        byOperator |=
+            ClusterBootstrap.firstCopies(config).contains(copy)
+                && request.filter(FullResyncRequest::byOperator).isPresent();
         if (stored.isPresent()) {
           floor =
               floor.max(
@@ -177,7 +203,7 @@ public final class FullResync {
         // Any other copy is rebuilt from its shard's first copy when it returns.
       }
     }
-    return new FullResyncRequest(floor, previous);
+    return new FullResyncRequest(byOperator, floor, previous);
   }
 
   /** A source that was restored from a backup can be behind the LSN that readers have seen. */

@@ -11,10 +11,11 @@ import tidemark.node.base.postgres.Session;
  * so that it can be made while the nodes are stopped, and survives the loss of their data
  * directories.
  *
+ * @param byOperator only then may it overwrite commits that the source has lost
  * @param floor the new snapshot must not be below this LSN, which readers may have seen
  * @param previous the {@link Setup} that is being replaced, once that is known
  */
-public record FullResyncRequest(Lsn floor, Optional<Setup> previous) {
+public record FullResyncRequest(boolean byOperator, Lsn floor, Optional<Setup> previous) {
   private static final String TABLE = "tidemark_data.full_resync";
 
   /** Empty unless one has been made and is not yet fulfilled. */
@@ -22,16 +23,24 @@ public record FullResyncRequest(Lsn floor, Optional<Setup> previous) {
     return !copy.hasRelation(TABLE)
         ? Optional.empty()
         : copy.first(
-            "SELECT floor, previous FROM " + TABLE + " WHERE requested",
+            "SELECT floor, previous, by_operator FROM " + TABLE + " WHERE requested",
             row ->
                 new FullResyncRequest(
+                    row.getBoolean(3),
                     new Lsn(row.getLong(1)),
                     Optional.ofNullable(row.getString(2))
                         .map(json -> Json.read(json, Setup.class))));
   }
 
-  /** Records a request. This is idempotent. */
-  public static void make(Session copy) throws SQLException {
+  /** Records the command's request. This is idempotent. */
+  public static void makeByOperator(Session copy, Lsn floor) throws SQLException {
+    copy.call(
+        "UPDATE " + TABLE + " SET requested = true, by_operator = true, floor = greatest(floor, ?)",
+        floor.bits());
+  }
+
+  /** Records a request of Tidemark's own. This is idempotent. */
+  static void make(Session copy) throws SQLException {
     copy.execute("UPDATE " + TABLE + " SET requested = true");
   }
 
@@ -40,7 +49,12 @@ public record FullResyncRequest(Lsn floor, Optional<Setup> previous) {
     if (!copy.hasRelation(TABLE)) {
       return;
     }
-    copy.call("UPDATE " + TABLE + " SET floor = greatest(floor, ?) WHERE requested", floor.bits());
+    copy.call(
+        "UPDATE "
+            + TABLE
+            + " SET floor = greatest(floor, ?), by_operator = by_operator OR ? WHERE requested",
+        floor.bits(),
+        byOperator);
     if (previous.isPresent()) {
       copy.call(
           "UPDATE " + TABLE + " SET previous = ?, previous_queues = ? WHERE requested",
@@ -50,6 +64,7 @@ public record FullResyncRequest(Lsn floor, Optional<Setup> previous) {
   }
 
   static void fulfil(Session copy) throws SQLException {
-    copy.execute("UPDATE " + TABLE + " SET requested = false, previous = NULL");
+    copy.execute(
+        "UPDATE " + TABLE + " SET requested = false, by_operator = false, previous = NULL");
   }
 }

@@ -43,10 +43,15 @@ public final class SourcePositionCheck {
       throws SQLException, InterruptedException {
     Optional<Status> status =
         config.members().isEmpty() ? Optional.empty() : StatusClient.ask(config);
-    Lsn read = status.stream().flatMap(SourcePositionCheck::positions).reduce(replica, Lsn::max);
+    Lsn read = queued(status).max(replica);
     Lsn end = source.lsn("SELECT pg_current_wal_insert_lsn()::text");
     SlotProblems.checkReaches(end, read);
     return end;
+  }
+
+  /** The furthest LSN that the gate knows the queues to hold. */
+  public static Lsn queued(Optional<Status> status) {
+    return status.stream().flatMap(SourcePositionCheck::positions).reduce(Lsn.ZERO, Lsn::max);
   }
 
   private static Stream<Lsn> positions(Status status) {

@@ -18,6 +18,7 @@ import tidemark.node.base.terminal.ProgressBar;
 import tidemark.node.bootstrap.setup.FullResync;
 import tidemark.node.bootstrap.setup.FullResyncRequest;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.SourcePositionCheck;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.SourceNotes;
@@ -38,6 +39,9 @@ final class FullResyncRun {
   /** Present once stopped nodes run in this process. */
   private volatile Optional<Config> runsHere = Optional.empty();
 
+  /** The last floor of the request that was compared with the source's WAL. */
+  private volatile Lsn checkedFloor = Lsn.ZERO;
+
   private volatile List<String> pendingSites = List.of();
 
   FullResyncRun(Config config, Supplier<Optional<Config>> replicator) {
@@ -49,7 +53,9 @@ final class FullResyncRun {
     if (!(config.source() instanceof DatabaseUri)) {
       throw new ConfigException("only a PostgreSQL source can be resynced", "", "");
     }
-    if (status().filter(now -> now.state() == Status.State.PAUSED).isPresent()) {
+    Optional<Status> status = status();
+    Lsn queued = SourcePositionCheck.queued(status);
+    if (status.filter(now -> now.state() == Status.State.PAUSED).isPresent()) {
       throw new ProblemException("the replica is paused", "", "Run \"tidemark resume\" first.");
     }
     Database replica = Database.replica(config.replica());
@@ -61,7 +67,7 @@ final class FullResyncRun {
             "",
             "Start Tidemark. If that database is new, list a fully synced copy as the first of its shard.");
       }
-      new FullResync(config).check(first);
+      new FullResync(config).check(first, queued);
       if (status().isEmpty() && isPauseNoted(scope, first)) {
         throw new ProblemException(
             "the replica is paused", "", "Start Tidemark, and run \"tidemark resume\" first.");
@@ -69,7 +75,7 @@ final class FullResyncRun {
       confirmation.ask(
           "Replace all the replica's rows with the source's? Readers are refused until that is done, and the replica needs room for both.",
           "nothing was changed");
-      FullResyncRequest.make(first);
+      FullResyncRequest.makeByOperator(first, queued);
     } catch (SQLException e) {
       throw new ProblemException(List.of(replica.cannotUse(e)));
     }
@@ -149,7 +155,13 @@ final class FullResyncRun {
   private Optional<Setup> fulfilled() {
     try (Scope scope = new Scope()) {
       Installation first = Installation.open(scope, config.replica(), "resync");
-      return FullResyncRequest.on(first.session()).isPresent() ? Optional.empty() : Setup.on(first);
+      Optional<FullResyncRequest> pending = FullResyncRequest.on(first.session());
+      if (pending.isPresent() && !checkedFloor.covers(pending.get().floor())) {
+        // Nodes that were stopped have added what their queues know.
+        checkedFloor = pending.get().floor();
+        new FullResync(config).checkFloor(checkedFloor);
+      }
+      return pending.isPresent() ? Optional.empty() : Setup.on(first);
     } catch (SQLException e) {
       return Optional.empty(); // The status says so.
     }

@@ -77,6 +77,11 @@ public final class ZooKeeperSession implements AutoCloseable {
     return versioned(path, type).map(Versioned::value);
   }
 
+  /** Needs no quorum, so the answer may be stale. */
+  public <T> Optional<T> readStale(String path, Class<T> type) throws Exception {
+    return fetch(path, type).map(Versioned::value);
+  }
+
   /**
    * The zxid that created the znode, which tells it from any earlier one at this path; 0 if there
    * is none. The answer may be stale.
@@ -180,6 +185,10 @@ public final class ZooKeeperSession implements AutoCloseable {
 
   <T> Optional<Versioned<T>> versioned(String path, Class<T> type) throws Exception {
     catchUp();
+    return fetch(path, type);
+  }
+
+  private <T> Optional<Versioned<T>> fetch(String path, Class<T> type) throws Exception {
     try {
       Stat stat = new Stat();
       byte[] data = client.getData().storingStatIn(stat).forPath(ROOT + path);

@@ -341,6 +341,13 @@ public final class Installation {
     return new Lsn(session.number("SELECT rebuilt_at FROM tidemark_data.shard"));
   }
 
+  /** How far each of the copy's channels has come. */
+  public List<ChannelProgress> progress() throws SQLException {
+    return session.list(
+        "SELECT * FROM tidemark_data.channel WHERE channel >= 0",
+        row -> ChannelPosition.read(row).progress());
+  }
+
   /** The cursors of the copy's channels. */
   public Map<Integer, ChannelProgress.Cursor> cursors() throws SQLException {
     return session.list("TABLE tidemark_data.channel", ChannelPosition::read).stream()

@@ -149,6 +149,14 @@ final class PostgresSource implements Source {
   }
 
   @Override
+  public List<SourceObjects.Found> slotsOfReplica(Scope scope) throws SQLException {
+    return SourceObjects.find(database.open(scope, "check").withNetworkTimeout(NETWORK_TIMEOUT))
+        .stream()
+        .filter(found -> found.isFor(replica))
+        .toList();
+  }
+
+  @Override
   public Wal wal(Scope scope, Slot slot) throws SQLException {
     return new PostgresWal(scope, database, slot, backlogPlanner, decoderSwitch);
   }

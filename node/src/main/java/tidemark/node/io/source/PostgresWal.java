@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.capture.Admissions;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.SourceEncoding;
 import tidemark.node.base.postgres.Database;
@@ -41,6 +42,7 @@ final class PostgresWal implements Source.Wal {
   private final SourceEncoding encoding;
   private Optional<WalRereader> reread = Optional.empty();
   private Lsn readLimit = Lsn.MAX;
+  private Admissions.Limits limits = new Admissions.Limits(Lsn.ZERO, Lsn.ZERO);
 
   PostgresWal(
       Scope scope,
@@ -86,6 +88,11 @@ final class PostgresWal implements Source.Wal {
   }
 
   @Override
+  public Admissions.Limits limits() {
+    return limits;
+  }
+
+  @Override
   public Optional<Lsn> notedPause() throws SQLException {
     return new SourceNotes(session, slot).pause();
   }
@@ -128,6 +135,11 @@ final class PostgresWal implements Source.Wal {
     }
     // A standby that had all that was read may yet have lacked the last notes.
     boolean promoted = !read.equals(timelines.current());
+    SourceNotes notes = new SourceNotes(session, slot);
+    Lsn shared = promoted ? read.end() : fingerprint.copies().initialSyncLsn();
+    limits =
+        new Admissions.Limits(
+            notes.read(Note.READ_LIMIT).max(shared), notes.read(Note.COMMIT_LIMIT).max(shared));
     readLimit = limit(Note.READ_LIMIT, fingerprint, promoted);
     SlotProblems.checkNoted(readLimit, fingerprint.passed());
     SlotProblems.checkNoted(limit(Note.COMMIT_LIMIT, fingerprint, promoted), lastCommit);

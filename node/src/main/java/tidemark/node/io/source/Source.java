@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
+import tidemark.core.capture.Admissions;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.CapturePartition;
 import tidemark.core.routing.RoutingPlan;
@@ -18,6 +19,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.SourceUri;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.DefinitionReading;
+import tidemark.node.io.source.objects.SourceObjects;
 
 /** A stream of WAL and the tables behind it. Connections belong to the scope that is passed in. */
 public interface Source {
@@ -111,6 +113,11 @@ public interface Source {
 
     /** No capture has passed on anything above this LSN. Known after {@link #checkContinues}. */
     Lsn readAtMost();
+
+    /** As they stood before {@link #checkContinues}, which has to have passed. */
+    default Admissions.Limits limits() {
+      return Admissions.Limits.NONE;
+    }
 
     /** See {@link SourceNotes#pause}. */
     default Optional<Lsn> notedPause() throws SQLException {
@@ -254,6 +261,11 @@ public interface Source {
    */
   default boolean isIdleSlotOfReplica(Scope scope, Slot slot) throws SQLException {
     return false;
+  }
+
+  /** What any replicator has made there for the replica at the configured address. */
+  default List<SourceObjects.Found> slotsOfReplica(Scope scope) throws SQLException {
+    return List.of();
   }
 
   /** Fails if this is not the source that the slot was on. */

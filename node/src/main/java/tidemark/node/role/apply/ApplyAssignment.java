@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
+import tidemark.core.capture.Admissions;
 import tidemark.core.controller.Assignment;
 import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.controller.AssignmentProgress;
@@ -20,6 +22,7 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Signal;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.Replica;
@@ -37,7 +40,12 @@ final class ApplyAssignment implements AutoCloseable {
   private static final long WATCH_MILLIS = 200;
 
   /** What all assignments of a node share; {@code progressed} wakes the node's link to the gate. */
-  record Resources(Config config, Setup setup, LedgerClient ledgers, Signal progressed) {}
+  record Resources(
+      Config config,
+      Setup setup,
+      Supplier<Admissions> admissions,
+      LedgerClient ledgers,
+      Signal progressed) {}
 
   private final Resources resources;
   private final Scope scope = new Scope();
@@ -95,6 +103,9 @@ final class ApplyAssignment implements AutoCloseable {
     SchemaChangeBarriers barriers = new SchemaChangeBarriers(resources.config(), copy);
     ReplicaBackends backends = new ReplicaBackends(run, replica, barriers);
     backends.endZombies(placement.epoch());
+    // Queues that were restored with the source may fit the cursors of some of its channels.
+    StoredAdmissions.checkNotLost(
+        resources.admissions().get(), copy, backends.installation(), resources.setup().id());
     TimedLsn found = backends.consistent();
     long cacheBytes = ChannelScheduler.batchBytes(placement.channels().size()) / 2;
     List<AssignedChannel> channels =

@@ -11,6 +11,7 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Signal;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.io.cluster.GateLinks;
 import tidemark.node.io.cluster.Message;
 import tidemark.node.io.cluster.NodeLink;
@@ -53,7 +54,8 @@ public final class ApplyRole {
     zooKeeper.awaitConnection();
     Setup setup = Setup.await(zooKeeper).inForceFor(role, zooKeeper);
     ApplyAssignment.Resources resources =
-        new ApplyAssignment.Resources(config, setup, ledgers, new Signal());
+        new ApplyAssignment.Resources(
+            config, setup, StoredAdmissions.watch(role, zooKeeper), ledgers, new Signal());
     // Connect before asking for channels: until then they are better off on their current node.
     ledgers.connect();
     long queues = resources.setup().queues();

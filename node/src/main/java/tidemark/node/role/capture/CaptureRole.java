@@ -95,13 +95,15 @@ public final class CaptureRole {
     leading.set(true);
     CaptureWarnings warnings = new CaptureWarnings();
     Source source = Source.of(config, decoderSwitch(warnings));
+    FullResyncWatch resyncWatch =
+        new FullResyncWatch(config, this::selected, zooKeeper, leadership);
     if (electionId.partitionNumber() == 0) {
       term.spawnWithRetry(new Retry("capture's notes"), scope -> warnings.keepWriting(zooKeeper));
-      FullResyncWatch.start(term, config, this::selected, zooKeeper, leadership);
+      resyncWatch.start(term);
     }
     term.spawnWithRetry(
         new Retry("capture", warnings::obstacle),
-        scope -> attempt(scope, leadership, source, warnings));
+        scope -> attempt(scope, leadership, source, warnings, resyncWatch));
     term.join();
   }
 
@@ -122,7 +124,12 @@ public final class CaptureRole {
   }
 
   /** One attempt, which runs until something in its scope fails. */
-  private void attempt(Scope scope, Leadership leadership, Source source, CaptureWarnings warnings)
+  private void attempt(
+      Scope scope,
+      Leadership leadership,
+      Source source,
+      CaptureWarnings warnings,
+      FullResyncWatch resyncWatch)
       throws Exception {
     Config selected = config.withSelection(selected());
     ClusterBootstrap bootstrap = new ClusterBootstrap(selected, Source.of(selected), warnings);
@@ -165,6 +172,7 @@ public final class CaptureRole {
       }
       throw e;
     }
+    resyncWatch.opened(attempt);
     resyncRecord.checkQueuesEndAt(attempt.captureLoop().lowestWatermark().lsn());
     if (bootstrap.hasMadeQueues() || !config.canQueuesGoBack()) {
       attempt.captureLoop().setFloor(setup.madeAt());
@@ -175,6 +183,9 @@ public final class CaptureRole {
     attempt.report(scope, config, self);
     SourceDivergenceCheck divergenceCheck =
         new SourceDivergenceCheck(config, setup, zooKeeper, leadership, attempt);
+    if (electionId.partitionNumber() == 0) {
+      scope.spawnQuietlyWithRetry("saving the admissions", divergenceCheck::saveAdmissions);
+    }
     RowLimits rowLimits = recordRowLimits(scope, setup, attempt, leadership);
     Source own = source.limitedTo(setup.plan(), setup.partition(electionId.partitionNumber()));
     // With several captures, each knows only its own watermarks, not the gate. So it confirms the

@@ -1,7 +1,9 @@
 package tidemark.node.role.capture;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
+import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.TableSelection;
@@ -21,30 +23,57 @@ final class FullResyncWatch {
   private static final long POLL_MILLIS = 1000;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  private FullResyncWatch() {}
+  /** The queues may be beyond repair, and a resync is the remedy for that too. */
+  private static final int POLLS_FOR_THE_QUEUES = 20;
 
-  static void start(
-      Scope term,
+  private final Config config;
+  private final Supplier<TableSelection> selection;
+  private final ZooKeeperSession zooKeeper;
+  private final Leadership leadership;
+  private volatile Optional<CaptureAttempt> latest = Optional.empty();
+  private int polls;
+
+  FullResyncWatch(
       Config config,
       Supplier<TableSelection> selection,
       ZooKeeperSession zooKeeper,
       Leadership leadership) {
-    if (!(config.source() instanceof DatabaseUri)) {
-      return;
+    this.config = config;
+    this.selection = selection;
+    this.zooKeeper = zooKeeper;
+    this.leadership = leadership;
+  }
+
+  /** The queues know how far readers may have got, also if the copies have been restored. */
+  void opened(CaptureAttempt attempt) {
+    latest = Optional.of(attempt);
+  }
+
+  void start(Scope term) {
+    if (config.source() instanceof DatabaseUri) {
+      term.spawnQuietlyWithRetry("resyncing all tables", this::watch);
     }
-    term.spawnQuietlyWithRetry(
-        "resyncing all tables",
-        scope -> {
-          Session first =
-              Database.replica(config.replica()).open(scope, "resync").withNetworkTimeout(TIMEOUT);
-          new FullResync(config).discardOutdatedSetup(first, zooKeeper, leadership);
-          for (; ; Thread.sleep(POLL_MILLIS)) {
-            // Not while paused: a pause guarantees readers one fixed LSN until it ends.
-            if (FullResyncRequest.on(first).isPresent() && StoredPause.read(zooKeeper).isEmpty()) {
-              new FullResync(config.withSelection(selection.get()))
-                  .discardSetup(first, zooKeeper, leadership);
-            }
-          }
-        });
+  }
+
+  private void watch(Scope scope) throws Exception {
+    Session first =
+        Database.replica(config.replica()).open(scope, "resync").withNetworkTimeout(TIMEOUT);
+    new FullResync(config).discardOutdatedSetup(first, zooKeeper, leadership);
+    for (; ; Thread.sleep(POLL_MILLIS)) {
+      boolean awaitsQueues = latest.isEmpty() && polls++ < POLLS_FOR_THE_QUEUES;
+      // Not while paused: a pause guarantees readers one fixed LSN until it ends.
+      if (!awaitsQueues
+          && FullResyncRequest.on(first).isPresent()
+          && StoredPause.read(zooKeeper).isEmpty()) {
+        new FullResync(config.withSelection(selection.get()))
+            .discardSetup(first, queued(), zooKeeper, leadership);
+      }
+    }
+  }
+
+  private Lsn queued() {
+    return latest
+        .map(it -> it.highestWatermark().max(it.captureLoop().lowestWatermark()).lsn())
+        .orElse(Lsn.ZERO);
   }
 }

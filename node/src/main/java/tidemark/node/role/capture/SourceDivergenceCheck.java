@@ -3,14 +3,18 @@ package tidemark.node.role.capture;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.WalEvent;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.ReceivedWal;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.bootstrap.setup.StoredPause;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.Leadership;
@@ -48,10 +52,12 @@ final class SourceDivergenceCheck {
   private final ZooKeeperSession zooKeeper;
   private final Leadership leadership;
   private final CaptureLoop captureLoop;
+  private final long attemptNumber;
   private final TimedLsn resume;
   private final TimedLsn queued;
   private final MonotonicCommitClock commitClock;
   private final SingleWalsenderHint hint = new SingleWalsenderHint();
+  private final CountDownLatch admitted = new CountDownLatch(1);
   private volatile Optional<VerifiedSourceRecord> lastVerified;
 
   /**
@@ -76,6 +82,7 @@ final class SourceDivergenceCheck {
     this.zooKeeper = zooKeeper;
     this.leadership = leadership;
     captureLoop = attempt.captureLoop();
+    attemptNumber = attempt.number();
     resume = captureLoop.lowestWatermark();
     queued = attempt.highestWatermark();
     lastVerified = VerifiedSourceRecord.read(zooKeeper);
@@ -111,9 +118,25 @@ final class SourceDivergenceCheck {
     if (config.canQueuesGoBack()) {
       comparePause(wal);
     }
+    if (!before.equals(Optional.of(now))) {
+      StoredAdmissions.add(zooKeeper, leadership, attemptNumber, wal.limits());
+    }
     record(
         now,
         lastVerified.map(VerifiedSourceRecord::copied).orElse(Lsn.ZERO).max(copies.furthest()));
+    admitted.countDown();
+  }
+
+  /** Gives the first copy its duplicate of the admissions, once this attempt has made its own. */
+  void saveAdmissions(Scope parent) throws Exception {
+    admitted.await();
+    try (Scope scope = parent.own(new Scope())) {
+      Session copy = Database.replica(config.replica()).open(scope, "check");
+      if (!StoredAdmissions.save(copy, setup, StoredAdmissions.read(zooKeeper))) {
+        throw new IOException("the first copy has yet to be built");
+      }
+    }
+    Thread.sleep(Long.MAX_VALUE);
   }
 
   /** A pause is stored before it is noted, so the note has to be read first. */

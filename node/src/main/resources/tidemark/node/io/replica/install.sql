@@ -7,7 +7,10 @@ CREATE TABLE tidemark_data.setup (
 
 -- One row, for "resync --all" (see FullResyncRequest).
 CREATE TABLE tidemark_data.full_resync AS
-  SELECT false AS requested, 0::int8 AS floor, NULL::text AS previous, 0::int8 AS previous_queues;
+  SELECT false AS requested, false AS by_operator, 0::int8 AS floor, NULL::text AS previous, 0::int8 AS previous_queues;
+
+-- One row (see StoredAdmissions).
+CREATE TABLE tidemark_data.admissions AS SELECT NULL::text AS list;
 
 -- One row (see StoredRowLimits).
 CREATE TABLE tidemark_data.row_limits AS SELECT 0::int8 AS queues, 0::int8 AS attempt, NULL::text AS limits;

@@ -7,6 +7,7 @@ import tidemark.core.log.TimedLsn;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.CopyNotBuiltException;
+import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.LockHolders;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
@@ -24,6 +25,10 @@ public final class ReplicaBackends {
     this.barriers = barriers;
     session = replica.openForKeys(scope, "watch");
     session.execute("RESET enable_seqscan; RESET enable_hashjoin");
+  }
+
+  public Installation installation() {
+    return new Installation(session);
   }
 
   /** Ends the connections of earlier assignments: a paused worker may be holding locks. */

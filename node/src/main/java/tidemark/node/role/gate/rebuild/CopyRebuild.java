@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.ChannelProgress;
+import tidemark.core.capture.Admissions;
+import tidemark.core.capture.EarlyClosures;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
@@ -34,9 +36,11 @@ import tidemark.node.bootstrap.load.InitialSync;
 import tidemark.node.bootstrap.load.SyncProgressMeter;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.SyncProgress;
+import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
@@ -77,7 +81,8 @@ final class CopyRebuild {
     void keepTo(Lsn lsn) throws Exception;
   }
 
-  private record Target(Copy copy, Installation installation, Installation.Stored attempt) {}
+  private record Target(
+      Copy copy, Installation installation, Installation.Stored attempt, Admissions admissions) {}
 
   /** The catalog of a copy from the source, and the LSN from which the other copies agree. */
   private record Basis(Catalog catalog, Lsn floor) {}
@@ -85,9 +90,15 @@ final class CopyRebuild {
   private final Config config;
   private final SchemaHistory schemaHistory;
   private final Setup setup;
+  private final ZooKeeperSession zooKeeper;
   private final Leadership leadership;
 
-  CopyRebuild(Config config, SchemaHistory schemaHistory, Leadership leadership) {
+  CopyRebuild(
+      Config config,
+      SchemaHistory schemaHistory,
+      ZooKeeperSession zooKeeper,
+      Leadership leadership) {
+    this.zooKeeper = zooKeeper;
     this.config = config;
     this.schemaHistory = schemaHistory;
     setup = schemaHistory.setup();
@@ -127,10 +138,11 @@ final class CopyRebuild {
    */
   boolean fromPeer(Scope scope, Copy copy, Copy peer, Consumer<SyncProgress> progress)
       throws Exception {
+    checkReplaceable(scope, copy);
     PeerSnapshot snapshot =
         new PeerSnapshot(scope, new Replica(config, peer, setup.id(), setup.queues()));
+    Target target = begin(scope, copy, "copy " + peer.name(), snapshot.applied());
     LOG.info("building copy {} from {}", copy.name(), peer.name());
-    Target target = begin(scope, copy);
     CopyLoader loader = new CopyLoader(scope, copy, target.attempt().attempt());
     Lsn since = snapshot.catalogVersion().since();
     loader.create(snapshot.catalog(), since, List.of());
@@ -165,6 +177,7 @@ final class CopyRebuild {
     target
         .installation()
         .attach(target.attempt(), attachment.setup(), setup.queues(), attachment.script());
+    saveAdmissions(target);
     LOG.info("copy {} is built", copy.name());
     return true;
   }
@@ -176,6 +189,9 @@ final class CopyRebuild {
    */
   void fromSource(Scope scope, List<Copy> copies, Queues queues, Consumer<SyncProgress> progress)
       throws Exception {
+    for (Copy copy : copies) {
+      checkReplaceable(scope, copy);
+    }
     LOG.info("building {} from the source", copies.stream().map(Copy::name).toList());
     Source source = Source.of(config);
     Optional<TableResyncSource> resyncSource = source.tableResyncSource(scope, setup.slot());
@@ -205,7 +221,7 @@ final class CopyRebuild {
     List<Target> targets = new ArrayList<>();
     Map<Shard, CopyLoader> loaders = new LinkedHashMap<>();
     for (Copy copy : copies) {
-      Target target = begin(scope, copy);
+      Target target = begin(scope, copy, "the source", snapshot.lsn());
       targets.add(target);
       loaders.put(copy.shard(), new CopyLoader(scope, copy, target.attempt().attempt()));
     }
@@ -255,7 +271,12 @@ final class CopyRebuild {
     target
         .installation()
         .attachAt(target.attempt(), Json.write(setup), setup.queues(), positions, floor);
+    saveAdmissions(target);
     LOG.info("copy {} is built, as of {}", target.copy().name(), filledAt);
+  }
+
+  private void saveAdmissions(Target target) throws SQLException {
+    StoredAdmissions.save(target.installation().session(), setup, target.admissions());
   }
 
   private Lsn present(Scope parent, Source source) throws IOException, SQLException {
@@ -320,9 +341,36 @@ final class CopyRebuild {
     }
   }
 
-  private Target begin(Scope scope, Copy copy) throws Exception {
+  /** A whole copy may have the only trace of commits that a restored source has lost. */
+  private void checkReplaceable(Scope parent, Copy copy) throws Exception {
+    try (Scope scope = parent.own(new Scope())) {
+      Installation target = Installation.open(scope, copy.uri(), "setup");
+      if (hasEarlierQueues(target.stored()) && VerifiedSourceRecord.read(zooKeeper).isEmpty()) {
+        throw new IOException(
+            "capture has not accepted the source's WAL, so the copy is left as it is");
+      }
+      StoredAdmissions.checkNotLost(StoredAdmissions.read(zooKeeper), copy, target, setup.id());
+    }
+  }
+
+  private boolean hasEarlierQueues(Optional<Installation.Stored> found) {
+    return found
+        .filter(stored -> stored.id().equals(setup.id()))
+        .flatMap(Setup::in)
+        .filter(its -> its.queues() != setup.queues())
+        .isPresent();
+  }
+
+  /** Empties the copy, to be filled from an origin that has reached this LSN. */
+  private Target begin(Scope scope, Copy copy, String origin, Lsn reached) throws Exception {
     Installation target = Installation.open(scope, copy.uri(), "setup");
     Optional<Installation.Stored> found = target.stored();
+    // What it has published from the present queues is still in them.
+    Lsn published = hasEarlierQueues(found) ? target.consistent().orElse(Lsn.ZERO) : Lsn.ZERO;
+    if (!reached.covers(EarlyClosures.resumable(published))) {
+      throw new IOException(
+          "%s has yet to reach %s, which the copy has published".formatted(origin, published));
+    }
     List<Problem> problems = target.suitability().copyProblems(config.apply().connections());
     if (!problems.isEmpty()) {
       throw new ProblemException(problems);
@@ -330,6 +378,7 @@ final class CopyRebuild {
     checkLocale(copy, target);
     leadership.confirm();
     schemaHistory.confirmCurrent();
-    return new Target(copy, target, target.beginSync(setup.id(), copy, found));
+    Admissions admissions = StoredAdmissions.read(zooKeeper);
+    return new Target(copy, target, target.beginSync(setup.id(), copy, found), admissions);
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Table;
@@ -98,6 +99,11 @@ final class PeerSnapshot {
     } catch (SQLException | CopyNotBuiltException e) {
       return false;
     }
+  }
+
+  /** How far all of the peer's channels are durably applied. */
+  Lsn applied() throws SQLException {
+    return new Installation(holder).applied();
   }
 
   /** The catalog that the peer's storage has. */

@@ -41,7 +41,10 @@ public final class RebuildRunner {
     loadWatch = new LoadWatch(patience());
     rebuild =
         new CopyRebuild(
-            term.config(), new SchemaHistory(term.zooKeeper(), term.setup()), term.leadership());
+            term.config(),
+            new SchemaHistory(term.zooKeeper(), term.setup()),
+            term.zooKeeper(),
+            term.leadership());
   }
 
   public void start(Scope scope) {

@@ -1,0 +1,223 @@
+package tidemark.it.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.source.Sources.OURS;
+import static tidemark.it.source.Sources.TABLE;
+import static tidemark.it.source.Sources.createSource;
+import static tidemark.it.source.Sources.overtake;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Copies;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Disk;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.ReplicaLock;
+import tidemark.lab.rig.Site;
+
+/** The source and the first replica go back together, so neither tells of the restore. */
+class RestoredMainSiteTest {
+  private static final String LOST = "holds WAL that the source has lost";
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSecondSiteKeepsWhatOnlyItHas(boolean directoryIsEmpty) {
+    try (TwoSites sites = new TwoSites()) {
+      sites.goAheadOfAnImage();
+      sites.restoreMainSite();
+      if (directoryIsEmpty) {
+        sites.directory().erase();
+      }
+      overtake(sites.source);
+      sites.replication.run().restart();
+
+      sites.replication.assertStoppedBecause("has lost WAL that Tidemark had already read");
+      sites.assertLeftAlone("capture has not accepted the source's WAL");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondSiteThatWasAwayKeepsItUntilTheOperatorAsks(boolean directoryIsLostMeanwhile) {
+    try (TwoSites sites = new TwoSites()) {
+      sites.goAheadOfAnImage();
+      sites.restoreMainSite();
+      sites.farServer.stop();
+      sites.directory().erase();
+      String saved = "SELECT coalesce(list, '') FROM tidemark_data.admissions";
+      String before = directoryIsLostMeanwhile ? sites.replication.replica().value(saved) : "";
+      overtake(sites.source);
+      sites.replication.run().restart();
+      sites.replication.assertSame();
+      if (directoryIsLostMeanwhile) {
+        eventually(() -> assertThat(sites.replication.replica().value(saved)).isNotEqualTo(before));
+        sites.replication.run().kill();
+        sites.directory().erase();
+        sites.replication.run().restart();
+        sites.replication.assertSame();
+      }
+      sites.farServer.restart();
+
+      sites.assertLeftAlone(LOST);
+      sites.replication.assertSameAfter("INSERT INTO t VALUES (5)");
+      String released =
+          "SELECT confirmed_flush_lsn >= '%s' %s".formatted(sites.replication.sourceLsn(), OURS);
+      eventually(() -> assertThat(sites.source.value(released)).isEqualTo("t"));
+      finish(sites.replication.cluster().command("resync", "--all", "--yes"), 0);
+      sites.awaitOnSecondSite("1", "5", "404");
+    }
+  }
+
+  /** Nothing but the second site's cursors tells that the queues were written twice. */
+  @SideBySide
+  @Test
+  void aSecondSiteThatReturnsToRestoredQueuesKeepsIt() {
+    try (TwoSites sites = new TwoSites()) {
+      sites.goAheadOfAnImage();
+      sites.restoreMainSite();
+      sites.farServer.stop();
+      overtake(sites.source);
+      sites.replication.run().restart();
+      sites.replication.assertSame();
+      sites.farServer.restart();
+
+      sites.assertLeftAlone("so the copy is left as it is", LOST);
+    }
+  }
+
+  /** The source has all, but may be lost before the first replica has caught up. */
+  @SideBySide
+  @Test
+  void theSecondSiteIsNotBuiltFromAPeerThatIsBehindIt() {
+    try (TwoSites sites = new TwoSites()) {
+      Replication replication = sites.replication;
+      sites.server.stop();
+      sites.source.execute("INSERT INTO t VALUES (2)");
+      sites.awaitOnSecondSite("1", "2");
+      replication.run().kill();
+      sites.directory().erase();
+      sites.sourceServer.stop();
+      sites.sourceServer.restart();
+      sites.server.restart();
+      try (ReplicaLock unused = ReplicaLock.onTable(replication.replica(), "t")) {
+        replication.run().restart();
+        sites.assertLeftAlone("which the copy has published");
+      }
+      replication.assertSameAfter("INSERT INTO t VALUES (3)");
+      sites.awaitOnSecondSite("1", "2", "3");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResyncDoesNotGoBelowWhatTheQueuesHold(boolean isStopped) {
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer();
+        Replication replication =
+            Replication.between(createSource(sourceServer, TABLE), server.createDatabase("copy"))) {
+      replication.catchUp();
+      replication.run().kill();
+      whileStopped(Disk::keepImage, sourceServer, server);
+      replication.run().restart();
+      replication.assertSameAfter("INSERT INTO t VALUES (2)");
+      replication.source().execute("SELECT pg_switch_wal()");
+      replication.catchUp();
+      Lsn seen = replication.cluster().consistentLsn().orElseThrow();
+      if (isStopped) {
+        replication.run().kill();
+      }
+      whileStopped(Disk::restoreImage, sourceServer, server);
+
+      assertThat(finish(replication.cluster().command("resync", "--all", "--yes"), 1))
+          .contains("would move the consistent LSN backward");
+      overtake(replication.source());
+      finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+      assertThat(Lsn.parse(replication.replica().value("SELECT tidemark.consistent_lsn()")))
+          .isGreaterThan(seen);
+    }
+  }
+
+  private static void whileStopped(Consumer<Disk> action, Postgres... servers) {
+    List.of(servers).forEach(Postgres::stop);
+    for (Postgres server : servers) {
+      action.accept(new Disk(server.dataFolder()));
+      server.restart();
+    }
+  }
+
+  private static final class TwoSites implements AutoCloseable {
+    final Postgres sourceServer = Site.smallServer();
+    final Postgres server = Site.smallServer();
+    final Site other = Site.start("other", Site.Layout.ONE_SERVER, Site::smallServer);
+    final Postgres farServer = other.servers().get(0).postgres();
+    final Database far = other.servers().get(0).database();
+    final Database source = createSource(sourceServer, TABLE);
+    final Replication replication =
+        Replication.between(source, server.createDatabase("replica"), it -> it.site(other));
+    private int logged;
+
+    TwoSites() {
+      replication.assertSame();
+      awaitOnSecondSite("1");
+      logged = replication.run().log().length();
+    }
+
+    Disk directory() {
+      return new Disk(replication.cluster().dataFolder("run"));
+    }
+
+    void goAheadOfAnImage() {
+      replication.run().kill();
+      directory().keepImage();
+      whileStopped(Disk::keepImage, sourceServer, server);
+      replication.run().restart();
+      replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
+      awaitOnSecondSite("1", "2");
+    }
+
+    void restoreMainSite() {
+      replication.run().kill();
+      directory().restoreImage();
+      whileStopped(Disk::restoreImage, sourceServer, server);
+      logged = replication.run().log().length();
+    }
+
+    void awaitOnSecondSite(String... rows) {
+      eventually(
+          () -> {
+            assertThat(refusal(far, "TABLE t")).as(replication.cluster()::logTails).isEmpty();
+            assertThat(far.rows("TABLE t ORDER BY k")).containsExactly(rows);
+          });
+    }
+
+    void assertLeftAlone(String... reasons) {
+      eventually(
+          () ->
+              assertThat(replication.run().log().substring(logged))
+                  .containsPattern(String.join("|", reasons) + "|building copy"));
+      assertThat(replication.run().log().substring(logged)).doesNotContain("building copy");
+      assertThat(far.rows("SELECT k FROM " + Copies.currentTable(far, "t")))
+          .containsExactlyInAnyOrder("1", "2");
+    }
+
+    @Override
+    public void close() {
+      replication.close();
+      other.close();
+      server.close();
+      sourceServer.close();
+    }
+  }
+}

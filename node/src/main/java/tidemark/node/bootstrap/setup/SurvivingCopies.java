@@ -1,0 +1,78 @@
+package tidemark.node.bootstrap.setup;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.ProblemException;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/**
+ * Finds the replicator's {@link Setup} when the queues are gone and the first copy is not whole. A
+ * start as a new replicator would leave the other copies and the heads behind for good.
+ */
+record SurvivingCopies(Config config, Source source) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * @param replicator its id, if that is known. Otherwise a copy counts only if the source has its
+   *     slot, made for our first copy: any other may be another Tidemark's.
+   */
+  Optional<Setup> find(Scope parent, Optional<String> replicator) throws SQLException {
+    if (config.copies().size() == 1 || !(config.source() instanceof DatabaseUri)) {
+      return Optional.empty();
+    }
+    try (Scope scope = parent.own(new Scope())) {
+      List<SourceObjects.Found> slots =
+          replicator.isPresent() ? List.of() : source.slotsOfReplica(scope);
+      List<String> ids =
+          replicator
+              .map(List::of)
+              .orElse(slots.stream().map(SourceObjects.Found::replicator).toList());
+      if (ids.isEmpty()) {
+        return Optional.empty();
+      }
+      List<Setup> whole = new ArrayList<>();
+      List<String> silent = new ArrayList<>();
+      for (Copy copy : config.copies().subList(1, config.copies().size())) {
+        try {
+          Setup.on(
+                  new Installation(
+                      Database.replica(copy.uri())
+                          .open(scope, "check")
+                          .withNetworkTimeout(TIMEOUT)))
+              .filter(setup -> ids.contains(setup.id()))
+              .ifPresent(whole::add);
+        } catch (SQLException | ProblemException e) {
+          silent.add(copy.name());
+        }
+      }
+      Optional<Setup> latest =
+          whole.stream().max(Comparator.comparingInt(setup -> setup.slot().attempt()));
+      for (SourceObjects.Found slot : slots) {
+        if (slot.inUse() && latest.map(Setup::id).equals(Optional.of(slot.replicator()))) {
+          throw new ProblemException(
+              "another copy belongs to replication slot %s, which is in use".formatted(slot.name()),
+              "The source may not have noticed yet that the slot's reader is gone.",
+              "Wait for wal_sender_timeout, or stop the Tidemark that reads the slot.");
+        } else if (!slot.inUse() && latest.isEmpty() && !silent.isEmpty()) {
+          throw new ProblemException(
+              "copy %s does not answer, and may belong to replication slot %s"
+                  .formatted(silent.get(0), slot.name()),
+              "A start with another slot would leave that copy behind for good.",
+              "Bring the copy back, or take it out of the configuration.");
+        }
+      }
+      return latest;
+    }
+  }
+}
