@@ -17,6 +17,7 @@ import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.ExistingTls;
 import tidemark.node.base.task.Scope;
 import tidemark.node.embedded.bookkeeper.BookKeeperTls;
+import tidemark.node.embedded.bookkeeper.BookieConnections;
 import tidemark.node.embedded.bookkeeper.HeapBuffers;
 import tidemark.node.embedded.bookkeeper.RandomLedgerIds;
 import tidemark.node.embedded.bookkeeper.ScheduledWrites;
@@ -54,13 +55,15 @@ public final class QueueClient implements AutoCloseable {
           new MultiThreadIoEventLoopGroup(
               THREADS, new DefaultThreadFactory("queue-io", true), NioIoHandler.newFactory());
       scope.own(() -> sockets.shutdownGracefully(0, 1, TimeUnit.SECONDS).get());
+      ClientConfiguration settings = settings(config);
       bookKeeper =
           scope.own(
-              BookKeeper.forConfig(settings(config))
+              BookKeeper.forConfig(settings)
                   .zk(zooKeeper)
                   .eventLoopGroup(sockets)
                   .allocator(new HeapBuffers())
                   .build());
+      BookieConnections.use(bookKeeper, settings, sockets);
       if (config.existing().isEmpty()) {
         RandomLedgerIds.use(bookKeeper);
       }

@@ -1,0 +1,98 @@
+package tidemark.node.embedded.bookkeeper;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.util.concurrent.ScheduledExecutorService;
+import org.apache.bookkeeper.auth.AuthProviderFactoryFactory;
+import org.apache.bookkeeper.auth.ClientAuthProvider;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.ClientContext;
+import org.apache.bookkeeper.common.util.OrderedExecutor;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookieAddressResolver;
+import org.apache.bookkeeper.proto.BookieClientImpl;
+import org.apache.bookkeeper.proto.PerChannelBookieClient;
+import org.apache.bookkeeper.proto.PerChannelBookieClientPool;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.tls.SecurityException;
+import org.apache.bookkeeper.tls.SecurityHandlerFactory;
+
+/**
+ * A client's connections to the bookies. When the start of TLS fails, BookKeeper's own holds the
+ * connection's lock until the socket's thread has closed it. That thread may be waiting for the
+ * same lock, and then no request to that bookie is ever answered again. These do not wait.
+ */
+public final class BookieConnections extends BookieClientImpl {
+  private final ClientConfiguration settings;
+  private final EventLoopGroup sockets;
+  private final ByteBufAllocator allocator;
+  private final OrderedExecutor workers;
+  private final BookieAddressResolver addresses;
+  private final ClientAuthProvider.Factory authentication;
+
+  BookieConnections(
+      ClientConfiguration settings,
+      EventLoopGroup sockets,
+      ByteBufAllocator allocator,
+      OrderedExecutor workers,
+      ScheduledExecutorService scheduler,
+      BookieAddressResolver addresses)
+      throws IOException {
+    super(settings, sockets, allocator, workers, scheduler, NullStatsLogger.INSTANCE, addresses);
+    this.settings = settings;
+    this.sockets = sockets;
+    this.allocator = allocator;
+    this.workers = workers;
+    this.addresses = addresses;
+    authentication = AuthProviderFactoryFactory.newClientAuthProviderFactory(settings);
+  }
+
+  /** Must be called before the client connects to a bookie, with what it was built from. */
+  public static void use(BookKeeper client, ClientConfiguration settings, EventLoopGroup sockets)
+      throws IOException, ReflectiveOperationException {
+    ClientContext context = client.getClientCtx();
+    context.getBookieClient().close();
+    Field field = BookKeeper.class.getDeclaredField("bookieClient");
+    field.setAccessible(true);
+    field.set(
+        client,
+        new BookieConnections(
+            settings,
+            sockets,
+            context.getByteBufAllocator(),
+            context.getMainWorkerPool(),
+            context.getScheduler(),
+            client.getBookieAddressResolver()));
+  }
+
+  @Override
+  public PerChannelBookieClient create(
+      BookieId bookie, PerChannelBookieClientPool pool, SecurityHandlerFactory tls, boolean needsV3)
+      throws SecurityException {
+    return new PerChannelBookieClient(
+        needsV3 ? new ClientConfiguration(settings).setUseV2WireProtocol(false) : settings,
+        workers,
+        sockets,
+        allocator,
+        bookie,
+        NullStatsLogger.INSTANCE,
+        authentication,
+        pool,
+        tls,
+        addresses) {
+      @Override
+      public void disconnect() {
+        disconnect(false);
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    super.close();
+    authentication.close();
+  }
+}
