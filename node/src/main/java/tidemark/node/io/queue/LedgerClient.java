@@ -55,6 +55,7 @@ public final class LedgerClient implements AutoCloseable {
   private final byte[] owner;
   private final ZooKeeperSession zooKeeper;
   private final Scope scope = new Scope();
+  private final ReadWindow readWindow = new ReadWindow(System::nanoTime);
   private volatile Optional<QueueClient> connected = Optional.empty();
 
   public LedgerClient(Config config, ZooKeeperSession zooKeeper) {
@@ -297,7 +298,11 @@ public final class LedgerClient implements AutoCloseable {
             : "Run \"tidemark resync --all\".");
   }
 
-  ClientContext context() throws Exception {
+  LedgerRead.Shared reads() throws Exception {
+    return new LedgerRead.Shared(bookies(), context().getScheduler(), readWindow);
+  }
+
+  private ClientContext context() throws Exception {
     return client().getClientCtx();
   }
 

@@ -6,21 +6,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.client.BKException;
-import org.apache.bookkeeper.client.ClientContext;
 import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookieClient;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.util.ByteBufList;
 
 /**
  * One read of acknowledged entries. An entry never changes, so any bookie that has it will do: the
- * next is asked as soon as one fails or is slow, and the first good answer counts.
+ * next is asked as soon as one fails or is slow, and the first good answer counts. What is
+ * slow depends on the link, which would otherwise carry every answer once for each bookie.
  */
 final class LedgerRead {
   private static final long FIRST_TIMEOUT_MILLIS = 50;
   private static final long MAX_TIMEOUT_MILLIS = 400;
+  private static final int GIVE_UP_SECONDS = 20;
+
+  /** What all the reads of a node share. */
+  record Shared(BookieClient bookies, ScheduledExecutorService timers, ReadWindow window) {}
 
   /** At least the first entry, and more within both bounds. */
   record Range(long ledger, DigestManager digest, long first, int entries, long bytes) {}
@@ -45,9 +51,9 @@ final class LedgerRead {
     }
   }
 
-  record Answer(BookieId node, List<byte[]> entries) {}
+  record Answer(BookieId node, List<byte[]> entries, long tookNanos) {}
 
-  private final ClientContext client;
+  private final Shared shared;
   private final Range range;
   private final List<BookieId> nodes;
   private final CompletableFuture<Answer> answer = new CompletableFuture<>();
@@ -58,20 +64,23 @@ final class LedgerRead {
   private long timeoutMillis = FIRST_TIMEOUT_MILLIS;
   private Future<?> timer = CompletableFuture.completedFuture(null);
 
-  private LedgerRead(ClientContext client, Range range, List<BookieId> nodes) {
-    this.client = client;
+  private LedgerRead(Shared shared, Range range, List<BookieId> nodes) {
+    this.shared = shared;
     this.range = range;
     this.nodes = nodes;
   }
 
-  static CompletableFuture<Answer> start(ClientContext client, Range range, List<BookieId> nodes)
+  static CompletableFuture<Answer> start(Shared shared, Range range, List<BookieId> nodes)
       throws IOException {
     if (nodes.isEmpty()) {
       throw new IOException("no queue node is up");
     }
-    LedgerRead read = new LedgerRead(client, range, nodes);
-    read.askNext();
-    return read.answer;
+    return shared.window().submit(new LedgerRead(shared, range, nodes)::begin);
+  }
+
+  private CompletableFuture<Answer> begin() {
+    askNext();
+    return answer.orTimeout(GIVE_UP_SECONDS, TimeUnit.SECONDS);
   }
 
   private synchronized void askNext() {
@@ -81,17 +90,18 @@ final class LedgerRead {
     }
     BookieId node = nodes.get(asked++);
     if (asked < nodes.size()) {
-      timer = client.getScheduler().schedule(this::hurry, timeoutMillis, TimeUnit.MILLISECONDS);
+      long nanos = Math.max(TimeUnit.MILLISECONDS.toNanos(timeoutMillis), shared.window().patienceNanos());
+      timer = shared.timers().schedule(this::hurry, nanos, TimeUnit.NANOSECONDS);
     }
-    client
-        .getBookieClient()
+    long askedNanos = shared.window().nowNanos();
+    shared.bookies()
         .batchReadEntries(
             node,
             range.ledger(),
             range.first(),
             range.entries(),
             range.bytes(),
-            (code, ledger, first, entries, context) -> answered(node, code, entries),
+            (code, ledger, first, entries, context) -> answered(node, askedNanos, code, entries),
             null,
             BookieProtocol.FLAG_NONE);
   }
@@ -101,7 +111,7 @@ final class LedgerRead {
     askNext();
   }
 
-  private synchronized void answered(BookieId node, int code, ByteBufList entries) {
+  private synchronized void answered(BookieId node, long askedNanos, int code, ByteBufList entries) {
     if (answer.isDone()) {
       return;
     }
@@ -115,7 +125,7 @@ final class LedgerRead {
             ByteBufUtil.getBytes(
                 range.digest().verifyDigestAndReturnData(range.first() + i, entries.getBuffer(i))));
       }
-      answer.complete(new Answer(node, payloads));
+      answer.complete(new Answer(node, payloads, shared.window().nowNanos() - askedNanos));
     } catch (BKException e) {
       failures.add(node + ": " + e.getMessage());
       damaged += e instanceof BKException.BKDigestMatchException ? 1 : 0;

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import tidemark.core.ProblemException;
@@ -22,7 +22,6 @@ import tidemark.node.io.cluster.ZooKeeperSession;
  */
 public final class QueueReader {
   private static final int MAX_FRAMES = 2000;
-  private static final int GIVE_UP_SECONDS = 20;
 
   /** {@code nodes} is a hint at which bookies have the ledger. It is used once it has arrived. */
   private record Opened(
@@ -65,11 +64,14 @@ public final class QueueReader {
     LedgerRead.Range range =
         new LedgerRead.Range(
             segment.ledger(), ledger.digest(), from - segment.firstFrame(), frames, maxBytes);
-    return LedgerRead.start(ledgers.context(), range, nodesToAsk(ledger))
-        .orTimeout(GIVE_UP_SECONDS, TimeUnit.SECONDS)
+    CompletableFuture<LedgerRead.Answer> read = LedgerRead.start(ledgers.reads(), range, nodesToAsk(ledger));
+    CompletableFuture<List<Frame>> decoded = read
         .whenComplete(this::recordAnswer)
         .exceptionallyCompose(this::explain)
         .thenApply(answer -> answer.entries().stream().map(Frame::decode).toList());
+    // A caller who gets the frames elsewhere completes this, and the read need not take its turn.
+    var unused = decoded.whenComplete((result, failure) -> read.cancel(false));
+    return decoded;
   }
 
   /**
@@ -130,7 +132,7 @@ public final class QueueReader {
   private void recordAnswer(LedgerRead.Answer answer, Throwable failure) {
     if (failure == null) {
       lastToAnswer = Optional.of(answer.node());
-    } else {
+    } else if (!(failure instanceof CancellationException)) {
       opened = Optional.empty(); // The ledger may have moved to other bookies.
     }
   }
