@@ -123,8 +123,6 @@ Two things differ from the simulation of one server. Reports between nodes are n
 And a capture that is not fenced must now be caught by `RecoveredGate`, where it was `Whole`.
 
 **Not fixed:**
-- **`REBUILDS:1404` fails `RebuildsEnd`.** The gate changes in the middle of a rebuild of all shards, when one has been filled and another is empty. The new gate fills the empty one
-  by itself, which is that shard's second time. Nothing tells it that the rebuild had been of all.
 - If the gate and a site's servers all restart, as when one machine loses power, nothing remembers what was published. The site then opens only when it has
   reached the gate, and not at all while capture is down. `AnswersAfterRestart` does not demand more.
 - **At `e5e830a6`, `CLUSTER:8578` fails `AnswersAfterRestart`.** Later changes of the simulation have moved that seed, and not removed its cause, so `StagedFaultsTest` stages it by hand. A single server has been given up, and its rebuild from the source waits for capture, so it still has its old state. It

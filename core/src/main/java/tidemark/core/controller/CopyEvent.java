@@ -54,8 +54,12 @@ public sealed interface CopyEvent extends Event {
 
   record Failed(String copy, String reason) implements Answer {}
 
-  /** The database answers, but holds nothing that the queues could add to. There is no session. */
-  record FoundEmpty(String copy, String reason) implements Answer {}
+  /**
+   * The database answers, but holds nothing that the queues could add to. There is no session.
+   *
+   * @param withAllShards whether it was emptied for a rebuild of all of its site's shards
+   */
+  record FoundEmpty(String copy, String reason, boolean withAllShards) implements Answer {}
 
   /** Its site has been promoted, and will never need another frame. There is no session. */
   record FoundPromoted(String copy) implements Answer {}

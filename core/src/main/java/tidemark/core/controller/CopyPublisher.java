@@ -161,7 +161,7 @@ final class CopyPublisher {
       sessionEnded(failed.reason(), step);
     } else if (answer instanceof CopyEvent.FoundEmpty empty) {
       if (!outdated) {
-        copy.foundEmpty();
+        copy.foundEmpty(empty.withAllShards());
       }
       sessionEnded(empty.reason(), step);
     } else if (answer instanceof CopyEvent.FoundPromoted) {

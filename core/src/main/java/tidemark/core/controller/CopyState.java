@@ -49,6 +49,9 @@ final class CopyState {
   private long restsUntilNanos;
   private boolean empty;
 
+  /** Counts only while it is empty. */
+  private boolean emptiedWithAllShards;
+
   /**
    * The workers' progress. Each session starts a new one, since the server may have lost commits.
    */
@@ -249,8 +252,9 @@ final class CopyState {
     }
   }
 
-  void foundEmpty() {
+  void foundEmpty(boolean withAllShards) {
     empty = true;
+    emptiedWithAllShards = withAllShards;
   }
 
   void trust() {
@@ -398,6 +402,7 @@ final class CopyState {
       boolean present =
           switch (symptom) {
             case EMPTY -> empty;
+            case EMPTIED_WITH_ALL_SHARDS -> empty && emptiedWithAllShards;
             case FRAMES_TRIMMED -> needsTrimmedFrames();
             case AWAITS_ROW -> awaitsRow;
             case AWAITS_ROW_BELOW_FLOOR ->

@@ -23,6 +23,8 @@ public record CopyReport(
   public enum Symptom {
     /** Its database answers, but holds nothing that the queues could add to. */
     EMPTY,
+    /** It was emptied to be filled together with all other shards, and that was cut short. */
+    EMPTIED_WITH_ALL_SHARDS,
     /** A frame that it has yet to apply has been trimmed. */
     FRAMES_TRIMMED,
     /** It has waited for seconds for a row from another channel, and has no other trouble. */

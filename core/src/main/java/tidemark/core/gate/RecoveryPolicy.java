@@ -8,6 +8,7 @@ import static tidemark.core.gate.CopyPhase.FOLLOWING;
 import static tidemark.core.gate.CopyReport.Symptom.ABANDONED;
 import static tidemark.core.gate.CopyReport.Symptom.AWAITS_ROW;
 import static tidemark.core.gate.CopyReport.Symptom.AWAITS_ROW_BELOW_FLOOR;
+import static tidemark.core.gate.CopyReport.Symptom.EMPTIED_WITH_ALL_SHARDS;
 import static tidemark.core.gate.CopyReport.Symptom.EMPTY;
 import static tidemark.core.gate.CopyReport.Symptom.FLOOR_UNPUBLISHED;
 import static tidemark.core.gate.CopyReport.Symptom.FRAMES_TRIMMED;
@@ -47,7 +48,8 @@ import tidemark.core.routing.Shard;
  * owes rows in its turn. So until a site has published what was filled last, another shard that
  * still has rows goes to the source only together with all others, or once by itself if that spares
  * an intact shard. That follows from the copies' floors, and so holds under a new gate, and after
- * the frames that showed the missing row have been trimmed.
+ * the frames that showed the missing row have been trimmed. A rebuild of all shards that is cut
+ * short is begun again with all, since its emptied copies remember it.
  */
 public final class RecoveryPolicy {
   /** Why the queues cannot bring a copy up to date. */
@@ -180,7 +182,9 @@ public final class RecoveryPolicy {
   /** Whether the rebuild of another shard may be why this copy cannot go on. */
   private boolean mayBeOwedRows(CopyReport copy) {
     Optional<Lack> lack = lack(copy);
-    if (!lack.equals(Optional.of(Lack.FRAMES))) {
+    if (copy.has(EMPTIED_WITH_ALL_SHARDS)) {
+      return true;
+    } else if (!lack.equals(Optional.of(Lack.FRAMES))) {
       return lack.equals(Optional.of(Lack.HANDOVER));
     }
     List<List<CopyReport>> others = otherShards(copy);

@@ -6,6 +6,7 @@ import static tidemark.core.gate.CopyPhase.BUILDING;
 import static tidemark.core.gate.CopyPhase.FOLLOWING;
 import static tidemark.core.gate.CopyReport.Symptom.AWAITS_ROW;
 import static tidemark.core.gate.CopyReport.Symptom.AWAITS_ROW_BELOW_FLOOR;
+import static tidemark.core.gate.CopyReport.Symptom.EMPTIED_WITH_ALL_SHARDS;
 import static tidemark.core.gate.CopyReport.Symptom.EMPTY;
 import static tidemark.core.gate.CopyReport.Symptom.FLOOR_UNPUBLISHED;
 import static tidemark.core.gate.CopyReport.Symptom.FRAMES_TRIMMED;
@@ -81,6 +82,18 @@ class RecoveryPolicyTest {
     assertThat(fromSource(trimmed, justFilled)).containsExactly(trimmed, justFilled);
     assertThat(fromSource(emptySibling, trimmed, justFilled))
         .containsExactly(emptySibling, justFilled);
+  }
+
+  @Test
+  void aRebuildOfAllShardsThatWasCutShortIsBegunAgainWithAll() {
+    CopyReport emptied = copy("main", 0, AWAY, 0, EMPTY, EMPTIED_WITH_ALL_SHARDS);
+    CopyReport spare = copy("main", 0, AWAY, 0, EMPTY);
+    CopyReport filled = copy("main", 1, FOLLOWING, 200, FLOOR_UNPUBLISHED);
+    CopyReport untouched = copy("main", 2, FOLLOWING, 100);
+
+    assertThat(fromSource(emptied, filled, untouched)).containsExactly(emptied, filled, untouched);
+    assertThat(fromSource(spare, emptied, filled, untouched))
+        .containsExactly(spare, filled, untouched);
   }
 
   @Test

@@ -102,7 +102,11 @@ final class Cluster {
           channel ->
               positions.put(channel, ChannelProgress.start(start, QueueOffset.start(start))));
       copy.fillFromSource(
-          copy.beginBuilding(), start.lsn(), start.lsn(), workload.schema().first(), positions);
+          copy.beginBuilding(false),
+          start.lsn(),
+          start.lsn(),
+          workload.schema().first(),
+          positions);
     }
     startAll();
     workload.start();

@@ -88,6 +88,7 @@ final class CopyRebuild {
         image ->
             empty(
                 copy,
+                false,
                 (connection, attempt) ->
                     afterLoad(
                         copy,
@@ -182,6 +183,7 @@ final class CopyRebuild {
     for (CopyServer target : targets) {
       empty(
           target,
+          shards > 1 && shards == target.site.shards(),
           (connection, attempt) ->
               afterLoad(
                   target,
@@ -202,7 +204,7 @@ final class CopyRebuild {
   }
 
   /** Confirms that the term lasts, and empties the copy. */
-  private void empty(CopyServer target, BiConsumer<Connection, Long> then) {
+  private void empty(CopyServer target, boolean withAllShards, BiConsumer<Connection, Long> then) {
     gate.askZooKeeper(
         work,
         () -> {
@@ -210,7 +212,9 @@ final class CopyRebuild {
           return connect(target);
         },
         connection ->
-            connection.call(target::beginBuilding, attempt -> then.accept(connection, attempt)),
+            connection.call(
+                () -> target.beginBuilding(withAllShards),
+                attempt -> then.accept(connection, attempt)),
         this::fail);
   }
 

@@ -45,6 +45,7 @@ final class CopyServer extends Server {
     QUEUES,
     FENCE,
     TERM,
+    WITH_ALL_SHARDS,
     ATTEMPT
   }
 
@@ -100,7 +101,7 @@ final class CopyServer extends Server {
   }
 
   /** {@code Installation.beginCopy}: empties it, and shuts out whoever else is building it. */
-  long beginBuilding() {
+  long beginBuilding(boolean withAllShards) {
     Map<Column, Long> kept = new HashMap<>(numbers);
     disk.erase();
     numbers.putAll(kept);
@@ -108,9 +109,14 @@ final class CopyServer extends Server {
     if (number(Column.QUEUES) != cluster.queues().id()) {
       numbers.remove(Column.FENCE);
     }
+    numbers.put(Column.WITH_ALL_SHARDS, withAllShards ? 1L : 0L);
     numbers.put(Column.ATTEMPT, world.nextId());
     replaced();
     return number(Column.ATTEMPT);
+  }
+
+  boolean wasEmptiedWithAllShards() {
+    return number(Column.WITH_ALL_SHARDS) == 1;
   }
 
   /** {@code Installation.attachAt}: it has the source's state at the snapshot. */

@@ -90,7 +90,8 @@ final class CopySession {
     call(
         () -> {
           if (!copy.isAttached()) {
-            return List.of(new CopyEvent.FoundEmpty(name, "it is empty"));
+            return List.of(
+                new CopyEvent.FoundEmpty(name, "it is empty", copy.wasEmptiedWithAllShards()));
           }
           TimedLsn consistent = copy.publish(PublishProposal.NONE, gate.term().number());
           return withCatalogs(

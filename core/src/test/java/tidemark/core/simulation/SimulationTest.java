@@ -95,6 +95,12 @@ class SimulationTest {
     runOrFail(kind, seed);
   }
 
+  @Test
+  @DisabledIfSystemProperty(named = SEED, matches = ".+")
+  void theSeedThatChangesTheGateAmidARebuildOfAllShardsKeepsEveryPromise() {
+    runOrFail(Scenario.Kind.REBUILDS, 1404);
+  }
+
   private static Simulation.Outcome runOrFail(Scenario.Kind kind, long seed) {
     Simulation.Outcome outcome = Simulation.run(kind, seed, Sabotage.NONE);
     if (outcome.failure().isPresent()) {

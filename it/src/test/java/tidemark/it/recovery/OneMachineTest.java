@@ -115,6 +115,34 @@ class OneMachineTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aRebuildOfAllShardsThatWasCutShortIsBegunAgainWithAll() throws SQLException {
+    try (Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
+        Replication replication = replicate(site, each -> each)) {
+      replication.assertSame();
+      replication.run().kill();
+      lose(site.copiesOf(0));
+      lose(site.copiesOf(1));
+      replication.run().restart();
+      replication.assertSame();
+      replication.run().kill();
+      // As if the gate had died between attaching one copy and the other.
+      site.copiesOf(1)
+          .get(0)
+          .database()
+          .execute("UPDATE tidemark_data.setup SET queues = NULL, setup = NULL");
+      int seen = replication.run().log().length();
+
+      replication.run().restart();
+
+      replication.assertSame();
+      assertThat(replication.run().log().substring(seen))
+          .contains("building [main/1/0, main/0/0] from the source")
+          .doesNotContain("building [main/1/0] from");
+    }
+  }
+
   /** A lock keeps shard 0 from the key update until shard 1 has been rebuilt past it. */
   @SideBySide
   @Test

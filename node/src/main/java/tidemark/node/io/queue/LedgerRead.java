@@ -17,8 +17,8 @@ import org.apache.bookkeeper.util.ByteBufList;
 
 /**
  * One read of acknowledged entries. An entry never changes, so any bookie that has it will do: the
- * next is asked as soon as one fails or is slow, and the first good answer counts. What is
- * slow depends on the link, which would otherwise carry every answer once for each bookie.
+ * next is asked as soon as one fails or is slow, and the first good answer counts. What is slow
+ * depends on the link, which would otherwise carry every answer once for each bookie.
  */
 final class LedgerRead {
   private static final long FIRST_TIMEOUT_MILLIS = 50;
@@ -90,11 +90,13 @@ final class LedgerRead {
     }
     BookieId node = nodes.get(asked++);
     if (asked < nodes.size()) {
-      long nanos = Math.max(TimeUnit.MILLISECONDS.toNanos(timeoutMillis), shared.window().patienceNanos());
+      long nanos =
+          Math.max(TimeUnit.MILLISECONDS.toNanos(timeoutMillis), shared.window().patienceNanos());
       timer = shared.timers().schedule(this::hurry, nanos, TimeUnit.NANOSECONDS);
     }
     long askedNanos = shared.window().nowNanos();
-    shared.bookies()
+    shared
+        .bookies()
         .batchReadEntries(
             node,
             range.ledger(),
@@ -111,7 +113,8 @@ final class LedgerRead {
     askNext();
   }
 
-  private synchronized void answered(BookieId node, long askedNanos, int code, ByteBufList entries) {
+  private synchronized void answered(
+      BookieId node, long askedNanos, int code, ByteBufList entries) {
     if (answer.isDone()) {
       return;
     }

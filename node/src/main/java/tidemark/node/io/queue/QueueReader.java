@@ -64,11 +64,12 @@ public final class QueueReader {
     LedgerRead.Range range =
         new LedgerRead.Range(
             segment.ledger(), ledger.digest(), from - segment.firstFrame(), frames, maxBytes);
-    CompletableFuture<LedgerRead.Answer> read = LedgerRead.start(ledgers.reads(), range, nodesToAsk(ledger));
-    CompletableFuture<List<Frame>> decoded = read
-        .whenComplete(this::recordAnswer)
-        .exceptionallyCompose(this::explain)
-        .thenApply(answer -> answer.entries().stream().map(Frame::decode).toList());
+    CompletableFuture<LedgerRead.Answer> read =
+        LedgerRead.start(ledgers.reads(), range, nodesToAsk(ledger));
+    CompletableFuture<List<Frame>> decoded =
+        read.whenComplete(this::recordAnswer)
+            .exceptionallyCompose(this::explain)
+            .thenApply(answer -> answer.entries().stream().map(Frame::decode).toList());
     // A caller who gets the frames elsewhere completes this, and the read need not take its turn.
     var unused = decoded.whenComplete((result, failure) -> read.cancel(false));
     return decoded;

@@ -148,6 +148,24 @@ public final class Installation {
   /** The same, with an attempt of at least this number. */
   public Stored beginSync(String id, Copy copy, Optional<Stored> found, int least)
       throws SQLException {
+    return begin(id, copy, found, least, false);
+  }
+
+  /** The same, for a rebuild of all of the site's shards. The copy remembers that. */
+  public Stored beginSyncWithAllShards(String id, Copy copy, Optional<Stored> found)
+      throws SQLException {
+    return begin(id, copy, found, 1, true);
+  }
+
+  static boolean wasEmptiedWithAllShards(Session session) throws SQLException {
+    // Another release may lack the column. Its format is refused when the copy is to be built.
+    return session.queryBoolean(
+        "SELECT to_jsonb(s) @> '{\"with_all_shards\": true, \"setup\": null}' FROM tidemark_data.setup s");
+  }
+
+  private Stored begin(
+      String id, Copy copy, Optional<Stored> found, int least, boolean withAllShards)
+      throws SQLException {
     if (found.isEmpty()) {
       session.execute(
           "BEGIN; %s INSERT INTO tidemark_data.setup VALUES (%s, 0); COMMIT"
@@ -163,9 +181,10 @@ public final class Installation {
     new FormerState(session).save(copy.place());
     new FreedNames(session).revokeFromPublic();
     if (!session.queryBoolean(
-        "UPDATE tidemark_data.setup SET attempt = ?, place = ?, queues = NULL, setup = NULL WHERE attempt = ? RETURNING true",
+        "UPDATE tidemark_data.setup SET attempt = ?, place = ?, with_all_shards = ?, queues = NULL, setup = NULL WHERE attempt = ? RETURNING true",
         begun.attempt(),
         copy.place(),
+        withAllShards,
         last)) {
       throw takenOver();
     }

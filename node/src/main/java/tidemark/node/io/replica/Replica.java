@@ -92,7 +92,8 @@ public final class Replica {
           database.uri() + " has been set up or taken over by another Tidemark.",
           "Check the replica's URI. An empty database in its place is filled from the source.");
     }
-    throw new CopyNotBuiltException(copy);
+    throw new CopyNotBuiltException(
+        copy, installed && Installation.wasEmptiedWithAllShards(session));
   }
 
   public Shard shard() {

@@ -2,8 +2,10 @@
 COMMENT ON SCHEMA tidemark_data IS 'Tidemark''s storage. Its tables hold unpublished rows: read the views instead.';
 
 -- One row. "setup" stays null until the initial sync is complete; "attempt" fences earlier attempts at it.
+-- "with_all_shards" says that the last attempt was begun for all of the site's shards, to fill them from one snapshot.
 CREATE TABLE tidemark_data.setup (
-  id text NOT NULL, attempt int NOT NULL, place text, queues int8, setup text, format int NOT NULL DEFAULT {format});
+  id text NOT NULL, attempt int NOT NULL, place text, queues int8, setup text, format int NOT NULL DEFAULT {format},
+  with_all_shards bool NOT NULL DEFAULT false);
 
 -- One row, for "resync --all" (see FullResyncRequest).
 CREATE TABLE tidemark_data.full_resync AS

@@ -53,7 +53,7 @@ public final class CopyConnection {
   private final ReaderLimit readers;
 
   /** Whether the session that has just failed found no replica in the database. */
-  private volatile boolean foundEmpty;
+  private volatile Optional<CopyNotBuiltException> foundEmpty = Optional.empty();
 
   /** The highest LSN that the copy has had in any of this gate's sessions. */
   private Lsn highest = Lsn.ZERO;
@@ -86,18 +86,20 @@ public final class CopyConnection {
 
   private void failed(String reason) {
     controller.post(
-        foundEmpty ? new CopyEvent.FoundEmpty(name, reason) : new CopyEvent.Failed(name, reason));
+        foundEmpty
+            .<CopyEvent>map(empty -> new CopyEvent.FoundEmpty(name, reason, empty.withAllShards()))
+            .orElse(new CopyEvent.Failed(name, reason)));
   }
 
   /** Between sessions, the only action is {@link CopyAction.Connect}. */
   private void runSession(Scope scope) throws Exception {
-    foundEmpty = false;
+    foundEmpty = Optional.empty();
     controller.take(CopyAction.class, name);
     PublishSession session;
     try {
       session = connect(scope);
     } catch (CopyNotBuiltException e) {
-      foundEmpty = true;
+      foundEmpty = Optional.of(e);
       throw e;
     } catch (PromotedException e) {
       LOG.warn("{}", e.getMessage());

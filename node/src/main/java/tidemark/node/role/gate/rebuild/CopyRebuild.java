@@ -141,7 +141,7 @@ final class CopyRebuild {
     checkReplaceable(scope, copy);
     PeerSnapshot snapshot =
         new PeerSnapshot(scope, new Replica(config, peer, setup.id(), setup.queues()));
-    Target target = begin(scope, copy, "copy " + peer.name(), snapshot.applied());
+    Target target = begin(scope, copy, "copy " + peer.name(), snapshot.applied(), false);
     LOG.info("building copy {} from {}", copy.name(), peer.name());
     CopyLoader loader = new CopyLoader(scope, copy, target.attempt().attempt());
     Lsn since = snapshot.catalogVersion().since();
@@ -221,7 +221,7 @@ final class CopyRebuild {
     List<Target> targets = new ArrayList<>();
     Map<Shard, CopyLoader> loaders = new LinkedHashMap<>();
     for (Copy copy : copies) {
-      Target target = begin(scope, copy, "the source", snapshot.lsn());
+      Target target = begin(scope, copy, "the source", snapshot.lsn(), areAllShards(copies));
       targets.add(target);
       loaders.put(copy.shard(), new CopyLoader(scope, copy, target.attempt().attempt()));
     }
@@ -361,8 +361,13 @@ final class CopyRebuild {
         .isPresent();
   }
 
+  private static boolean areAllShards(List<Copy> copies) {
+    return copies.size() > 1 && copies.size() == copies.get(0).shard().count();
+  }
+
   /** Empties the copy, to be filled from an origin that has reached this LSN. */
-  private Target begin(Scope scope, Copy copy, String origin, Lsn reached) throws Exception {
+  private Target begin(Scope scope, Copy copy, String origin, Lsn reached, boolean withAllShards)
+      throws Exception {
     Installation target = Installation.open(scope, copy.uri(), "setup");
     Optional<Installation.Stored> found = target.stored();
     // What it has published from the present queues is still in them.
@@ -379,6 +384,10 @@ final class CopyRebuild {
     leadership.confirm();
     schemaHistory.confirmCurrent();
     Admissions admissions = StoredAdmissions.read(zooKeeper);
-    return new Target(copy, target, target.beginSync(setup.id(), copy, found), admissions);
+    Installation.Stored attempt =
+        withAllShards
+            ? target.beginSyncWithAllShards(setup.id(), copy, found)
+            : target.beginSync(setup.id(), copy, found);
+    return new Target(copy, target, attempt, admissions);
   }
 }
