@@ -176,6 +176,29 @@ class ObservedHealthTest {
     }
   }
 
+  /** A reader with a short {@code lock_timeout} is seldom seen waiting. */
+  @SideBySide
+  @Test
+  void aLockThatReadersWouldWaitForIsNoticed() {
+    try (Site site = twoShards();
+        Replication replication = replicate(site)) {
+      URI page = awaitAllWell(replication);
+      Database shard = site.copiesOf(1).get(0).database();
+      String storage = ReplicaLock.storageOf(shard, "holds");
+
+      for (Map.Entry<Database, String> each :
+          List.of(
+              Map.entry(replication.replica(), "ALTER VIEW holds OWNER TO CURRENT_USER"),
+              Map.entry(shard, "LOCK " + storage),
+              Map.entry(shard, "REINDEX TABLE " + storage))) {
+        try (ReplicaLock unused = new ReplicaLock(each.getKey(), each.getValue())) {
+          assertUnreadable(page, "waits for a lock on");
+        }
+        awaitAllWell(replication);
+      }
+    }
+  }
+
   /** A query that hangs on a copy says nothing about the copy that has replaced it. */
   @SideBySide
   @Test

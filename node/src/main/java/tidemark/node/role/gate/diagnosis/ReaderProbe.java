@@ -197,7 +197,7 @@ final class ReaderProbe {
     firstLook.countDown();
   }
 
-  /** The probe's own query reads no table, so it looks for readers who hang on one. */
+  /** The probe's own query reads no table, so it looks for readers who hang on one, or would. */
   private Optional<String> findLock(Session session) throws SQLException {
     return session.texts(LOCKED + (hasShards() ? LOCKED_ON_SHARDS : "")).stream()
         .findFirst()

@@ -87,10 +87,19 @@ FROM tidemark_data.fresh_status, json_to_recordset(document -> 'copies')
   AS each_one(name text, state text, consistent_lsn pg_lsn, lag_ms int8, read bool, problem text)
 ORDER BY state = 'following', problem IS NULL, name;
 
--- For the gate: Tidemark's relations for which some reader has been waiting for a second.
+-- For the gate: Tidemark's relations for which some reader has been waiting for a second, or would wait now, since
+-- a user holds or awaits an exclusive lock on a table's view, storage or index. A prepared transaction has no pid.
 CREATE VIEW tidemark_data.locked AS
 SELECT DISTINCT nspname || '.' || relname AS name
 FROM pg_locks l JOIN pg_stat_activity a USING (pid) JOIN pg_class c ON c.oid = l.relation JOIN pg_namespace n ON n.oid = relnamespace
 WHERE NOT granted AND mode = 'AccessShareLock' AND waitstart < now() - interval '1 s' AND datname = current_database()
   AND (application_name !~ '^tidemark ' OR application_name = 'tidemark reader')
-  AND (nspname = 'tidemark_data' OR tidemark.is_replicated_view(l.relation));
+  AND (nspname = 'tidemark_data' OR tidemark.is_replicated_view(l.relation))
+UNION
+SELECT nspname || '.' || relname
+FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid) LEFT JOIN pg_index ON indexrelid = l.relation
+  JOIN pg_class c ON c.oid = coalesce(indrelid, l.relation) JOIN pg_namespace n ON n.oid = relnamespace
+WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation'
+  AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+  AND (pid IS NULL OR usesysid IS NOT NULL AND NOT (application_name ~ '^tidemark ' AND pg_has_role(usesysid, relowner, 'USAGE')))
+  AND (nspname = 'tidemark_data' AND relname ~ '^(versions|current|undo)_.*_[0-9]+$' OR tidemark.is_replicated_view(c.oid));
