@@ -246,6 +246,30 @@ class KnownTablesTest {
     }
   }
 
+  /** The rename is made and not yet published, so the statement goes to a placeholder. */
+  @SideBySide
+  @Test
+  void aRevokeIsNotLostOnTheOldNameOfARenamedTable() throws SQLException {
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = replicate(site);
+        Connection holder = replication.replica().connect()) {
+      Database replica = replication.replica();
+      replication.assertSameAfter("CREATE TABLE cards (k int); CREATE TABLE other (k int)");
+      replica.execute("CREATE ROLE clerk; GRANT SELECT, SELECT (k) ON cards, other TO clerk");
+      assertThat(state(holder, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")).isEmpty();
+      replication.source().execute("ALTER TABLE cards RENAME TO passes");
+      eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
+
+      assertThat(refusal(replica, "REVOKE SELECT ON cards FROM clerk")).isEqualTo("40001");
+      assertThat(refusal(replica, "REVOKE SELECT (k) ON cards FROM clerk")).isEqualTo("40001");
+      assertThat(refusal(replica, "REVOKE SELECT ON other, passes FROM clerk")).isEmpty();
+
+      state(holder, "ROLLBACK");
+      replication.catchUp();
+      assertThat(refusal(replica, "SET ROLE clerk; TABLE passes")).isEqualTo("42501");
+    }
+  }
+
   /** Anyone may select from the view that keeps a name. A user's own view makes it stay. */
   @SideBySide
   @Test

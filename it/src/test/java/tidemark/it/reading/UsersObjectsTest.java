@@ -120,6 +120,40 @@ class UsersObjectsTest {
   }
 
   @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "OLD_TO_NEW_SHARDS"})
+  void aTableThatWasAbsentHasItsGrantsAgain(Pairing pairing) {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute("CREATE TABLE cards (id int PRIMARY KEY, gone int, pin int)");
+    try (Pairing.Running running = pairing.start(source)) {
+      Replication replication = running.replication();
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute(
+          "GRANT SELECT ON cards TO pg_checkpoint; GRANT SELECT (id, gone) ON cards TO pg_monitor",
+          "CREATE VIEW report AS SELECT id FROM cards",
+          FORBID_STORAGE);
+
+      source.execute("ALTER TABLE cards RENAME TO bad_cards");
+      replication.catchUp();
+      assertThat(refusal(replica, "TABLE report")).isEqualTo("40001");
+      assertThat(refusal(replica, "REVOKE ALL ON bad_cards FROM pg_checkpoint")).isEqualTo("40001");
+      replica.execute("DROP VIEW report");
+      source.execute(
+          "ALTER TABLE bad_cards DROP gone; ALTER TABLE bad_cards RENAME id TO k", REPORTS);
+      replication.catchUp();
+
+      replica.execute("DROP EVENT TRIGGER forbid");
+      eventually(() -> assertThat(refusal(replica, "TABLE bad_cards")).isEmpty());
+      assertThat(refusal(replica, "SET ROLE pg_checkpoint; TABLE bad_cards")).isEmpty();
+      assertThat(refusal(replica, "SET ROLE pg_monitor; SELECT k FROM bad_cards")).isEmpty();
+      assertThat(refusal(replica, "SET ROLE pg_monitor; TABLE bad_cards")).isEqualTo("42501");
+      assertThat(replica.rows("SELECT FROM pg_views WHERE schemaname = 'tidemark_retired_views'"))
+          .isEmpty();
+    }
+  }
+
+  @SideBySide
   @Test
   void aSchemaThatTidemarkMayNotUseHoldsTheReplicaBeforeItsFirstTable() {
     try (Replication replication = Replication.withoutSuperuser("CREATE TABLE witness (id int)")) {

@@ -34,7 +34,7 @@ public final class Database {
   /**
    * Nothing that the server's or the role's defaults say may change what our statements do. Nobody
    * reads notices during a {@code COPY}, so they would block it. The guards of a stopped source,
-   * and a head's trigger on grants, look for {@code tidemark.own_session}.
+   * and the replica's trigger on grants, look for {@code tidemark.own_session}.
    */
   private static final String SESSION =
       """

@@ -400,6 +400,7 @@ public final class Installation {
             ReaderSchema.privileges());
     return Sql.template(Installation.class, "install.sql", values)
         + ReaderSchema.waiting()
+        + ReaderSchema.refusingGrants()
         + ReaderSchema.pinSearchPath();
   }
 }

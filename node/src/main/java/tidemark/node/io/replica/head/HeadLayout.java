@@ -67,6 +67,7 @@ public record HeadLayout(
                 Sql.literal(Json.write(Catalog.EMPTY)))));
     script.add(ReaderSchema.waiting());
     script.add(labelFunctionsThatFollowSettings("STABLE"));
+    script.add(ReaderSchema.refusingGrants());
     script.add(ReaderSchema.pinSearchPath());
     return String.join(";\n", script);
   }

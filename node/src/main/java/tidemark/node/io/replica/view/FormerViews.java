@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -23,11 +24,21 @@ final class FormerViews {
   /** Dropping a view takes four locks. The rest, which nothing can reach, go at later changes. */
   private static final int MAX_DROPPED_AT_ONCE = 300;
 
+  private static final String REFUSES_GRANTS =
+      "SELECT evtenabled = 'A' FROM pg_event_trigger WHERE evtname = 'tidemark_placeholders'";
+
+  private static final String COLUMNS =
+      "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 ORDER BY attnum";
+
   /** The view that now has a relation's name, and its column names by their source numbers. */
   record Successor(String view, Map<Integer, String> columns) {}
 
-  /** What a former view showed. It is stored as the view's comment. */
-  record Origin(int relation, String name, List<Integer> columns) {}
+  /**
+   * What a former view showed. It is stored as the view's comment.
+   *
+   * @param keepsGrants its relation has no view for now, so this one stays, with the privileges
+   */
+  record Origin(int relation, String name, List<Integer> columns, boolean keepsGrants) {}
 
   private record Former(String view, Origin origin, boolean used) {}
 
@@ -39,11 +50,16 @@ final class FormerViews {
 
   /** Statements that free a view's name. {@code columns} are the source's numbers for them. */
   static String setAside(int relation, String schema, String name, List<Integer> columns) {
+    return setAside(relation, schema, name, columns, false);
+  }
+
+  static String setAside(
+      int relation, String schema, String name, List<Integer> columns, boolean keepsGrants) {
     String former =
         "former_%s_%s"
             .formatted(
                 Integer.toUnsignedString(relation), UUID.randomUUID().toString().substring(0, 8));
-    Origin origin = new Origin(relation, schema + "." + name, columns);
+    Origin origin = new Origin(relation, schema + "." + name, columns, keepsGrants);
     return "SELECT tidemark_data.set_view_aside(%s, %s, %s)"
         .formatted(
             Sql.literal(Sql.name(schema) + "." + Sql.name(name)),
@@ -69,12 +85,40 @@ final class FormerViews {
     }
     List<String> unused =
         formers.stream()
-            .filter(former -> !former.used())
+            .filter(former -> !former.used() && !former.origin().keepsGrants())
             .map(Former::view)
             .limit(MAX_DROPPED_AT_ONCE)
             .toList();
     if (!unused.isEmpty()) {
       session.execute("DROP VIEW " + String.join(", ", unused));
+    }
+  }
+
+  /**
+   * Ends the keeping of grants for the relations that are no longer absent. Each one's heir gets
+   * them, unless a {@code REVOKE} on its placeholder may have gone unnoticed.
+   */
+  void passOnGrants(IntPredicate isAbsent, Map<Integer, Successor> heirs) throws SQLException {
+    for (Former former : list()) {
+      Origin origin = former.origin();
+      if (!origin.keepsGrants() || isAbsent.test(origin.relation())) {
+        continue;
+      }
+      Origin ended = new Origin(origin.relation(), origin.name(), origin.columns(), false);
+      List<String> script = new ArrayList<>();
+      script.add(
+          "COMMENT ON VIEW %s IS %s".formatted(former.view(), Sql.literal(Json.write(ended))));
+      Successor heir = heirs.get(origin.relation());
+      if (heir != null && session.queryBoolean(REFUSES_GRANTS)) {
+        script.addAll(
+            session.texts(
+                Sql.load(FormerViews.class, "privileges.sql"),
+                heir.view(),
+                session.texts(COLUMNS, former.view()).toArray(String[]::new),
+                origin.columns().stream().map(heir.columns()::get).toArray(String[]::new),
+                former.view()));
+      }
+      session.execute(String.join(";\n", script));
     }
   }
 
@@ -94,6 +138,7 @@ final class FormerViews {
         Sql.load(FormerViews.class, "former-definition.sql"),
         former.view(),
         former.origin().name(),
+        former.origin().relation(),
         successor.view(),
         former.origin().columns().stream()
             .map(number -> successor.columns().getOrDefault(number, ""))

@@ -71,8 +71,21 @@ public record FreedNames(Session session) {
   }
 
   private static String until(Table table, Lsn lsn) {
-    return " AND (SELECT tidemark_data.exists_until(%s, %d)); %s"
-        .formatted(Sql.literal(table.qualifiedName()), lsn.bits(), due(Sql.name(table), lsn));
+    return " AND (SELECT tidemark_data.exists_until(%s, %d)); %s%s"
+        .formatted(
+            Sql.literal(table.qualifiedName()),
+            lsn.bits(),
+            due(Sql.name(table), lsn),
+            grantOfColumns(table));
+  }
+
+  /** Makes a REVOKE on a column write that column's row; see {@code refuse-grant.sql}. */
+  private static String grantOfColumns(Table table) {
+    List<String> columns = table.allColumns().stream().map(each -> Sql.name(each.name())).toList();
+    return columns.isEmpty()
+        ? ""
+        : "; GRANT SELECT (%s) ON %s TO PUBLIC"
+            .formatted(String.join(", ", columns), Sql.name(table));
   }
 
   private static String due(String view, Lsn lsn) {

@@ -49,6 +49,11 @@ public final class ReaderSchema {
     return Sql.load(ReaderSchema.class, "wait.sql");
   }
 
+  /** Comes after {@code tidemark_data.placeholders()} and all grants. */
+  public static String refusingGrants() {
+    return Sql.load(ReaderSchema.class, "refuse-grant.sql");
+  }
+
   /** Comes after all functions have been created. */
   public static String pinSearchPath() {
     return Sql.load(ReaderSchema.class, "pin-search-path.sql");

@@ -232,7 +232,10 @@ public final class ReaderViews {
   public void reattachAfterReplacing(Session session) throws SQLException {
     Set<Integer> relations = new HashSet<>(changed);
     relations.add(NO_RELATION);
-    new FormerViews(session).reattach(relations, successors());
+    FormerViews formers = new FormerViews(session);
+    // During a sync, nothing refuses a REVOKE on a placeholder.
+    formers.passOnGrants(relation -> false, Map.of());
+    formers.reattach(relations, successors());
   }
 
   private List<Existing> existing(Session session) throws SQLException {
@@ -295,7 +298,8 @@ public final class ReaderViews {
         grants.addAll(privileges(session, old.qualified(), old.columns(), next.get()));
       }
       List<Integer> numbers = old.columns().stream().map(Shown::number).toList();
-      aside.add(FormerViews.setAside(each.getKey(), old.schema(), old.name(), numbers));
+      boolean absent = next.isEmpty() && isAbsent(each.getKey());
+      aside.add(FormerViews.setAside(each.getKey(), old.schema(), old.name(), numbers, absent));
     }
     after.forEach(
         (id, view) -> {
@@ -321,9 +325,17 @@ public final class ReaderViews {
   /** Follows {@link #create}: leads users' own views from the views set aside to the new ones. */
   public void reattachDependents(Session session) throws SQLException {
     if (!changed.isEmpty()) {
-      new FormerViews(session).reattach(changed, successors());
+      FormerViews formers = new FormerViews(session);
+      formers.passOnGrants(this::isAbsent, successors());
+      formers.reattach(changed, successors());
       session.execute(schemas().requireSame());
     }
+  }
+
+  /** Whether the source has the relation, and the server could not create it in any form. */
+  private boolean isAbsent(int relation) {
+    return diff.after().closed().containsKey(relation)
+        && !ReducedCatalog.relations(diff.after()).contains(relation);
   }
 
   private Map<Integer, FormerViews.Successor> successors() {

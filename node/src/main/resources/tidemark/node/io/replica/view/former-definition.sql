@@ -1,5 +1,5 @@
 -- The statement that redefines a former view (see FormerViews). The parameters: the view; its table's name, for
--- messages; its successor, or ''; and for each of its columns, the name that it has in the successor, or ''.
+-- messages; its id; its successor, or ''; and for each of its columns, the name that it has in the successor, or ''.
 SELECT format(
   'CREATE OR REPLACE VIEW %s AS SELECT %s %s', former,
   (SELECT string_agg(
@@ -18,10 +18,12 @@ SELECT format(
    WHERE old.attrelid = former AND old.attnum > 0),
   CASE
     WHEN successor IS NULL THEN format(
-      'FROM tidemark_retired_views.missing_table(%1$L) WHERE tidemark_retired_views.missing_table(%1$L)', table_name)
+      'FROM tidemark_retired_views.missing_table(%1$L, %2$L) WHERE tidemark_retired_views.missing_table(%1$L, %2$L)',
+      table_name, relation)
     ELSE format(
       'FROM %1$s WHERE (SELECT tidemark_retired_views.still_permitted(%2$L, %1$L, %3$L))', successor, former,
       ARRAY(
         SELECT attnum FROM unnest(names) WITH ORDINALITY kept(name, place)
         LEFT JOIN pg_attribute ON attrelid = successor AND attname = name::name ORDER BY place)) END)
-FROM (SELECT ?::regclass, ?::text, nullif(?, '')::regclass, ?::text[]) given(former, table_name, successor, names)
+FROM (SELECT ?::regclass, ?::text, ?::int4, nullif(?, '')::regclass, ?::text[])
+  given(former, table_name, relation, successor, names)

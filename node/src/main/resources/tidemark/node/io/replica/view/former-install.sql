@@ -23,9 +23,15 @@ BEGIN
       HINT = 'Drop that view or function, and create it again.';
 END $$;
 
-CREATE FUNCTION tidemark_retired_views.missing_table(table_name text) RETURNS bool
+CREATE FUNCTION tidemark_retired_views.missing_table(table_name text, id int4 DEFAULT 0) RETURNS bool
   LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
+  IF to_regclass('tidemark.quarantined') IS NOT NULL THEN -- A promotion removes it.
+    IF EXISTS (SELECT FROM tidemark.quarantined WHERE relation = id) THEN
+      RAISE 'table % is closed, because the replica could not create it', table_name USING ERRCODE = '40001',
+        HINT = 'Try again later. "tidemark status" shows the error and what to do about it.';
+    END IF;
+  END IF;
   RAISE 'table % has been dropped, or is no longer replicated', table_name USING ERRCODE = '42P01',
     DETAIL = 'A view or function that was created on the replica before that change uses the table.',
     HINT = 'Drop that view or function.';

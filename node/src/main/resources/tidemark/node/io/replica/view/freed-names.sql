@@ -18,6 +18,12 @@ WHERE (classid, refclassid) = ('pg_rewrite'::regclass, 'pg_proc'::regclass)
   AND refobjid = to_regproc('tidemark_data.exists_until') AND nspname <> 'tidemark_retired_views'
   AND tidemark.is_replicated_view(v.oid);
 
+-- For refuse_grant(). One without an LSN is about to become a table's view, and keeps its privileges.
+CREATE FUNCTION tidemark_data.placeholders() RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT view FROM tidemark_data.freed_names WHERE since IS NOT NULL;
+END $$;
+
 -- Such a view goes in the transaction that publishes its LSN. Nothing may hold that up: a view that is locked, or that
 -- cannot be dropped, stays until a later one.
 CREATE FUNCTION tidemark_data.drop_freed_names() RETURNS trigger LANGUAGE plpgsql AS $$

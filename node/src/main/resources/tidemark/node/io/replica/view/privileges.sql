@@ -9,6 +9,6 @@ FROM (SELECT ?::text, ?::text[], ?::text[], to_regclass(?)) given(new_view, old_
     SELECT NULL::text, relacl FROM pg_class WHERE oid = old_view
     UNION ALL
     SELECT new_name, attacl FROM unnest(old_names, new_names) columns(old_name, new_name)
-    JOIN pg_attribute ON attrelid = old_view AND attname = old_name::name) lists(attname, list),
+    JOIN pg_attribute ON attrelid = old_view AND attname = old_name::name AND new_name IS NOT NULL) lists(attname, list),
   aclexplode(list)
 WHERE tidemark.has_trusted_owner(old_view)
