@@ -9,6 +9,6 @@ So it does for a new partition of a table whose key has a user's type, and if a 
 
 **What was tried.** [The other bounds](promotion-leaves-out-the-parent-of-a-new-partition.md) and [the other keys](promotion-left-out-a-new-partitioned-table.md) now travel with the schema change. An expression can call users' functions, and only a reading of the definitions has those, and says whose rights they need.
 
-**How to avoid it.** Create the parent after the promotion, and attach the partitions. No row is lost.
+**How to avoid it.** Create the parent after the promotion, and attach the partitions. Repeat an `ATTACH` of the last moments. No row is lost.
 
-**Test.** `promotion_leaves_out_a_parent_with_a_new_level` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `promotion_leaves_out_a_parent_with_a_new_level` and `promotion_keeps_an_old_bound_of_a_users_type` in [it/known-issues](../../it/known-issues), expected to fail.

@@ -16,4 +16,4 @@ writer that pauses is missed more easily. Keeping the guards through `destroy` w
 
 **How to avoid it.** Do not let applications connect as a superuser, or as Tidemark's role. After `destroy`, shut the old source down.
 
-**Test.** `superuser_uses_a_sequence_on_the_old_source` in `it/known-issues/commands.py`
+**Test.** `superuser_uses_a_sequence_on_the_old_source` and `superuser_makes_a_table_under_explain_on_the_old_source` in `it/known-issues/commands.py`
