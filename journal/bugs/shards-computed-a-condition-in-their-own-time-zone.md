@@ -9,7 +9,7 @@ under `quote_all_identifiers`, went wrong in the same way.
 
 **Cause.** PostgreSQL calls those functions `IMMUTABLE` though they follow settings, so `postgres_fdw` sent them to the shards, whose sessions are in UTC.
 
-**Fix.** A head's database labels them `STABLE` (`label-functions.sql`). A promotion takes that back while it makes the source's keys and indexes, and ends with it in force again.
+**Fix.** A head's database labels them `STABLE` (`label-functions.sql`). Each step of a promotion [takes that back for itself](a-head-computed-in-the-shards-time-zone-during-its-promotion.md).
 
 **Cost.** Such a condition is tested on the head. On a head, also a promoted one, no new index, generated column or partition key can use those functions, of which `AT TIME ZONE` is one.
 A dump of a promoted head does not have the labels. The layout changed.

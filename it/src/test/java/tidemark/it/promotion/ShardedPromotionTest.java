@@ -11,10 +11,12 @@ import static tidemark.it.promotion.Promotions.promote;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Pairing;
+import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.ClusterShape;
@@ -134,7 +136,15 @@ class ShardedPromotionTest {
         CREATE UNIQUE INDEX ON holds ((placed AT TIME ZONE 'UTC'));
         INSERT INTO holds VALUES (1, '2026-03-10 00:00Z', '2026-04-09 00:00Z');
         CREATE TABLE days (at timestamptz) PARTITION BY RANGE ((at AT TIME ZONE 'UTC'));
-        CREATE TABLE all_days PARTITION OF days FOR VALUES FROM (MINVALUE) TO (MAXVALUE)
+        CREATE TABLE all_days PARTITION OF days FOR VALUES FROM (MINVALUE) TO (MAXVALUE);
+        CREATE FUNCTION await_go() RETURNS timestamptz LANGUAGE plpgsql AS $$ BEGIN
+          WHILE to_regnamespace('tidemark') IS NOT NULL AND NOT EXISTS (SELECT FROM pg_class WHERE relname = 'go') LOOP
+            PERFORM pg_sleep(0.1);
+          END LOOP;
+          RETURN now();
+        END $$;
+        CREATE MATERIALIZED VIEW slow AS SELECT await_go() AS at;
+        CREATE INDEX ON slow ((at AT TIME ZONE 'UTC'))
         """);
     try (Pairing.Running running =
         Pairing.OLD_TO_NEW_SHARDS.start(
@@ -142,19 +152,29 @@ class ShardedPromotionTest {
       Database head = running.replication().replica();
       running.replication().catchUp();
 
-      PromotionReport report = promote(running.replication().cluster());
+      // It divides by zero unless it finds the row that spans the change to summer time.
+      String inBerlin =
+          "SET TimeZone = 'Europe/Berlin'; SELECT 1 / count(*) FROM holds WHERE age(released, placed) > '30 days'";
 
+      CompletableFuture<PromotionReport> promotion =
+          CompletableFuture.supplyAsync(
+              () -> promote(running.replication().cluster()), task -> new Thread(task).start());
+      Replication.eventually(
+          () ->
+              assertThat(
+                      head.rows(
+                          "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query ~ 'REFRESH'"))
+                  .isNotEmpty());
+      String meanwhile = refusal(head, inBerlin);
+      head.execute("CREATE TABLE go ()");
+      PromotionReport report = promotion.join();
+
+      assertThat(meanwhile).isEmpty();
+      assertThat(refusal(head, inBerlin)).isEmpty();
       assertThat(Promotions.whatIsLeftOut(report)).as(report::text).isEmpty();
       head.execute("INSERT INTO days VALUES (now())");
       assertThat(refusal(head, "INSERT INTO holds VALUES (2, '2026-03-10 00:00Z')"))
           .isEqualTo("23505");
-      // The head divides by zero unless the shard finds the row that spans the change to summer
-      // time.
-      assertThat(
-              refusal(
-                  head,
-                  "SET TimeZone = 'Europe/Berlin'; SELECT 1 / count(*) FROM holds WHERE age(released, placed) > '30 days'"))
-          .isEmpty();
     }
   }
 

@@ -10,7 +10,6 @@ import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.ShardLogins;
 import tidemark.node.io.replica.head.ForeignServer;
-import tidemark.node.io.replica.head.HeadLayout;
 
 /**
  * What a promotion does to a site's heads: the chosen one gets writable connections to its shards.
@@ -47,15 +46,6 @@ final class HeadSteps {
           String.join(";\n", servers));
       logins.tryFromHead(shard.shard(), steps);
     }
-    // The source's indexes, generated columns and partition keys may use these functions.
-    steps.require(
-        ConversionPhase.CONVERT,
-        "PostgreSQL's labels on its functions",
-        HeadLayout.labelFunctionsThatFollowSettings("IMMUTABLE"));
-    steps.require(
-        ConversionPhase.TIDY,
-        "the labels that keep functions on the head",
-        HeadLayout.labelFunctionsThatFollowSettings("STABLE"));
     steps.require(
         ConversionPhase.OPEN,
         "the head's settings",

@@ -72,7 +72,16 @@ public record HeadLayout(
     return String.join(";\n", script);
   }
 
-  public static String labelFunctionsThatFollowSettings(String volatility) {
+  /** For a transaction whose index or partition key may call them. No other sees those labels. */
+  public static String withUsualLabels(String sql) {
+    return String.join(
+        ";\n",
+        labelFunctionsThatFollowSettings("IMMUTABLE"),
+        sql,
+        labelFunctionsThatFollowSettings("STABLE"));
+  }
+
+  private static String labelFunctionsThatFollowSettings(String volatility) {
     return Sql.template(HeadLayout.class, "label-functions.sql", Map.of("volatility", volatility));
   }
 
