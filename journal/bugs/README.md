@@ -21,8 +21,11 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
+| Security | [A table that is made while it is being excluded reaches the replica for a moment](table-made-during-a-change-of-selection-leaves-late.md) |
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
+| Security | [Without a superuser a REVOKE on a placeholder is lost, and a view that is made on one never works](privileges-do-not-pass-through-a-placeholder.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
+| Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
@@ -36,6 +39,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a sync or `verify` that is reading rows](index-build-waits-for-a-sync-that-is-reading.md) |
 | Harm to the source | [`SET UNLOGGED` and `SET EXPRESSION` can fail, or lock their table early](set-unlogged-fails-or-locks-early.md) |
 | Harm to the source | [A very short `lock_timeout` expires behind a sync, and the owner's dump no longer restores](source-users-notice-the-sync-and-the-triggers.md) |
+| Harm to the source | [After `pg_upgrade` of the source, `destroy` leaves `REPLICA IDENTITY FULL`](pg-upgrade-loses-the-old-replica-identities.md) |
 | Harm to the source | [DDL on the source waits for a lock on the signing secret](ddl-waits-for-a-lock-on-the-secret.md) |
 | Harm to the source | [The slot of a node and a replica that were both lost keeps the source's WAL](slot-of-a-lost-node-and-replica-keeps-wal.md) |
 | Harm to the source | [Without a superuser, a user's `ENABLE ALWAYS` event trigger fires for Tidemark's commands](users-event-trigger-fires-for-tidemarks-commands.md) |
@@ -65,6 +69,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [`resync --all`, or a rebuild, left nothing to promote if the source was lost meanwhile](a-resync-of-all-tables-left-nothing-to-promote.md) |
 | Lost data | [A closed table stopped the promotion of a former state, behind the fence](a-closed-table-stopped-the-promotion-of-a-former-state.md) |
 | Lost data | [A commit that waited for a named standby was acknowledged once the setting matched capture](a-commit-that-waited-for-a-standby-was-acknowledged.md) |
+| Lost data | [A copy was rebuilt from a peer that was behind it](copy-was-rebuilt-from-a-peer-that-was-behind-it.md) |
 | Lost data | [A failure to read a table was taken for a stale generated value](failure-to-read-was-taken-for-a-stale-generated-value.md) |
 | Lost data | [A full disk ruined ZooKeeper's log, and acknowledged frames were lost at the next restart](a-full-disk-ruined-zookeepers-log.md) |
 | Lost data | [A left-out table's list of changes did not say which row had got a new key](list-of-missed-changes-did-not-pair-a-moved-row.md) |
@@ -89,6 +94,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [After a lost source, a promotion left out a table whose resync had been requested](promotion-leaves-out-a-table-in-its-resync.md) |
 | Lost data | [After a lost source, a second site was promoted beside the first](second-site-was-promoted-after-a-lost-source.md) |
 | Lost data | [After a lost source, two sites were promoted at once](two-sites-were-promoted-at-once.md) |
+| Lost data | [An intact second site was overwritten from a restored one](second-site-was-overwritten-from-a-restored-one.md) |
 | Lost data | [Capture stood in for the source's synchronous standby](capture-stood-in-for-a-synchronous-standby.md) |
 | Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
 | Lost data | [The later changes of a table that a promotion left out were thrown away](later-changes-of-a-left-out-table-were-thrown-away.md) |
@@ -103,6 +109,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [`pause` exited with 0 while the replica still moved](pause-succeeded-while-a-site-still-moved.md) |
 | Wrong answer | [`pg_dump` of a head, or with a wide pattern, exited with 0 and had no rows](dump-of-a-head-had-no-rows.md) |
 | Wrong answer | [`pg_dump` of a replica's table exited with 0, and had no rows](dump-of-a-table-had-no-rows.md) |
+| Wrong answer | [`resync --all` moved the consistent LSN backward if the replica was restored with the source](resync-went-below-what-restored-copies-had-shown.md) |
 | Wrong answer | [`right()` in a generated column could differ between minor releases](right-differed-between-minor-releases.md) |
 | Wrong answer | [`verify` found no difference though a GIN or GiST index of the replica lacked a row](verify-missed-rows-that-a-gin-index-lacks.md) |
 | Wrong answer | [`verify` found no difference though an index of the replica lacked a row](verify-missed-a-damaged-index.md) |
@@ -144,6 +151,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A reader who had renamed its sessions on the shards could be denied a table during a rebuild](renamed-session-of-a-head-outlasted-a-rebuild.md) |
 | Wrong answer | [A replaced head answered a transaction that had begun early](replaced-head-answered-after-an-early-begin.md) |
 | Wrong answer | [A replaced head answered again with new queues](replaced-head-answered-again-with-new-queues.md) |
+| Wrong answer | [A replica that was restored without its owners took `FOR SHARE`, and left out rows](restored-replica-took-row-locks.md) |
 | Wrong answer | [A restore into a database that Tidemark had filled doubled rows](restore-into-a-filled-database-doubles-rows.md) |
 | Wrong answer | [A restore of the source went unnoticed if another commit had the same LSN](restore-with-a-commit-at-the-same-lsn-goes-unnoticed.md) |
 | Wrong answer | [A restore with `--disable-triggers` into a filled replica doubled rows](a-restore-without-triggers-doubles-rows.md) |
@@ -159,6 +167,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A site went back when a lost copy was taken out of the file](site-went-back-when-a-lost-copy-was-taken-out.md) |
 | Wrong answer | [A stale ZooKeeper read could let the gate believe a deposed capture](stale-zookeeper-read-let-the-gate-believe-a-deposed-capture.md) |
 | Wrong answer | [A subquery or a cursor through a head lost rows, with no fault](a-subquery-through-a-head-lost-rows.md) |
+| Wrong answer | [A table that the replica could not create in any form lost its grants, and users' views denied it](absent-table-lost-its-grants.md) |
 | Wrong answer | [A table that was made while its schema joined the selection was unknown](a-table-made-while-its-schema-joins-the-selection-is-unknown.md) |
 | Wrong answer | [A table whose rename failed on the replica was said not to exist](table-whose-rename-fails-is-denied.md) |
 | Wrong answer | [A temporary type hid a table's rewrite and its drop](a-temporary-type-hid-a-tables-rewrite-and-drop.md) |
@@ -175,6 +184,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that had just got a partition](promotion-leaves-out-the-parent-of-a-new-partition.md) |
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that was made in the last moments](promotion-left-out-a-new-partitioned-table.md) |
 | Wrong answer | [After a lost source, a promotion went by a partition's old bound, and by columns' old names](promotion-kept-a-partitions-old-bound.md) |
+| Wrong answer | [After a lost source, a table that was made in the last moments took duplicates](promoted-table-of-the-last-moments-took-duplicates.md) |
 | Wrong answer | [After a promotion, look-ups missed rows that lay outside their partition's bound](promoted-partitions-held-rows-outside-their-bounds.md) |
 | Wrong answer | [After two bad disks, a copy could take up frames that were written again half way](frames-that-were-written-again-were-taken-up-half-way.md) |
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
@@ -194,6 +204,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [Through a head, some conditions were computed in the shards' time zone](shards-computed-a-condition-in-their-own-time-zone.md) |
 | Wrong answer | [Two heads answered after a second was added during an outage](two-heads-answered-after-a-second-was-added.md) |
 | Wrong answer | [Unreported DDL was missed if it was undone, or its table altered again, before capture looked](unreported-ddl-was-hidden-by-what-followed.md) |
+| Wrong answer | [While its promotion was ending, a head computed conditions in the shards' time zone](a-head-computed-in-the-shards-time-zone-during-its-promotion.md) |
 | Wrong answer | [With quoted names, a join of two portions lost its conditions](quoted-join-of-portions-lost-its-conditions.md) |
 | Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
 | Security | [A change of owner in the source's last moments was undone by a promotion](lost-change-of-owner-is-undone-by-a-promotion.md) |
@@ -262,6 +273,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [Default privileges on the replica opened Tidemark's own tables](default-privileges-opened-tidemarks-own-tables.md) |
 | Security | [Default privileges reached Tidemark's schema on the source](default-privileges-reached-tidemarks-schema-on-the-source.md) |
 | Security | [Functions that give rights were open to all during a promotion](functions-were-open-to-all-during-a-promotion.md) |
+| Security | [On a single server, a REVOKE on a table that was being renamed was lost](revoke-during-a-rename-was-lost-on-a-single-server.md) |
 | Security | [The gate ran a user's function on a head, as a superuser](gate-ran-a-users-function-on-a-head.md) |
 | Security | [The owner of a source's table ran SQL of its choice on the replica](a-source-tables-owner-ran-sql-on-the-replica.md) |
 | Security | [The owner of two schemas on a head could read another table through its portions](swapped-schemas-opened-a-tables-portions-on-a-head.md) |
@@ -269,10 +281,15 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [What the source had revoked on a catalog or a language was open again after a promotion](revocations-came-back-after-a-promotion.md) |
 | Security | [Without a superuser on the replica, a promotion undid a change of owner in the source's last moments](plain-role-undoes-a-lost-change-of-owner.md) |
 | Stop | [`destroy` in a clone of the source dropped the slot of the original](destroy-in-a-clone-dropped-the-originals-slot.md) |
+| Stop | [`promote --source-lost --replica` read another release's layout](promotion-read-another-layout.md) |
 | Stop | [`promote --source-lost` accepted another replicator's replica if that answered late](promote-accepted-a-foreign-replica-that-answered-late.md) |
+| Stop | [`promote --source-lost` gave up on nodes that were still starting](promotion-gave-up-on-nodes-that-were-starting.md) |
 | Stop | [`run` exited if it started before its databases](run-exited-if-it-started-before-its-databases.md) |
+| Stop | [`run` exited if it started while a database had no room](run-exited-if-it-started-beside-a-full-server.md) |
+| Stop | [`run` refused a new site whose name sorts first](run-refused-a-new-site-that-sorts-first.md) |
 | Stop | [A batch that took over two minutes was tried again for ever](slow-batch-is-tried-again-for-ever.md) |
 | Stop | [A bookie leaked ZooKeeper sessions during an outage](a-bookie-leaked-zookeeper-sessions.md) |
+| Stop | [A bookie never started again once ZooKeeper had lost its data](bookies-refused-a-new-zookeeper.md) |
 | Stop | [A bookie that was stopped while it started kept its port](an-interrupted-bookie-kept-its-port.md) |
 | Stop | [A bookie's own files kept a small disk full](a-bookies-own-files-keep-a-small-disk-full.md) |
 | Stop | [A change to thousands of tables at once overflowed the replica's lock table](views-of-many-tables-overflow-the-lock-table.md) |
@@ -280,6 +297,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A cluster of one node stopped when a second was added to its file](a-cluster-of-one-node-could-not-grow.md) |
 | Stop | [A command that root ran shut out the cluster's own user](roots-command-shut-out-the-clusters-own-user.md) |
 | Stop | [A commit whose changes were all rolled back was taken for a restore of the source](empty-commit-was-taken-for-a-restore.md) |
+| Stop | [A data directory from before the last `resync --all` stopped replication](data-directory-from-before-a-resync-of-all.md) |
 | Stop | [A head that loses power soon after it was installed never opened again](head-stays-closed-after-an-early-power-loss.md) |
 | Stop | [A large migration in one transaction exhausted the heap](large-migration-exhausts-the-heap.md) |
 | Stop | [A larger heap left a catalog in the history that no copy had](a-larger-heap-left-a-catalog-that-no-copy-had.md) |
@@ -287,6 +305,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A long comment killed capture, and large definitions broke a promotion](long-definitions-killed-capture-and-broke-promotion.md) |
 | Stop | [A long transaction made a rebuild from the source start over at `queue.cap`](long-transaction-made-a-rebuild-start-over-at-the-cap.md) |
 | Stop | [A moved row that was lost before a schema change was awaited for ever](lost-moved-row-before-a-schema-change-is-awaited-for-ever.md) |
+| Stop | [A node and a first copy that returned empty left the other copies and the heads behind](a-fresh-start-left-the-other-copies-behind.md) |
 | Stop | [A node hung at its start, without a word](node-hung-at-its-start-without-a-word.md) |
 | Stop | [A node with an old data directory stood still until someone removed it](node-with-an-old-data-directory-stood-still.md) |
 | Stop | [A planned promotion refused a partition key with a collation of its own](promotion-refused-a-partition-keys-collation.md) |
@@ -296,6 +315,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A read that hung on a frozen copy stopped the site at the next DDL](read-on-a-frozen-copy-stops-the-site.md) |
 | Stop | [A reader that Tidemark may not end held up a schema change, and all tables](superusers-session-holds-up-a-schema-change.md) |
 | Stop | [A reader's view could hold up a schema change, and so the replica](a-readers-view-can-hold-up-a-schema-change.md) |
+| Stop | [A rebuild failed while a queue's last frame was trimmed](a-rebuild-failed-on-a-queue-with-no-frame-left.md) |
+| Stop | [A rebuild of all shards that was cut short went on with one](rebuild-of-all-shards-that-was-cut-short-went-on-with-one.md) |
 | Stop | [A renamed range type stopped `resync --all`, if the replica's role was no superuser](renamed-range-type-stops-a-plain-roles-resync.md) |
 | Stop | [A replica and a node that both returned empty waited for an operator](replica-and-node-that-returned-empty-waited-for-an-operator.md) |
 | Stop | [A replica with a disk from before the queues were rebuilt ended the node at every start](replica-from-before-the-queues-ended-the-node.md) |
@@ -305,6 +326,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A shard waited for good for a moved row that another had dropped](shard-waited-for-a-row-that-a-closed-table-had-dropped.md) |
 | Stop | [A single server that waits for closed tables did not reopen without a gate](waiting-server-did-not-reopen-without-a-gate.md) |
 | Stop | [A site that was down kept a resynced table closed on the others](lost-site-keeps-a-table-closed-on-the-others.md) |
+| Stop | [A slow link to the bookies stopped the queues for good](a-slow-link-to-the-bookies-stopped-the-queues.md) |
 | Stop | [A source that a promotion had stopped was not found among several hosts](stopped-source-was-not-found-among-several-hosts.md) |
 | Stop | [A spare copy kept the former state from being promoted](a-spare-copy-kept-a-former-state-from-being-promoted.md) |
 | Stop | [A spare copy that froze during its rebuild stopped the site](frozen-copy-in-a-rebuild-stops-the-site.md) |
@@ -333,6 +355,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Another heap and new queues, both inside a commit with a wide row, stopped the replica](record-of-the-heaps-is-lost-with-the-data-directory.md) |
 | Stop | [Apply sessions grew with every schema change, until the replica could not keep up](apply-sessions-grow-with-every-schema-change.md) |
 | Stop | [Behind a pooler, an idle reader held up a schema change, and all tables](a-reader-was-not-evicted-behind-a-pooler.md) |
+| Stop | [Behind a slow link, a site never got through a backlog](reads-over-a-slow-link-timed-out-and-were-repeated-for-ever.md) |
 | Stop | [Bulk loads during a pause, or very wide rows, exhausted the heap at every start](large-items-exhaust-the-heap.md) |
 | Stop | [Captures with different heaps judged a very large row differently](captures-with-different-heaps-judge-a-row-differently.md) |
 | Stop | [Emptying all materialized views stopped replication](emptying-all-materialized-views-stopped-replication.md) |
@@ -353,6 +376,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Shards rebuilt each other in turn, if keys of large rows were updated](shards-rebuild-each-other-in-turn.md) |
 | Stop | [Some 50,000 commits with DDL during a pause stopped capture for good](backlog-of-ddl-outgrows-a-listing.md) |
 | Stop | [The first sync never ended, because of an index's function](the-first-sync-never-ended-over-an-index-function.md) |
+| Stop | [The queues' client deadlocked while a bookie started](queue-client-deadlocked-while-a-bookie-started.md) |
 | Stop | [The rollback of a job with many savepoints stopped apply for good](rollback-of-many-savepoints-stopped-apply.md) |
 | Stop | [Two captures at once could lower a note on the source](two-captures-could-lower-a-note.md) |
 | Stop | [Unrelated `CREATE TYPE`s kept a resync or first sync from ending](unrelated-enums-void-a-resync.md) |
@@ -392,6 +416,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [With `exit_on_error`, DDL on the source ended its session](exit-on-error-ended-a-session-at-its-ddl.md) |
 | Harm to the source | [With `pg_temp` first on the search path, `DROP INDEX CONCURRENTLY` failed](pg-temp-on-the-path-failed-a-concurrent-drop.md) |
 | Harm to the source | [With a login trigger that writes, an interrupted promotion locked everyone out of the source](login-trigger-locked-everyone-out-of-the-source.md) |
+| Stall | [A brief lock on a note stopped capture for a minute more](a-lock-on-a-note-was-remembered-for-a-minute.md) |
 | Stall | [A commit with `NOTIFY` that waited for a synchronous standby held up all tables](notify-that-waited-for-a-standby-held-up-capture.md) |
 | Stall | [A copy that got a late moved row just after its peer was rebuilt](copy-that-got-a-late-row-second-was-rebuilt.md) |
 | Stall | [A frozen gate held a site's only head for a minute](frozen-gate-held-the-only-head-for-a-minute.md) |
@@ -418,6 +443,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [Resetting Tidemark's sequences on the source stopped replication](setting-a-note-on-the-source-stops-replication.md) |
 | Status | [`/readyz` and the status reported health while no read was answered](ready-while-no-read-is-answered.md) |
 | Status | [`/readyz` gave 200 while no new reader could connect](ready-while-no-new-reader-could-connect.md) |
+| Status | [`resync --all` got past a pause while Tidemark was stopped](resync-of-all-got-past-a-pause.md) |
+| Status | [`resync TABLE` said "Done" on a restored source, and had resynced nothing](resync-said-done-on-a-restored-source.md) |
 | Status | [`resync` said "Done" while a site lacked the new rows](resync-said-done-while-a-site-lacked-the-new-rows.md) |
 | Status | [`resync` waited for ever for a table that needed an operator](resync-waited-for-a-table-that-needed-an-operator.md) |
 | Status | [`verify` called a sound index damaged, or failed on it](verify-blamed-a-sound-index.md) |
@@ -434,6 +461,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [A promotion listed a table that it had as left out](promotion-listed-a-table-that-it-had-as-left-out.md) |
 | Status | [A resync dropped a user's index on the storage](resync-drops-a-users-index.md) |
 | Status | [A site was not ready after its head had left a frozen copy](not-ready-after-the-head-had-left-a-frozen-copy.md) |
+| Status | [A site was ready while every reader of a locked table timed out](site-was-ready-while-readers-timed-out-on-a-lock.md) |
 | Status | [A site was ready while its readers waited for a lock on one table](ready-while-readers-waited-for-a-lock-on-one-table.md) |
 | Status | [After a move of the database, capture tried for ever and named no remedy](database-move-named-no-remedy.md) |
 | Status | [After a promotion, `wait_for_lsn` and `fan_out` failed with errors that could not be retried](waiting-fails-for-good-after-a-promotion.md) |
