@@ -30,3 +30,17 @@ def column_is_denied_before_its_drop_is_published(rig):
             answer = attempt(rig.replica, "SELECT note FROM notes")
             assert answer == [] or refused(answer), answer
             time.sleep(0.1)
+
+
+@expected_to_fail("prepared-statement-fails-after-a-type-is-replaced", fails_with=r"the prepared statement gives .*0A000")
+@case()
+def prepared_statement_fails_after_a_label_is_renamed(rig):
+    """The reader's session is idle meanwhile. To end it would do too."""
+    rig.follow("CREATE TYPE state AS ENUM ('open', 'shut'); CREATE TABLE holds (id int PRIMARY KEY, state state);"
+               "INSERT INTO holds VALUES (1, 'shut')")
+    with contextlib.closing(session(rig.replica)) as reader:
+        ask(reader, "PREPARE states AS SELECT state FROM holds; EXECUTE states")
+        rig.source.sql("ALTER TYPE state RENAME VALUE 'shut' TO 'closed'")
+        rig.same("TABLE holds", seconds=90)
+        answer = attempt(reader, "EXECUTE states")
+        assert answer == [("closed",)] or reader.closed, f"the prepared statement gives {answer}"
