@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** With 60 MB of room above `queue.reserve`, the replica stood still for good, although every frame had been applied.
 
 **Cause.** A bookie with empty queues kept up to 250 MB: its journal, its last entry log, and what RocksDB sets aside for its logs.

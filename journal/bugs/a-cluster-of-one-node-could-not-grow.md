@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** The first node was restarted with the new file. Its bookie never started: "Cookie … is not matching with …". Nothing was lost.
 
 **Cause.** The bookie of a single node is identified by the node's name, since the ports of `tidemark run` change. In a cluster it is identified by

@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A role that may only make temporary tables forged the note of a former replica identity on one. `destroy` and
 `resync --all` failed for as long as its session lasted.
 

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The review of the code at the start of this round. An untraced finding of the fuzzer, from before this round, fits it.
+
 **How it showed.** A table took the name of a type that had just been dropped, and was unknown on the replica (42809, 42P01). The
 log of the fuzzer's seed 3130033 fits this.
 

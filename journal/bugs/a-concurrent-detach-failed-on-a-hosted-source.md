@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** With an installer that is no superuser, as on a hosted service, `DETACH PARTITION ... CONCURRENTLY` on an excluded table failed with 42501.
 
 **Cause.** The lock that [follows a renamed parent](an-unusual-spelling-hid-a-concurrent-detach.md) is taken as the installer, and its error reached the user.

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** One member's transaction log failed its checksum. After a restart of all nodes the cluster stood still until an operator emptied that member's directory.
 
 **Cause.** That member could not start, and members that have just started [wait for every vote](../old-disks.md), since their own disks could be old.

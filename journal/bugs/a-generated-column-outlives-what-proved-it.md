@@ -2,6 +2,8 @@
 
 Open. Wrong answer.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A word was added to the source's `english.stop`. A column of `to_tsvector('english', ...)` then got other values than on the replica, and its table stayed open.
 By the same reasoning, so would one after a change to a stemmer, to `C.UTF-8`, or to glibc's locale files that leaves its version as it is or comes without a restart. A virtual column or a multirange of text is not proven again after an upgrade on the replica.
 

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** On PostgreSQL 17, `JSON_VALUE(j, '$.d' RETURNING date)` of `01/02/2024` is 1 February for a writer with a German
 `DateStyle`, and 2 January on the replica. `RETURNING timestamptz`, a path with `time_tz()` and `age()` of two `timestamptz` follow the writer's
 `TimeZone`. `age()` of an infinite `timestamp` changed in 17, and `length()` of a line or a path in 19. All counted as proven.

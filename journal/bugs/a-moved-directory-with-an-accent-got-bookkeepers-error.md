@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** The node failed with an invalid cookie, and did not say that the directory had been moved.
 
 **Cause.** The cookie escapes such bytes and quotes, and a path with an escape was not compared.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** A reading of the documents at the start of this round.
+
 **How it showed.** `{[a,b),[C,d)}` read `{[C,d)}` on a replica with another locale, for good.
 
 **Cause.** Values travel as text, and PostgreSQL sorts and merges a multirange's ranges as it reads them in.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** After `ALTER EXTENSION ... ADD TABLE` of a partition, its parent lacked those rows on the replica for good.
 
 **Cause.** `kind.sql` called the partition not replicated before it looked for a parent. The first description of all tables left

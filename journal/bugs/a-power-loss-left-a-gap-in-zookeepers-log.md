@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The promise check.
+
 **How it showed.** In the promise check, the three nodes' disks were full for 8 s, and 29 s later every machine lost power. One ZooKeeper server then failed at
 every start with "Committed proposal cached out of order": one log ended at 0xa00002b4d, and the next began at 0xa00002b4f. The other two waited for it for good.
 

@@ -2,6 +2,8 @@
 
 Open. Security.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** On a single server, a temporary operator with the lowest `COST`, used as `id === ANY ('{0}')`, is called for unpublished and replaced
 rows of a table that the reader may read. It takes no right but `TEMP`.
 

@@ -2,6 +2,8 @@
 
 Open. Stall.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** An ordinary role read `read_limit` and kept its transaction open. `destroy` waited for it, and said so. The slot and the triggers were gone by then, so the source came to no harm.
 
 **Cause.** A sequence cannot be dropped while it is locked, and the notes [have to be readable](notes-made-an-owners-dump-fail.md).

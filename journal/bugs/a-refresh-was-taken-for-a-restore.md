@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** After `REFRESH ... WITH NO DATA` of all materialized views of a copy, Tidemark waited for ever for its restore to finish. `REFRESH
 ... CONCURRENTLY` of them failed.
 

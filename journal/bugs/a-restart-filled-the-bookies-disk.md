@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** Capture restarted while the replica applied a large transaction. The bookie took no more frames, and the status blamed the cap.
 
 **Cause.** Capture kept up to 2 GB of the WAL that it reread in a file of the data directory, past the bookie's reserve, and freed the file only once the bookie

@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** Known before this round. The review of the code at its start found it too.
+
 **How it showed.** The source was lost during the resync of a table of a million rows. The promoted database had under a fifth of them, and the report called
 those "the rows that it had".
 

@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** Known before this round. The review of the code at its start found it too.
+
 **How it showed.** The source was stopped during `resync --all`. The replica had no rows left, and `promote` refused.
 
 **Cause.** A copy was emptied before it was filled again.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The fuzzer, before this round, for the failed `UPDATE`. The review of the code at the start of this round traced it, and found the old values.
+
 **How it showed.** A `REPEATABLE READ` transaction ran `ALTER TYPE ... USING` on a column on which another had granted a right
 since its snapshot. The replica kept the old values. After `REPLICA IDENTITY FULL` beside a virtual column, the same left the
 table published, so that `UPDATE` failed on the source with 42P10: that is the fuzzer's seed 3130051.

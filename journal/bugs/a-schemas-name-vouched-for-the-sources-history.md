@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** Found by reading. A role with `CREATE` on the database could make a schema with the name of a later attempt at
 the initial sync. An interrupted sync would then keep its rows, even if the source had been restored to before their snapshot.
 

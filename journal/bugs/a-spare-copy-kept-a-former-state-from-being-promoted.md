@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** With two copies a shard, the source was lost during `resync --all`. `promote --source-lost` waited for queues that were gone, and failed.
 
 **Cause.** The sync fills only the first copies, and former states were used only for a shard with no state at all. A second copy counted as one, even if it lacked

@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A role with `CREATE` on the source's database made schemas with the names of the next attempts. `resync --all` then failed with "already exists" until they were dropped.
 
 **Cause.** The names are predictable.

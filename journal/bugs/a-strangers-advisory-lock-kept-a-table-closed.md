@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** A developer, while fixing [a setting that any role could forge](any-role-closed-a-partitioned-table.md).
+
 **How it showed.** Any role, in any database of the server, could hold the advisory lock by which `DROP INDEX CONCURRENTLY` asks
 for a table to be unpublished. That table was then never published.
 

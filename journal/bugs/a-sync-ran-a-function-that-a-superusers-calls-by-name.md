@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Known before this round. The review of the code at its start found it too.
+
 **How it showed.** A superuser's table had an index whose function, also a superuser's, called another role's by name. The initial sync ran
 that one as a superuser.
 

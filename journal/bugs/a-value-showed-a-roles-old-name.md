@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Known before this round. The promise check at its start found it too.
+
 **How it showed.** A `regrole` value had the old name for a second after `ALTER ROLE ... RENAME`, and for good after a rename and its
 reversal while Tidemark was stopped.
 

@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A role that could create in one schema held `ACCESS EXCLUSIVE` on a table that it had no right to, for as long as it liked.
 
 **Cause.** Before `SET UNLOGGED`, `SET EXPRESSION` and `DETACH CONCURRENTLY` the trigger locks the table by its name, as the installer. While it waited, the role

@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** Without a superuser, a user's `ALTER TABLE` failed with "tuple concurrently updated" while a resync began.
 
 **Cause.** `grant_reading` ran `GRANT`, which takes no lock before PostgreSQL 18.

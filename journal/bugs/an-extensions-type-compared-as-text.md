@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Known before this round.
+
 **How it showed.** On a replica that lacked an extension, its types became text. The values read the same, but conditions and sorts gave
 other rows than on the source, also after a promotion. `check` only warned.
 

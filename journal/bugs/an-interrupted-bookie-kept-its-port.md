@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The test suite.
+
 **How it showed.** The next bookie in the same process failed for ever with "Address already in use". It was seen once, in a test that stops a bookie
 as soon as it has registered.
 

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** `UnreportedDdlTest`.
+
 **How it showed.** Once, in `UnreportedDdlTest`: after such a `DETACH`, the parent still had the partition's row beside the rest of that transaction. Announcing a description from before
 the `DETACH` by hand gave the same answer, for a moment. That the comparison had done so in the first failure is inferred.
 

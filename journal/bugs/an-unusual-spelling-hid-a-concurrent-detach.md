@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** After `DETACH PARTITION ... CONCURRENTLY` written with `TABLE"p"`, `U&"p"` or a nested comment, the parent
 showed the detached rows until the next comparison.
 

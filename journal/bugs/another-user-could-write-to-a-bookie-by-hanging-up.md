@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** In a cluster without TLS, another user of the machine sent an entry and closed the connection. The bookie stored it.
 
 **Cause.** The bookie only put off reading until it [knew the user](cluster-without-tls-trusts-local-users.md). When the other side hangs up, Netty

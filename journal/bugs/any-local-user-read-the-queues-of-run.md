@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Known before this round. The review of the code at its start found it too.
+
 **How it showed.** A client with no secret connected to the bookie's loopback port and read queued rows, although the data
 directory has mode 700.
 

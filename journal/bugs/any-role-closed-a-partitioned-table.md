@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A role that may only make temporary tables put a parent's OID into the setting `suspended`, and altered a table
 of its own. 179 of 200 reads of the parent were refused.
 

@@ -2,6 +2,8 @@
 
 Open. Stall.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** No table moved, while other writers on the source went on.
 A role kept a read of [the note](../../docs/source.md#notes-on-the-source) `read_limit` open, and ran `CREATE RULE` on it in a second session.
 

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** The bookie's disk was down to its reserve, and stayed so although the replica had applied every frame.
 
 **Cause.** A queue's last ledger is trimmed only once there is a next one, and no ledger was placed on a bookie that takes no frames. With 40 channels the last

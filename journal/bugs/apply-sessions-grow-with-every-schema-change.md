@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The promise check.
+
 **How it showed.** In the promise check, after 12 minutes of DDL, each apply backend on a copy had 225 MB of its own, in 32,252 memory contexts. It spent four fifths of its
 time in `PlanCacheRelCallback` and `PlanCacheObjectCallback`. A copy stayed two minutes behind at 80 transactions a second.
 

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** Capture could no longer list the catalogs in ZooKeeper, not even to delete them.
 
 **Cause.** Each such commit was a znode until every copy had passed it, though copies have catalogs of their own.

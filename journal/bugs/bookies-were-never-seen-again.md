@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** Capture said "too few queue nodes are up", with all of them up.
 
 **Cause.** BookKeeper's client abandons a ZooKeeper session at each failed try to reconnect, and all share one watcher. When a stray one expired, the client

@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** Known before this round.
+
 **How it showed.** With `synchronous_standby_names = '*'` and the only standby down, the source went on acknowledging commits.
 
 **Cause.** A logical walsender counts as a standby if its name matches, and capture has to report a flush LSN to move its slot.

@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** While the source refused new connections, as at `max_connections` or after a change of password, the replica stood still, although the walsender was alive.
 
 **Cause.** `CatalogWatch`, which every commit waits for, closed its session each minute and opened another.

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Known before this round.
+
 **How it showed.** A row that one heap could take closed its table with a smaller one. After a failover within that commit, some channels would have
 had a barrier that the others lacked.
 

@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** Known before this round. The promise check at its start found it too.
+
 **How it showed.** After an `ADD COLUMN` it raised 40001 for the whole stall.
 
 **Cause.** Each shard passes a barrier by itself, and took away the view that the head was still reading.

@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** The data directory was lost, and `EXPLAIN ANALYZE CREATE TABLE AS` ran before the next start. The consistent LSN never moved again.
 
 **Cause.** New queues begin at the slot's position, and capture [put its closing commit](ddl-without-a-trigger-shows-half-a-transaction.md) just after that. A channel that had applied

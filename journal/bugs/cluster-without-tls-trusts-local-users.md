@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Known before this round.
+
 **How it showed.** A client with no secret connected to a queue node's loopback port, and read queued rows.
 
 **Cause.** Without `[tls]` a node trusted loopback.

@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** The source named a synchronous standby that was down, and committed with `synchronous_commit = local`. One role turned that on for a commit of its own, and the replica stood still while other writers went on.
 
 **Cause.** Capture [held a commit until it was visible](ddl-without-a-trigger-shows-half-a-transaction.md), to see whether it had run DDL. One that waits for a standby is not visible.

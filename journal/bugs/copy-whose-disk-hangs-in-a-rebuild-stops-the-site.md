@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** The copy's server answered, but the rebuild's statement never ended. The queues reached their cap, and the healthy copy stood still too.
 
 **Cause.** A copy that was being built was never given up at the cap, and [the watch on its server](frozen-copy-in-a-rebuild-stops-the-site.md) asks for nothing that needs the disk.

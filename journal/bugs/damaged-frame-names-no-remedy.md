@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** The status said only "Entry digest does not match", though the source still had the WAL.
 
 **Cause.** The error had no hint.

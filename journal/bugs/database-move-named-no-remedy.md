@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** With a backlog from before `ALTER DATABASE ... SET TABLESPACE`, the status said only "could not map filenumber".
 
 **Cause.** PostgreSQL cannot decode WAL from before the move, and its error was taken for one that passes.

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** The source has an event trigger that inserts a row for each DDL command. `promote` failed with "this database has been stopped", and gave the source back.
 
 **Cause.** The trigger fired for the stop's own `CREATE TRIGGER`, and its table had just been made to refuse writes.

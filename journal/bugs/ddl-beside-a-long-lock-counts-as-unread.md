@@ -2,6 +2,8 @@
 
 Open. Stop.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A table with a default is locked exclusively, other DDL commits, and the source is lost before the lock ends. `promote --source-lost` then gives no grants
 until it is run again with `--accept-old-grants`. Nothing is granted wrongly.
 

@@ -2,6 +2,8 @@
 
 Open. Wrong answer.
 
+**Found by.** Known before this round.
+
 **How it showed.** While Tidemark is stopped, a superuser sets `event_triggers = off` (PostgreSQL 17 and later), makes a partition with rows, and drops it. At the LSNs in between, the parent lacks those rows.
 A table that is made by `EXPLAIN ANALYZE CREATE TABLE AS`, and dropped or renamed before capture has looked, gives 42P01 in between; that needs no trigger to be off.
 From reading, unreported DDL is also closed late, or not at all:

@@ -2,6 +2,8 @@
 
 Open. Stall.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** The source's synchronous standby is down, and other writers go on with `synchronous_commit = local`. A transaction that wrote rows, and also ran DDL or took a lock as DDL does, waits for the standby. The replica stands still behind it.
 
 **Cause.** Capture [holds a commit until it is visible](ddl-without-a-trigger-shows-half-a-transaction.md), since only then do the catalogs show what it changed without a report.

@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A superuser's view on the source called an ordinary role's function. That role had run `ALTER DEFAULT PRIVILEGES` on the
 replica, and could read the view after the promotion.
 

@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** A developer, while fixing [the locked signing secret](a-locked-signing-secret-hid-a-schema-change.md).
+
 **How it showed.** Under `ALTER DEFAULT PRIVILEGES`, other roles got `USAGE`, also with grant option, on Tidemark's schemas and on
 the type of the signing secret. That lets a role lock the secret, and build on the type.
 

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** A reading of the documents at the start of this round.
+
 **How it showed.** `pg_dump -t` and `-n` of the replica wrote the views' definitions, and said nothing.
 
 **Cause.** Each table is a view, of which `pg_dump` writes no rows. It cannot be an ordinary table, which could not show the consistent LSN.

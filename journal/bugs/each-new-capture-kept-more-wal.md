@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** By reading, and then in a unit test. With replicated queues the source is to keep about 256 MB that the queues already have.
 
 **Cause.** A capture counted that from its own start. If captures changed more often than every 128 MB of WAL, the slot never moved.

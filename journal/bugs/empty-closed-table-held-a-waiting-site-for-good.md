@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A test closed a table without rows, with `queue.copies = 1` and a site that waits for closed tables. The resync
 never ended, and the table stayed closed at every site.
 

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Known before this round. The review of the code at its start found it too.
+
 **How it showed.** The last commit had been streamed, and wholly rolled back to a savepoint. After a crash of the source and the
 loss of the data directory, capture stopped with a false "the source has lost WAL".
 

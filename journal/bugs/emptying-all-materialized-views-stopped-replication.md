@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Known before this round.
+
 **How it showed.** After `REFRESH ... WITH NO DATA` of every materialized view, the next DDL stopped replication until `resync
 --all`.
 

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** An ordinary role of the source had a policy whose literal ran a domain's check, which slept on the replica. The conversion waited in that step, and neither database took writes.
 
 **Cause.** All tables opened together after the last step, and no step had a time limit.

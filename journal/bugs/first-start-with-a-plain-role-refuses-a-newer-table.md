@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The promise check.
+
 **How it showed.** On a source that creates a table every few seconds, each start ended with "The role may not read ...".
 
 **Cause.** `check-role.sql` asked for `SELECT` on every table, although [a sync obtains it](rebuild-with-a-plain-role-failed-on-a-newer-table.md) by `grant_reading`.

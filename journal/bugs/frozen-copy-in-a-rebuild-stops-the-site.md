@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** The healthy copy stops at the queues' cap for as long as the freeze lasts.
 
 **Cause.** The rebuild's sessions have no timeout, the frozen machine's kernel answers keepalives, and a copy that is being built is never

@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** With the standby down, the question for the source's WAL position got no answer, and its session stayed behind on the source, waiting.
 
 **Cause.** The [commit that ends a torn record](lag-fell-to-zero-while-the-replica-stood-still.md) waits like any other if its transaction has happened to

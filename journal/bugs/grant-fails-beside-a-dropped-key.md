@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** Known before this round.
+
 **How it showed.** Before PostgreSQL 18, it failed with "tuple concurrently updated".
 
 **Cause.** Tidemark set a replica identity in the user's transaction, which changes the table's row in `pg_class`.

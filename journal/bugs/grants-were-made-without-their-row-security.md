@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A user of the source made a schema `tidemark_step`. Every step that runs as an owner then failed, row security among
 them, and the grants were made all the same.
 

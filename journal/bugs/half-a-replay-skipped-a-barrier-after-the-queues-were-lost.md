@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The simulation.
+
 **How it showed.** In the simulation (`RESTORES:24279`): the queues were lost while a worker was replaying a resynced table's deferred
 changes. Its shard then stood still for good, with two channels at different barriers.
 

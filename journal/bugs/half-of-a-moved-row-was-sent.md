@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A table got another key while the event triggers were off, and a key update kept a TOASTed value. All tables stood still.
 
 **Cause.** `ChangeSplitter` dropped the `HAND_OVER`, whose old key did not fit, and sent the `TAKE_OVER`.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A dump was being restored into the copy that a head reads, without `--single-transaction`. For a part of that time, the head's readers got 42P01 and not 40001.
 
 **Cause.** A copy lets a head log in once it has a marker, which is a text search configuration. `pg_dump` puts those before all tables and views, and they cannot depend on one.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The promise check.
+
 **How it showed.** In the promise check, both copies of a shard returned with old disks. The gate closed the head, but ten seconds later a new gate opened it.
 For 77 s, 433 reads then got 42P01, `relation "tidemark_data.shard_…" does not exist`, and not 40001.
 

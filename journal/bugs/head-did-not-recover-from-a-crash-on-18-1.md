@@ -2,6 +2,8 @@
 
 Refuted. Stop.
 
+**Found by.** The promise check.
+
 **How it showed.** In the promise check, a head on PostgreSQL 18.1 was killed. Every start then failed in crash recovery, in `pg_type`. The other head took over.
 
 **Cause.** A bug of PostgreSQL's. If recovery replays a vacuum's truncation of a file that a later one has made shorter still, it remembers the wrong size.

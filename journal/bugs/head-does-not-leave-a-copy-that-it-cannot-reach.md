@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** The promise check at the start of this round.
+
 **How it showed.** In the timetable `head-cut` of the promise check, no read was answered for 30 s.
 
 **Cause.** The site goes on publishing through the copy that the head cannot reach, so the peer never has what is published.

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** The conditions of cluster.md hold, but the site's apply node does not reopen the head.
 
 **Cause.** It wants the copies' fence to be the head's epoch, and each restart takes a new epoch.

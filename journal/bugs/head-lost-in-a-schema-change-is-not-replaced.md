@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** The promise check.
+
 **How it showed.** In the timetable `cluster` of `it/promise-check`, the serving head was cut off for 13 s while the gate was changing its views. The spare head
 did not take over. No read was answered for 29 s, and the status blamed a copy.
 

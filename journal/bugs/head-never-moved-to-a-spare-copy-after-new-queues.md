@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** The data directories were removed, and the spare copy was built again. The status said `following`, but when the first
 copy was lost, every read failed.
 

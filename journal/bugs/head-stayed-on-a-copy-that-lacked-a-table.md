@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** By reading: a copy that cannot create a table keeps it closed until an operator removes the cause, and the head went on reading that copy.
 
 **Cause.** The choice of copy ignored the tables that a copy has closed by itself.

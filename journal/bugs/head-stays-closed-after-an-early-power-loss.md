@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The promise check.
+
 **How it showed.** Every machine of a cluster lost power, two minutes after its first start. The gate then failed with `bad magic number in sequence "lease": 00000000`,
 and both sites refused all reads until the pass was ended.
 

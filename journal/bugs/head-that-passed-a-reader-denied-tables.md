@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** While a head [keeps its schema for a reader that cannot be terminated](read-on-a-frozen-copy-stops-the-site.md):
 
 - A table that got its old form back, as after a resync, raised 42P01. If no other table had changed, that outlasted the reader.

@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** Known before this round.
+
 **How it showed.** It never ended while the replica hung in an initial sync or a rebuild.
 
 **Cause.** The snapshot's watchdog was fed whether or not rows moved.

@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** The promise check at the start of this round.
+
 **How it showed.** 28 s was seen.
 
 **Cause.** `verify` kept its snapshot while it waited for the replica.

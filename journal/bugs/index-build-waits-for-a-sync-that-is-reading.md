@@ -2,6 +2,8 @@
 
 Open. Harm to the source.
 
+**Found by.** Known before this round. The promise check at its start found it too.
+
 **How it showed.** In the promise check it waited up to 13 s, behind an initial sync, rebuilds and `verify`. It waits as long as those read, also for an index on another table.
 
 **Cause.** An index build waits for every older snapshot in its database.

@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** The promise check at the start of this round.
+
 **How it showed.** It waited up to 30 s.
 
 **Cause.** Each extra decoder stayed in its `COPY`, with a snapshot, until capture had taken its stretch.

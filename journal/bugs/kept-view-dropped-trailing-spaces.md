@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The fuzzer, with seed 71.
+
 **How it showed.** The fuzzer's seed 71, with two shards: after `varchar(8)` became `bpchar`, a read at the LSN before gave `'537'` for `'537  '`.
 
 **Cause.** A view that outlives a change of type, on a shard or at a site that waits, casts the column back. From `bpchar` that trims the value.

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A large transaction changed 1,000 keys and kept a TOASTed value. With many more channels than connections, all tables stood still for good.
 
 **Cause.** `LargePartPriority` kept choosing the channels that polled for a moved row, so the one that had the row never got a connection.

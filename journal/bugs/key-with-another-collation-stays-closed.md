@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** The source's key told `a` from `A`, and the column did not. The table closed, and every resync failed. So did an index with
 `text_pattern_ops` on a `citext` column.
 

@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** `promote` was killed after it had stopped the source, and then the replica went down. The next attempt failed, and neither database took writes.
 
 **Cause.** Only the site knew how the source had been, and whether it had been fenced.

@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** The promise check.
+
 **How it showed.** In the timetable `operations` of `it/promise-check`, capture had stood still for 6 s, and the status said so. Then it said
 `following`, "0 ms behind", at the same LSN, and `/readyz?lag=2s` gave 200 for almost 3 s.
 

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** After a pause in which 40 tables each got 6.5 MB, or one transaction of 40 rows of 15 MB, the node ended with `OutOfMemoryError` at
 every start.
 

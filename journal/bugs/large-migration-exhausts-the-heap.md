@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** 40 `ALTER TABLE`s on 1,000 partitions ended the node with `OutOfMemoryError`, and again at a restart.
 
 **Cause.** Capture kept every description of an open transaction as objects, since it may have to apply them again after a rollback or another commit.

@@ -2,6 +2,8 @@
 
 Open. Stall.
 
+**Found by.** Known before this round.
+
 **How it showed.** 7 s and more were seen. A frozen primary that is listed first in the source's URI cost 51 s.
 
 **Cause.** What a walsender has decoded of an open transaction ends with its process. The next one starts at the slot's `restart_lsn`, before that

@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A table was rewritten, and the source was lost before its resync had ended. The rows that were inserted or updated after the rewrite had reached the replica, and were nowhere in the promoted database.
 
 **Cause.** Copies kept a closed table's changes only if a promotion could apply them.

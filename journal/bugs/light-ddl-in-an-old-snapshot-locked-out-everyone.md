@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** In `REPEATABLE READ` or `SERIALIZABLE`, `VALIDATE CONSTRAINT` on a keyless table held `ACCESS EXCLUSIVE` until
 the commit. The user's own `FULL` was noted as Tidemark's, and undone by the next comparison.
 

@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** It failed at its end with XX000, "cache lookup failed for function".
 
 **Cause.** The triggers' functions were dropped while statements that had begun under them still ran.

@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A table was taken from its owner, and the source was lost before the definitions were read again. After `promote --source-lost` the former owner had the table, with its later rows.
 
 **Cause.** [The grants were withheld](promotion-made-a-grant-that-had-been-revoked.md), but owners were set as they were last read.

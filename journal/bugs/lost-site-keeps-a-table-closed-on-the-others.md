@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Known before this round.
+
 **How it showed.** It happens with `queue.copies = 1`, and lasts until that site is back.
 
 **Cause.** The resync waits until every copy has its rows.

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Known before this round. The review of the code at its start found it too.
+
 **How it showed.** A new walsender reread such a transaction in silence. Capture ended it and started another. With the physical decoder a handover
 was enough.
 

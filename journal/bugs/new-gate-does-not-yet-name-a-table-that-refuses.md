@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Known before this round. The promise check found it too.
+
 **How it showed.** In the promise check, a table had refused for ten seconds when `run` was back from a restart. For 3 s its status had an LSN and no closed table. It did not report health.
 
 **Cause.** [A table that is ahead of its site](status-does-not-name-a-table-that-refuses.md) was listed once the gate's own probe had seen it so for 1.5 s. A new gate started that clock anew.

@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** Shard 0 had been rebuilt from the source while shard 1 lagged. The data directory was then lost. Shard 1 ended
 with 1,494 rows of 2,000, and the status was fine.
 

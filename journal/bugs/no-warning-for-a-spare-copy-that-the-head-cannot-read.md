@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A spare copy that applied all changes, but was cut off from the head or refused its connections, was listed as `following`, with no
 warning.
 

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** Three times in some sixty restarts on a busy machine, the gate led but the bookie, capture and apply never started. The log said nothing.
 
 **Cause.** BookKeeper's `MetadataDrivers` and `ZKMetadataBookieDriver` each initialize the other. The client began with the first and the embedded bookie with the

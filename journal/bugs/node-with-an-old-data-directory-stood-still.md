@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The promise check at the start of this round.
+
 **How it showed.** `run` came back with an earlier image of its data directory. It never went on, and the status blamed another
 gate, although the source had all that was needed.
 

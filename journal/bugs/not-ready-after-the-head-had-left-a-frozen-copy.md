@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** If the copy froze during a query of the probe, readers got answers from the spare copy, and `/readyz` gave 503 for 8 s.
 
 **Cause.** The probe's session on the head was waiting for the frozen copy. Such a session cannot be terminated, since it first cancels its query there.

@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** `pg_dump` of the source by its owner ended with "permission denied for schema tidemark_...".
 
 **Cause.** It reads every sequence, and the [notes](../../docs/source.md#notes-on-the-source) were in Tidemark's private schema.

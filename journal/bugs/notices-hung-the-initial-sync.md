@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A generated `tsvector` of a very long word, or an empty `tsquery`, blocked the initial sync for good, and made apply ever slower.
 
 **Cause.** Nothing reads notices during `COPY FROM STDIN`, so both ends blocked in a write. In apply, the driver kept every notice.

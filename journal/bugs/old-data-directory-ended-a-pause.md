@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** `run` came back with an old disk, and the replica moved on without a `resume`.
 
 **Cause.** The gate took a note on the source that ZooKeeper did not have for that of a pause which had ended, and cleared it.

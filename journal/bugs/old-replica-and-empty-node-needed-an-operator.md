@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Known before this round. The promise check at its start found it too.
+
 **How it showed.** The replica returned with an old disk, and the node with an empty one. Readers were refused until someone ran
 `resync --all`.
 

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** With the replica's role as `docs/security.md` has it, a `REPEATABLE READ` transaction that spanned a rebuild of its
 server found every table empty, at its old consistent LSN.
 

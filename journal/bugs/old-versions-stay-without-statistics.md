@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** The replica's disk filled, and `check` had no objection.
 
 **Cause.** The collector skipped a table whose count of inserts had not moved.

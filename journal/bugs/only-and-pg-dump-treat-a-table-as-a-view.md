@@ -2,6 +2,8 @@
 
 Open. Wrong answer.
 
+**Found by.** A reading of the documents at the start of this round.
+
 **How it showed.** Where Tidemark's role on the replica is no superuser, `pg_dump -t` and `-n` exit with 0 and dump no rows. So they do in a database that was restored from a dump, until
 Tidemark next makes a view there.
 

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Known before this round.
+
 **How it showed.** `SELECT count(*) FROM ONLY parent` on the replica counted the rows of its children too.
 
 **Cause.** Each table is a view, and PostgreSQL ignores `ONLY` on a view.

@@ -2,6 +2,8 @@
 
 Open. Stall.
 
+**Found by.** Known before this round. The promise check at its start found it too.
+
 **How it showed.** It lasts as long as the transaction. 8 s of renames held the replica up for three minutes.
 
 **Cause.** PostgreSQL's walsender locks a composite type to print its values. DDL costs the replica more than the source.

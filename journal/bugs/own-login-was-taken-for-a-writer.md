@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** `StoppedSourceTest`.
+
 **How it showed.** `StoppedSourceTest.aLoginTriggerThatWritesDoesNotLockTidemarkOut` failed once: "the source is still being written to". Nothing was promoted.
 
 **Cause.** Capture logged in every 11 s to look for the slots of earlier attempts at the sync, and renews several sessions once a minute. A login trigger that writes a row can then do

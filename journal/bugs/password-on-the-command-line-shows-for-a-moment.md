@@ -2,6 +2,8 @@
 
 Open. Security.
 
+**Found by.** Known before this round.
+
 **How it showed.** Any user of the machine can read such a password for some milliseconds. A node's certificate cannot be revoked, and a sustained
 flood of connections keeps members out.
 

@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Known before this round.
+
 **How it showed.** The replica moved on without a `resume`.
 
 **Cause.** The pause was kept only in ZooKeeper.

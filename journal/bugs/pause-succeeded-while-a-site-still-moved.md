@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Known before this round. The promise check at its start found it too.
+
 **How it showed.** `tidemark pause && psql ...` read a replica that had yet to reach the pause. With two sites, `pause` said
 `reached` while the second was still applying.
 

@@ -2,6 +2,8 @@
 
 Open. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** `pause` exited with 0 while the source was down. The data directory was lost before the source was back, and the replica moved on without a `resume`.
 By reading, the same holds for a second pause at the very LSN of one that has ended.
 

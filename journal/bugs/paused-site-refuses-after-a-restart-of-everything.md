@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** `run` and its replica restarted together during a pause, and readers got 40001 until `resume`.
 
 **Cause.** It was the price of [a fix](consistent-lsn-went-back-with-new-or-old-queues.md). Both disks may be an image that was taken

@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** After `ALTER DATABASE ... SET TABLESPACE` during a backlog, a posting arrived without its hold, for good.
 
 **Cause.** The move renames every file of the default tablespace, and changes no watched catalog. So the scan found no change of the layouts, and

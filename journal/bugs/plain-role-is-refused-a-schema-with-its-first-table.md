@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The promise check.
+
 **How it showed.** In the promise check, `resync --all` exited with "permission denied for schema", and the hint "Connect as a user with more rights".
 
 **Cause.** `PostgresSource.inspect` looked each table up with `to_regclass`, which needs `USAGE` on its schema. The role has that only where a table was when

@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A table was taken from its owner, and the source was lost before the definitions were read again. Tidemark's role on the replica was no superuser. After `promote --source-lost` the former owner had the table.
 
 **Cause.** Such a role may not be able to create [stand-ins](lost-change-of-owner-is-undone-by-a-promotion.md) for the owners, so they were set as they were last read.

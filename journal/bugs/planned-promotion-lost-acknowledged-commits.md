@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** Known before this round. The review of the code at its start found it too.
+
 **How it showed.** A client that reconnected and said `BEGIN READ WRITE` went on committing on the source, and so did a
 subscription. Dozens of rows were missing from the promoted database.
 

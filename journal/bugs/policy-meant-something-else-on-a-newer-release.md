@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A policy on a column `system_user` went from PostgreSQL 15 to 17, where that word is a function.
 
 **Cause.** The source quotes only the words that its own release reserves.

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A machine lost power while Tidemark waited for its answer, and booted again. The initial sync or a rebuild hung, a reset replica stayed closed, or a head went on ending its readers.
 
 **Cause.** Keepalives were on, but with the kernel's times. Nothing else makes a machine say that it has forgotten a connection.

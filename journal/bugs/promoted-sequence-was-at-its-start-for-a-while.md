@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A client that called `nextval` during the conversion got 1, though the source had given 500. Applications that are
 already trying to reach the new server are such clients.
 

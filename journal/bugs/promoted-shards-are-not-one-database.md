@@ -2,6 +2,8 @@
 
 Open. Wrong answer.
 
+**Found by.** Known before this round.
+
 **How it showed.** After a promotion of shards, one shard fails as a transaction commits. The client gets an error, and the other shard has committed its part.
 
 **Cause.** The head writes through `postgres_fdw`, which commits on one server after the other, and takes a snapshot on each.

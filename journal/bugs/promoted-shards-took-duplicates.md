@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Known before this round.
+
 **How it showed.** After a promotion of shards, two accounts could get the same number: a unique index other than the key held within each shard only.
 
 **Cause.** PostgreSQL has no index across servers.

@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A requested resync failed, or the table was altered or truncated before it ended, or the key of a row with a TOASTed value changed. Then the source was lost. The promotion left the table out.
 
 **Cause.** [The replay](promotion-leaves-out-a-table-in-its-resync.md) knew one shape of the table, and took one channel after the other.

@@ -2,6 +2,8 @@
 
 Open. Lost data.
 
+**Found by.** Known before this round.
+
 **How it showed.** `ALTER TABLE` rewrites a table, and the source is lost before the resync ends. The promoted database has the table's last whole rows under another name, and
 [a list of its later changes](later-changes-of-a-left-out-table-were-thrown-away.md). It does not have the table as of the final LSN, although the consistent LSN had passed those changes.
 

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The promise check.
+
 **How it showed.** In the promise check, a partition was attached 0.3 s before the source was lost. The promoted database denied the parent with 42P01, and had its partitions as plain tables.
 
 **Cause.** Bounds were only in the definitions, which are read about once a second. `PromotedTables` keeps a parent only if that reading has all its partitions.

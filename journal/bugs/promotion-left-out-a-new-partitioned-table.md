@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A partitioned table was created, by itself or as a partition, and the source was lost before the definitions were read again. The promoted database denied it and the tables above it with 42P01.
 
 **Cause.** A partition key was only in the definitions.

@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** The promise check.
+
 **How it showed.** At the end of the timetable `known` of `it/promise-check`, `promote --source-lost` listed a table as not replicated. The
 promoted database had that table, with all its rows.
 

@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Known before this round. The review of the code and the promise check at its start found it too.
+
 **How it showed.** The source ran `REVOKE`, wrote a row, and was lost. The promoted database had the row and the grant.
 
 **Cause.** Definitions are read outside the WAL, and so was the mark that a reading is out of date. The grants were made however old they

@@ -2,6 +2,8 @@
 
 Open. Wrong answer.
 
+**Found by.** Known before this round.
+
 **How it showed.** A sequence is set far ahead, and the source is lost before the next reading. The promoted sequence goes on from below
 that value, and in time gives values again that the source gave.
 

@@ -2,6 +2,8 @@
 
 Open. Stop.
 
+**Found by.** Known before this round.
+
 **How it showed.** The source is lost in the middle of a migration of some hundreds of tables. `promote` fails with "out of shared memory". Nothing is lost.
 
 **Cause.** A promotion takes back all rows and schema changes above its LSN in one transaction.

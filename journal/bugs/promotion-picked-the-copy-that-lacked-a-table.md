@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** `promote --source-lost` left a table out, and retired the other copy of the shard, which had it whole.
 
 **Cause.** The copies were compared by their LSN alone.

@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Known before this round.
+
 **How it showed.** A superuser's index called a superuser's function, whose body named an ordinary role's. The promotion ran that one as a superuser.
 
 **Cause.** PostgreSQL builds an index as the table's owner, and records no dependency for a body in a string.

@@ -2,6 +2,8 @@
 
 Open. Security.
 
+**Found by.** Known before this round.
+
 **How it showed.** A superuser's index calls a superuser's function, which puts the name of an ordinary role's together and executes that. The promotion runs it as a superuser, as `REINDEX` does on the source.
 Two lesser gaps are of the same kind. During a step, a role's code can read the tables that are lent to it, and without a superuser's event trigger it can run DDL on them. And an extension's function that the source
 keeps from `PUBLIC` has the extension's own privileges until the conversion has made the revocations.

@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A replica user's view over `pg_authid` got a superuser as its owner, so that user became one. A source user's view gave
 that user grants on a table of the replica's own. In the same way a promotion set the value of the replica's own sequence, handed over its
 domain, and dropped its index.

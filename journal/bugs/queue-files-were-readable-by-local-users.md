@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** After `mkdir` of the data directory, the bookie's journal and ledgers, which hold rows, were readable by all.
 
 **Cause.** Only a directory that Tidemark had made itself was private. BookKeeper and ZooKeeper write their files by the umask.

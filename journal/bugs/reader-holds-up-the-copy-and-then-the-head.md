@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** The promise check.
+
 **How it showed.** In the timetable `one-machine` of `it/promise-check`, the consistent LSN twice stood still for 10 s while a shard had one copy
 left. With a head and one copy, one open transaction that had read a table delayed its `ALTER TABLE`, and all tables, by 12 s.
 

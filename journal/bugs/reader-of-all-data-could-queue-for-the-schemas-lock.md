@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** The role locked the type `secret_digit` with `pg_get_object_address`, and ran `DROP TYPE` in a second session. Each statement of Tidemark's that calls an installed function then waited behind that.
 
 **Cause.** Those statements [lock an object of the schema](a-stranger-can-replace-a-schema-that-is-dropped-by-hand.md), which was that type. `DROP` asks for its lock before it checks the owner.

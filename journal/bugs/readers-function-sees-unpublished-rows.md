@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Known before this round.
+
 **How it showed.** A temporary function with a low `COST` in a `WHERE` was called for unpublished and replaced rows of a table that the reader may
 read.
 

@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** The replica's database had `ALLOW_CONNECTIONS false`. A smart shutdown, which waits for Tidemark's sessions, turns new readers away too.
 
 **Cause.** `ReaderProbe` keeps its session to the server.

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The promise check.
+
 **How it showed.** A site was to be rebuilt from the source, with the role of `tidemark grants`. Every attempt ended with "permission denied for table", so the
 site refused readers from then on.
 

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The promise check.
+
 **How it showed.** In the promise check, one spare copy was emptied, and nothing else failed. Two seconds after it had been rebuilt, the gate began to rebuild the
 copy of each shard that was serving. Readers were refused for minutes. No read was wrong.
 

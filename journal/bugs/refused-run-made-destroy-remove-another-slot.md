@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A `run` with another replicator's data directory was refused, but had rewritten `run.json`. `destroy` in that
 directory then dropped the other's slot, and left its own.
 

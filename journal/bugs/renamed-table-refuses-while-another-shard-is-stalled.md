@@ -2,6 +2,8 @@
 
 Open. Stall.
 
+**Found by.** Known before this round.
+
 **How it showed.** It raises 40001 for the whole stall. So does a large table after a `TRUNCATE`.
 
 **Cause.** Each shard passes a barrier by itself, and has one view for each shape of a table.

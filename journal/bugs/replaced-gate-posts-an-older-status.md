@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Known before this round. The review of the code at its start found it too.
+
 **How it showed.** A post of the old gate that the network had held up was taken.
 
 **Cause.** Any post replaced the one before.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The simulation.
+
 **How it showed.** In the simulation (`RESTORES:3478`, `15844`): the queues were lost while a head that had been replaced still had its
 lease. It answered again, below what readers had seen on the other.
 

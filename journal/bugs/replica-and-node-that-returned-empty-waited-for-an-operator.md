@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The promise check.
+
 **How it showed.** In the promise check, the machine with `run` and the replica came back empty. Tidemark named the old slot, and did nothing until someone ran `destroy`.
 
 **Cause.** [An earlier fix](slot-was-orphaned-when-node-and-replica-returned-empty.md) made it wait, so that the slot would not be overlooked. The slot kept its WAL all the same.

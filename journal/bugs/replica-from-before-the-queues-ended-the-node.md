@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The promise check at the start of this round.
+
 **How it showed.** The data directory had been lost and rebuilt. Later the only replica returned with an older image, and the node
 ended with code 2: "taken over by another Tidemark".
 

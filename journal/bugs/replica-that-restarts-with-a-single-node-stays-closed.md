@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** The promise check.
+
 **How it showed.** In the timetable `single` of `it/promise-check`, `run` and the replica were stopped, and later lost power, both with intact disks.
 Readers got 40001 for 27 and 35 s on a busy machine.
 

@@ -2,6 +2,8 @@
 
 Open. Stall.
 
+**Found by.** Known before this round.
+
 **How it showed.** It happens after a restart of everything. A single server that restarts while its rebuild waits for capture also refuses.
 
 **Cause.** Only capture can give a new gate a bound on what was published. A copy that is to be rebuilt has no publishing session.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** Rows from a dump were restored into a replica that already had its tables. The restore reported that they exist, and went on. A
 table without a key then showed each row twice. A restore that failed to load a table and went on left it empty in the same way.
 

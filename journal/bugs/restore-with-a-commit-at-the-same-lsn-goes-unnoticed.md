@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Known before this round.
+
 **How it showed.** The data directory was lost, the source was restored with its clock, and its new WAL had a commit that ended at the LSN of
 the replica's last. The replica followed, with rows that the source never had.
 

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A single server or an only head was restored from `pg_dump`, or a `TEMPLATE` copy took its name, and the server was not
 restarted. Readers got the old state, and during `pg_restore` empty tables.
 

@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** The source and the first replica were both restored, and the data directory was lost. Tidemark
 [asked for a full resync by itself](old-replica-and-empty-node-needed-an-operator.md), which also rebuilds the second site. That had the
 only trace of the source's lost commits.

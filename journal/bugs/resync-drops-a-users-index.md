@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Known before this round.
+
 **How it showed.** The index was gone once the table had new storage.
 
 **Cause.** New storage got only the source's indexes.

@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** The head had [closed a table for a reader that cannot be terminated](read-on-a-frozen-copy-stops-the-site.md). A `REVOKE` on that table
 succeeded, and the role could read it again once it opened.
 

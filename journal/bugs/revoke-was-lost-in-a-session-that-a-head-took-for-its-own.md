@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** An administrator's script had the `application_name` "tidemark grants", or had set `session_replication_role = replica`. Its `REVOKE` on a head's placeholder succeeded,
 and so would have gone with the placeholder.
 

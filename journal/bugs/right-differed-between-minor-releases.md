@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** Found by comparing releases: `right(t, -2147483648)` is the whole text on some, and empty on those that have corrected it. It
 counted as proven on all.
 

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A job with an `EXCEPTION` block for each row was rolled back. With 30,000 rows the channels failed for ever with "at most 65,535 parameters", and with 100,000 the node ran out of memory.
 
 **Cause.** The source reports the rollback of each savepoint, and each became a statement of one script.

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Known before this round.
+
 **How it showed.** With a new data directory and a replica whose server was not up yet, `run` exited with 2, and nothing was
 replicated until somebody started it again.
 

@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** On a large table that takes hours.
 
 **Cause.** Such a vacuum does not give way, and eviction skipped a process that has no role.

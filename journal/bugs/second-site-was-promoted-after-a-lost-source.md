@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** Two operators, or a script for each site, ran `promote --source-lost --yes`. The second printed a warning and went on. Two databases took writes, and one's would have to be given up.
 
 **Cause.** The first promotion may have been a drill, so it only led to a warning.

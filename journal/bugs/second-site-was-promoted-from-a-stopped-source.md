@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** After a planned promotion of one site, a planned promotion of another succeeded. Both databases took writes, and both reports said that they had all rows.
 
 **Cause.** A source that was stopped already was taken for one that an administrator had stopped.

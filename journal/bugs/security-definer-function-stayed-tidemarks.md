@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** Known before this round.
+
 **How it showed.** With a plain role on the replica, a superuser's `SECURITY DEFINER` function stayed that role's, and every caller got its
 rights.
 

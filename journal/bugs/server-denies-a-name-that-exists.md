@@ -2,6 +2,8 @@
 
 Open. Wrong answer.
 
+**Found by.** Known before this round. The promise check at its start found it too.
+
 **How it showed.** A reader gets 42P01, 3F000 or 42703, and not 40001, for a name that exists at the consistent LSN:
 - on a head or single server with an empty or old disk, or a head that is cut off or full, until Tidemark has reached it;
 - for the tables of one change beyond those for which the lock table has room (426 by default), in the moment before their drop is published;

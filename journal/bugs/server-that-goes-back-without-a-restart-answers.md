@@ -2,6 +2,8 @@
 
 Open. Wrong answer.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A single server's address passed to a second machine, which was fed, and then back to the first, which had run all the while. It
 answered at its old LSN. A virtual machine that returns to a snapshot with its memory does the same.
 

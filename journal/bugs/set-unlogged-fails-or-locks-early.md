@@ -2,6 +2,8 @@
 
 Open. Harm to the source.
 
+**Found by.** Known before this round.
+
 **How it showed.** They fail in a `SECURITY DEFINER` routine, with Unicode escapes, or on a child that an old snapshot lacks. In a string of
 several statements, the table is locked from the first `ALTER TABLE` on.
 

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The promise check.
+
 **How it showed.** In the promise check, both copies of one of two shards returned with old disks. Readers were refused for nearly five minutes. Four times
 in a row, one shard was rebuilt from the source, and the other then lacked a moved row and was rebuilt by itself. A table that nobody had altered was
 closed again and again ("missing from its former channel") and resynced, at both sites. The site caught up after such a closure. No read was wrong.

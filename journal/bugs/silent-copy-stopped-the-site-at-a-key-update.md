@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code and the promise check, at the start of this round.
+
 **How it showed.** A spare copy froze, and the next key update that kept a large value stopped every table until the copy was back.
 
 **Cause.** `MovedRowFetcher` asked for a timeout of 5 s, and `Database.open` took every timeout away after the login.

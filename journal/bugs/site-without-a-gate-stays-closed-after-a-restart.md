@@ -2,6 +2,8 @@
 
 Open. Stop.
 
+**Found by.** Known before this round. The promise check at its start found it too.
+
 **How it showed.** The same holds for a site with two heads. And if two ZooKeeper servers go down together, all three must return.
 
 **Cause.** Nothing is left that can tell a restart from an old disk.

@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** With 64 MB of WAL a second from another database and a lag of 2 MB, the slot grew until the source invalidated it.
 
 **Cause.** The pause between two advances was 15 times as long as the last advance, which takes longer after a longer pause.

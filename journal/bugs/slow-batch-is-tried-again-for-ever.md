@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** 500 updates of one row did it if the table had a costly index.
 
 **Cause.** A read timeout took the busy replica for a lost one.

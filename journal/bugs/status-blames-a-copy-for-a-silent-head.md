@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** The promise check at the start of this round.
+
 **How it showed.** It said "committing the consistent LSN is slow", and named the copy.
 
 **Cause.** One reason stood for both.

@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** One commit waited for a synchronous standby that was down. The replica stood still, and neither the status nor the log said why.
 
 **Cause.** Capture [holds a commit until it is visible](ddl-without-a-trigger-shows-half-a-transaction.md) on the source, and did not report that wait.

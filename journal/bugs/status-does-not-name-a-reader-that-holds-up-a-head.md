@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** The promise check.
+
 **How it showed.** In the timetable `one-machine` of `it/promise-check`, the consistent LSN twice stood still for 10 s, until readers on the head were
 terminated. All that time the status named a healthy copy: "committing the consistent LSN is slow".
 

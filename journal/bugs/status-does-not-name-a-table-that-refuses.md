@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Known before this round. The review of the code and the promise check at its start found it too.
+
 **How it showed.** The table raised 40001, the status listed none, and `/readyz?lag=1min` was 200.
 
 **Cause.** The list came from the catalog at the site's LSN, but a copy changes a table's view as soon as it gets to the change.

@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** The promise check.
+
 **How it showed.** In the timetable `known` of `it/promise-check`, 21 s into a lock, one answer of 78 said "the replica is slow to apply the channel's
 batch", and named no holder.
 

@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** After [a move of the database](database-move-named-no-remedy.md), the status sometimes named `resync --all`, and sometimes said that
 "the source may be decoding a large transaction". The busier the machine, the more often it gave the false cause.
 

@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** The shard with all of a table's rows was stalled, and another had passed the table's rename. Readers got the table, and it was listed as `changed_ahead`.
 
 **Cause.** Every shard has a view of every table, and the status counted the changes on all of them.

@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** One shard was stalled, and another had added a column. Readers went on getting the table, but it was listed with the cause
 `changed_ahead`, and `/readyz?lag=1h` gave 503.
 

@@ -2,6 +2,8 @@
 
 Open. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A table refused behind a stalled shard, and `run` was killed. The status said `down`, gave the server's LSN, and named no closed table.
 
 **Cause.** Without a gate, the closed tables are those of the last post. That can be a second old, or come from a gate that was still starting.

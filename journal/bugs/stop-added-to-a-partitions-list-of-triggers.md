@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A check compared `pg_trigger` for a partition on the old source and in the promoted database, to see that the same triggers fire there. It found one more on the source.
 
 **Cause.** [The guard against superusers' writes](superuser-can-write-on-the-old-source.md) is a trigger. It is marked as internal, but such a query does not look at that.

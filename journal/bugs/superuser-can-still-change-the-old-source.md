@@ -2,6 +2,8 @@
 
 Open. Lost data.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A superuser overrides the read-only default of the old source, and takes a value of a sequence. The promoted database gives that value again. Large objects, which no promotion carries, can be changed too. `EXPLAIN ANALYZE CREATE TABLE AS` fires no event trigger, and so makes a table with rows.
 After `destroy`, or if Tidemark's role on the source is no superuser, so can every table, by a superuser or a member of that role.
 

@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A superuser connected to the old source after the promotion had stopped watching it, and said `BEGIN READ WRITE`. The commit succeeded, and was not in the promoted database.
 
 **Cause.** PostgreSQL checks no `CONNECT` for a superuser, and has no read-only mode that a session cannot turn off.

@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A superuser overrode the read-only default of the old source, and created a table with rows. They were not in the promoted database.
 
 **Cause.** [The stop's triggers](superuser-can-write-on-the-old-source.md) were only on the tables that existed, and DDL could drop or disable them.

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Known before this round.
+
 **How it showed.** It took a superuser's session, or a replica role without `pg_signal_backend`.
 
 **Cause.** Eviction was refused, and the change waited without a limit.

@@ -2,6 +2,8 @@
 
 Open. Stall.
 
+**Found by.** Known before this round.
+
 **How it showed.** One copy rejected a row. The table raised 40001 at every site until its resync had ended.
 
 **Cause.** A copy gets a table's rows again only by a resync, which closes it everywhere.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The promise check at the start of this round.
+
 **How it showed.** With no fault, a dropped or renamed table gave 42P01 at a consistent LSN at which it existed: for some 50 ms, or for as
 long as Tidemark was down if it died just then.
 

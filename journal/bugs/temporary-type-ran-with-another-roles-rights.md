@@ -2,6 +2,8 @@
 
 Fixed. Security.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A user of a head made a temporary domain named `float8`, and called another role's `SECURITY DEFINER` function that
 reads a replicated table. The domain's check ran as that role. The same worked on a single server with `int8`, and after a promotion with a
 function that writes a table with a generated column.

@@ -2,6 +2,8 @@
 
 Fixed. Lost data.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** On 17.4, a table that was published beside an open writer got none of its later changes. It stayed open, and the status was fine.
 
 **Cause.** In those releases a walsender can keep a stale "not published" for the table. Tidemark accepted them.

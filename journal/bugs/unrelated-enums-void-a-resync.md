@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** While enums were created more often than a table with a type of one's own took to copy, the copy started again each time.
 
 **Cause.** Its stamp covered every enum and composite of the database.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** Tidemark was stopped, or busy, during both commands. At the LSNs in between:
 - a table made by `EXPLAIN ANALYZE CREATE TABLE AS` and then altered gave 42P01, with all triggers on. So did any such table in a long backlog, if the source had no slot free;
 - a parent had the rows of a partition that was detached and attached again, and lacked those of one that was made and dropped;

@@ -2,6 +2,8 @@
 
 Fixed. Harm to the source.
 
+**Found by.** Known before this round.
+
 **How it showed.** They failed for as long as that command took.
 
 **Cause.** The trigger asks capture to unpublish the table, and went on without an answer.

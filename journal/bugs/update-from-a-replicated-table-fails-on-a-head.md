@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** A reader's change of its own table failed with 40001 "Try again", or with 42703 if the replicated table was split.
 
 **Cause.** PostgreSQL fetches a foreign table's whole row for such a statement, and `ctid` too if it is partitioned. Selecting the guard's column

@@ -2,6 +2,8 @@
 
 Open. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** A reader's change of its own table fails with 42703, "column ctid does not exist".
 
 **Cause.** For such a statement `postgres_fdw` fetches `ctid`, [which a shard's view supplies](update-from-a-replicated-table-fails-on-a-head.md). With Tidemark's six columns,

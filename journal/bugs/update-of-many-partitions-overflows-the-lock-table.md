@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** The review of the code at the start of this round.
+
 **How it showed.** An `UPDATE` of 2,200 partitions with five indexes each failed with "out of shared memory", again and again.
 
 Its case could pass by luck. PostgreSQL keeps the locks on a table's indexes only in the transaction that plans a statement. A failed try

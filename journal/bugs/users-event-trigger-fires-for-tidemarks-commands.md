@@ -2,6 +2,8 @@
 
 Open. Harm to the source.
 
+**Found by.** Known before this round.
+
 **How it showed.** It fires for the installation and for Tidemark's own DDL. A statement can also wait for a locked publication.
 
 **Cause.** Only a superuser can turn such a trigger off.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Known before this round.
+
 **How it showed.** The source created or renamed a table to a name that a user's table or view had on the replica. Readers got that object's rows.
 
 **Cause.** Tidemark closed the table, and left the name to the user's object.

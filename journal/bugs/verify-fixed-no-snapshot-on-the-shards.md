@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** Shards other than the first had no open transaction of its head session until a table was read from them. By then one could have
 collected the rows of that LSN, and would refuse.
 

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Known before this round.
+
 **How it showed.** With an index on the replica damaged by hand, a look-up found nothing, and `verify` said "No difference".
 
 **Cause.** `verify` only scanned tables.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Known before this round. The review of the code at its start found it too.
+
 **How it showed.** With a row moved to another shard by hand, a look-up by its key found nothing, and `verify` said "No
 difference".
 

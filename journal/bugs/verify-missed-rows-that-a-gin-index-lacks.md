@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Known before this round.
+
 **How it showed.** With such an index damaged by hand, a search found nothing, and `verify` said "No difference". It said the same of every index that it had not read,
 as of one that the planner passes over for another.
 

@@ -2,6 +2,8 @@
 
 Fixed. Stop.
 
+**Found by.** Known before this round.
+
 **How it showed.** "Out of shared memory" stopped every table until the server was reconfigured.
 
 **Cause.** All views of one source transaction, or all users of an altered type, were made in one transaction.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+
 **How it showed.** With a file that named another replicator's replica, `wait --lsn` exited with 0 as soon as that one had passed the number.
 
 **Cause.** Only `wait` without `--lsn` checked that the data directory, the replica and the source belong together.

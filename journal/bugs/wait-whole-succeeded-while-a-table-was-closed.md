@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Known before this round. The review of the code at its start found it too.
+
 **How it showed.** With `--replica` and an ordinary role, `wait --whole` succeeded, and the next read got 40001.
 
 **Cause.** Any failure to read the status, and a status that was missing or older than the LSN, counted as "no table is closed".

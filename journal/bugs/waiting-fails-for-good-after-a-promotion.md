@@ -2,6 +2,8 @@
 
 Fixed. Status.
 
+**Found by.** Known before this round.
+
 **How it showed.** They gave 42883.
 
 **Cause.** The promotion removed them.

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** Known before this round. The review of the code at its start found it too.
+
 **How it showed.** A spare head, a spare copy or an old disk had closed a table that the serving one had not, and opened just
 before that closing. The same happened to an old disk if the site was set to wait while a table was closed.
 

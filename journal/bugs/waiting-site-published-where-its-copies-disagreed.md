@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The simulation.
+
 **How it showed.** In the simulation (`RESTORES:9002`): the head of a site that waits answered at an LSN with closed tables, and under
 names that the source no longer had.
 

@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+**Found by.** The simulation.
+
 **How it showed.** In the simulation (`RESTORES:12515`): the queues were replaced, a table was resynced, and then all disks and the slot
 went back to before that. The site opened just before the table's closing, below what its readers had seen.
 

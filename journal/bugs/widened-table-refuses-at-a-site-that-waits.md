@@ -2,6 +2,8 @@
 
 Fixed. Stall.
 
+**Found by.** The promise check.
+
 **How it showed.** A site with `on-closed-table = "wait"` stood at its last whole LSN. Tables in which a `varchar` had been widened since then raised
 40001 for minutes.
 
