@@ -10,8 +10,10 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Site;
 
 /** Queries that {@code postgres_fdw}, left to itself, answers wrongly. */
 class ForeignScansTest {
@@ -100,6 +102,37 @@ class ForeignScansTest {
       sharded.replication().assertSame();
       assertThat(countsInBerlin(sharded.head()))
           .isEqualTo(countsInBerlin(sharded.replication().source()));
+
+      // As on a head that is restored from a dump.
+      sharded.replication().run().stop();
+      sharded.head().execute("ALTER FUNCTION pg_catalog.age(timestamptz, timestamptz) IMMUTABLE");
+      sharded.replication().run().restart();
+      sharded.replication().assertSameAfter("DELETE FROM holds WHERE id = 0");
+      assertThat(countsInBerlin(sharded.head()))
+          .isEqualTo(countsInBerlin(sharded.replication().source()));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aPlainRoleReadsAHeadWhoseFunctionsAreNotPublicByDefault() {
+    Database source = Servers.newDatabase();
+    source.execute(Sharded.ITEMS);
+    Site site = Site.start(new Site.Layout(1, 1, 1, false), Site::smallServer);
+    site.heads()
+        .get(0)
+        .database()
+        .execute(
+            "ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC",
+            "REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC");
+    try (Sharded sharded = Sharded.of(source, site, cluster -> cluster)) {
+      sharded.replication().assertSame();
+      sharded.head().execute("CREATE ROLE reader; GRANT SELECT ON items TO reader");
+      sharded
+          .head()
+          .execute(
+              "SET ROLE reader; SELECT tidemark.consistent_lsn(), count(*) FROM items;"
+                  + " SELECT * FROM tidemark.fan_out('items', 'SELECT count(*) FROM shard') AS (n int8)");
     }
   }
 

@@ -66,7 +66,6 @@ public record HeadLayout(
                 "catalog",
                 Sql.literal(Json.write(Catalog.EMPTY)))));
     script.add(ReaderSchema.waiting());
-    script.add(labelFunctionsThatFollowSettings("STABLE"));
     script.add(ReaderSchema.refusingGrants());
     script.add(ReaderSchema.pinSearchPath());
     return String.join(";\n", script);
@@ -81,7 +80,7 @@ public record HeadLayout(
         labelFunctionsThatFollowSettings("STABLE"));
   }
 
-  private static String labelFunctionsThatFollowSettings(String volatility) {
+  static String labelFunctionsThatFollowSettings(String volatility) {
     return Sql.template(HeadLayout.class, "label-functions.sql", Map.of("volatility", volatility));
   }
 

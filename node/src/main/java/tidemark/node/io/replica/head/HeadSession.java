@@ -131,6 +131,8 @@ public final class HeadSession {
           "Give it a new database.");
     }
     Installation.requireReadable(session, "head");
+    // At each connection, since a dump does not have the labels.
+    session.execute(HeadLayout.labelFunctionsThatFollowSettings("STABLE"));
     lags = session.queryBoolean("SELECT lags FROM tidemark_data.head");
     // Rebuilt queues restart the fencing tokens of leases, as on the shards. A lease must end
     // with that, since its epoch would equal their fence again.

@@ -31,6 +31,7 @@ public final class ShardPasswords {
     for (Copy copy : List.copyOf(known.keySet())) {
       Map<String, String> now = copy.uri().keywordsWithPassword();
       if (!now.equals(known.get(copy))) {
+        known.put(copy, Map.of()); // The head may be pointed at the copy with this one meanwhile.
         try (Scope scope = new Scope()) {
           Database.replica(copy.uri()).open(scope, "probe", TIMEOUT);
           passOn(new Database("head", head).open(scope, "head", TIMEOUT), copy, gateToken);

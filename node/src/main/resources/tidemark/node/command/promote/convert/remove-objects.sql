@@ -14,7 +14,7 @@ BEGIN
     UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest(
       '{guard, guard_planning, lsn, floor, is_long_transaction, refuse_newer_plan, readable, readable_planning,
         matches_lsn, matches_lsn_planning, uptime, not_quarantined, permitted,
-        permitted_planning, scan_in_turn, refuse_feeding, holds_here, incarnation}'::text[])
+        permitted_planning, scan_in_turn, disable_async_append, refuse_feeding, holds_here, incarnation}'::text[])
   LOOP
     IF tidemark.users_dependent(kind, target) IS NULL THEN
       PERFORM tidemark.safe_drop(kind, target);

@@ -114,8 +114,14 @@ END $$;
 -- union of fan_out() is safe from both. The planner calls this for any other view, before it chooses.
 CREATE FUNCTION tidemark.scan_in_turn() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
-  RETURN CASE WHEN current_setting('enable_async_append')::boolean
-    THEN set_config('enable_async_append', 'off', true) = 'off' ELSE true END;
+  RETURN CASE WHEN current_setting('enable_async_append')::boolean THEN tidemark.disable_async_append() ELSE true END;
+END $$;
+
+-- Only a volatile function may run SET, and a reader may lack the right to call set_config().
+CREATE FUNCTION tidemark.disable_async_append() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  SET LOCAL enable_async_append = off;
+  RETURN true;
 END $$;
 
 -- Called by the planner, like guard_planning(). An older snapshot may still use a copy that the head has stopped
@@ -288,3 +294,7 @@ END $$;
 {make_private}
 GRANT USAGE ON SCHEMA tidemark, tidemark_portions TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.fenced, tidemark.lease, tidemark.lease_end TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.guard_planning, tidemark.scan_in_turn, tidemark.readable,
+  tidemark.readable_planning, tidemark.lsn, tidemark.floor, tidemark.is_long_transaction, tidemark.refuse_newer_plan,
+  tidemark.matches_lsn, tidemark.matches_lsn_planning, tidemark.consistent_lsn, tidemark.uptime, tidemark.permitted,
+  tidemark.permitted_planning, tidemark.has_trusted_owner, tidemark.disable_async_append TO PUBLIC;

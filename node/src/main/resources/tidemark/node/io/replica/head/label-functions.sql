@@ -11,7 +11,7 @@ BEGIN
       'date_trunc(text, timestamptz, text)', 'date_add(timestamptz, interval, text)',
       'date_subtract(timestamptz, interval, text)', 'quote_ident(text)']) signature
   LOOP
-    CONTINUE WHEN routine IS NULL;
+    CONTINUE WHEN NOT EXISTS (SELECT FROM pg_proc WHERE oid = routine AND NOT '{volatility}' ^@ upper(provolatile::text));
     EXECUTE format('ALTER FUNCTION %s {volatility}', routine);
   END LOOP;
 END $$
