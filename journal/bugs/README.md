@@ -28,6 +28,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
+| Stop | [A reader's prepared statement fails for good after a type is altered](prepared-statement-fails-after-a-type-is-replaced.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
@@ -132,6 +133,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A head misread money under another lc_monetary](head-misread-money-under-another-locale.md) |
 | Wrong answer | [A head read the wrong shard](head-read-the-wrong-shard.md) |
 | Wrong answer | [A head that had passed a reader denied tables and values, or showed a user's table](head-that-passed-a-reader-denied-tables.md) |
+| Wrong answer | [A head that was restored from a dump computed conditions in the shards' time zone](a-restored-head-computed-in-the-shards-time-zone.md) |
 | Wrong answer | [A head took a null element of an array for the text NULL](head-took-a-null-element-for-text.md) |
 | Wrong answer | [A head's old snapshot of a shard outlived the shard's rebuild](old-snapshot-of-a-shard-outlived-its-rebuild.md) |
 | Wrong answer | [A join with a LIMIT through a head returned rows that its WHERE excludes](join-with-a-limit-lost-its-conditions.md) |
@@ -298,6 +300,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A command that root ran shut out the cluster's own user](roots-command-shut-out-the-clusters-own-user.md) |
 | Stop | [A commit whose changes were all rolled back was taken for a restore of the source](empty-commit-was-taken-for-a-restore.md) |
 | Stop | [A data directory from before the last `resync --all` stopped replication](data-directory-from-before-a-resync-of-all.md) |
+| Stop | [A head kept a wrong password after the password file was put right](a-head-kept-a-password-that-had-been-taken-back.md) |
 | Stop | [A head that loses power soon after it was installed never opened again](head-stays-closed-after-an-early-power-loss.md) |
 | Stop | [A large migration in one transaction exhausted the heap](large-migration-exhausts-the-heap.md) |
 | Stop | [A larger heap left a catalog in the history that no copy had](a-larger-heap-left-a-catalog-that-no-copy-had.md) |
@@ -366,6 +369,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Intact shards were emptied and refilled with one that only lacked frames](intact-shards-were-refilled-with-one-that-lacked-frames.md) |
 | Stop | [Key updates in a large transaction starved the channel that they waited for](key-updates-starved-the-channel-they-waited-for.md) |
 | Stop | [Ledgers that were only on two lost disks stopped replication](ledgers-on-no-bookie-stopped-replication.md) |
+| Stop | [No ordinary role could read a head whose functions were not public by default](no-plain-role-could-read-a-hardened-head.md) |
 | Stop | [One batch took a wide row from each of its channels, and exhausted the heap](one-batch-took-a-wide-row-from-each-channel.md) |
 | Stop | [One damaged ZooKeeper log kept the other members waiting](a-damaged-zookeeper-log-kept-the-other-members-waiting.md) |
 | Stop | [One silent copy stopped the site at the next key update](silent-copy-stopped-the-site-at-a-key-update.md) |
