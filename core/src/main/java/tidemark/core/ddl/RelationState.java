@@ -19,7 +19,7 @@ import tidemark.core.schema.Table;
  * @param parents the relations directly above it
  * @param flags what the describing transaction knows beyond the catalogs' contents
  * @param indexes the indexes other than the key's, as in {@link Table#indexes}, but with {@code
- *     UNIQUE} before those that are
+ *     UNIQUE} or {@code UNIQUE DEFERRABLE} before those that are
  * @param bound a partition's, if a trigger describes it and can print that; otherwise empty
  * @param partitionKey as in {@link TrackedRelation}, if a trigger describes it
  */
@@ -214,12 +214,12 @@ public record RelationState(
   List<String> uniqueIndexes() {
     return indexes.stream()
         .filter(index -> index.startsWith(UNIQUE))
-        .map(RelationState::withoutUnique)
+        .map(index -> index.substring(UNIQUE.length()))
         .toList();
   }
 
   private static String withoutUnique(String index) {
-    return index.startsWith(UNIQUE) ? index.substring(UNIQUE.length()) : index;
+    return index.replaceFirst("^UNIQUE (DEFERRABLE )?", "");
   }
 
   /** By column number, the value that rows from before the column was added have there. */

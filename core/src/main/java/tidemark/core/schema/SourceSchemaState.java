@@ -44,7 +44,8 @@ public record SourceSchemaState(
    * @param changedBy a description counts only if its snapshot saw all of these transactions
    * @param bound for a promotion whose definitions lack this partition; empty if it is not known
    * @param partitionKey likewise, with numbers in the place of columns, as in {@code RANGE (2, 1)}
-   * @param uniqueIndexes likewise, those of {@link Table#indexes} that are unique on the source
+   * @param uniqueIndexes likewise, those of {@link Table#indexes} that are unique on the source,
+   *     with {@code DEFERRABLE} before those that are
    */
   public record TrackedRelation(
       int schemaId,

@@ -189,6 +189,27 @@ class PauseAndWaitTest {
     }
   }
 
+  /** Without its queues too, Tidemark could not start to be resumed. */
+  @SideBySide
+  @Test
+  void aPauseDoesNotRefuseTheResyncThatALostSlotNeeds() {
+    try (Replication replication =
+        Replication.between(withTables(Servers.newDatabase()), Servers.newDatabase())) {
+      replication.catchUp();
+      pause(replication.cluster());
+      replication.run().stop();
+      Replication.eventually(
+          () ->
+              assertThat(
+                      Replication.refusal(
+                          replication.source(),
+                          "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database()"))
+                  .isEmpty());
+
+      finish(replication.cluster().command("resync", "--all", "--yes", "--no-wait"), 0);
+    }
+  }
+
   @SideBySide
   @Test
   void aResyncNamesTheSiteAtWhichItIsNotDone() {

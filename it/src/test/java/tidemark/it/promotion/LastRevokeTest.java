@@ -259,6 +259,20 @@ class LastRevokeTest {
 
   @SideBySide
   @Test
+  void aDeferrableConstraintThatWasNotReadIsListedAndNotMadeImmediate() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      PromotionReport report =
+          promoteAfterUnread(
+              replication,
+              "CREATE TABLE seats (id int PRIMARY KEY, place int UNIQUE DEFERRABLE); INSERT INTO seats VALUES (1, 1), (2, 2)");
+
+      assertThat(refusal(replication.replica(), "UPDATE seats SET place = 3 - place")).isEmpty();
+      assertThat(whatIsLeftOut(report)).contains("the uniqueness of btree (place) in public.seats");
+    }
+  }
+
+  @SideBySide
+  @Test
   void aNewPartitionThatTakesAnothersNameGetsItsOwnIndexes() throws SQLException {
     try (Replication replication =
         Replication.of(

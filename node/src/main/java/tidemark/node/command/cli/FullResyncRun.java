@@ -88,11 +88,24 @@ final class FullResyncRun {
       return false;
     }
     try {
-      Optional<SourceNotes> notes = Source.of(config).notes(scope, setup.get().slot());
-      return notes.isPresent() && notes.get().pause().isPresent();
-    } catch (SQLException | ProblemException e) {
-      return false; // A resync is the remedy for damaged objects on the source.
+      Source source = Source.of(config);
+      Optional<SourceNotes> notes = source.notes(scope, setup.get().slot());
+      return notes.isPresent()
+          && notes.get().pause().isPresent()
+          && allCopiesCover(scope, source.released(scope, setup.get().slot()));
+    } catch (IOException | SQLException | ProblemException e) {
+      return false; // A resync is the remedy for a lost slot, and damaged objects on the source.
     }
+  }
+
+  /** Otherwise Tidemark may be unable to start, and so to be resumed. */
+  private boolean allCopiesCover(Scope scope, Lsn released) throws SQLException {
+    for (Copy copy : config.copies()) {
+      if (!Installation.open(scope, copy.uri(), "resync").applied().covers(released)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

@@ -104,7 +104,7 @@ public final class PromotedTables {
     }
   }
 
-  /** Only a reading says whose rights a user's function or operator class needs. */
+  /** Only a reading says whose rights a user's function needs, and when a constraint is checked. */
   private Definitions withUniqueIndexesOfNewTables(Definitions known) {
     List<Item> items = new ArrayList<>(known.items());
     Set<List<Object>> made =
@@ -115,10 +115,11 @@ public final class PromotedTables {
     for (int id : newTables) {
       Table table = tables.get(id);
       TrackedRelation now = catalog.source().relations().get(id);
-      for (String method : now == null ? List.<String>of() : now.uniqueIndexes()) {
+      for (String index : now == null ? List.<String>of() : now.uniqueIndexes()) {
+        String method = index.replaceFirst("^DEFERRABLE ", "");
         if (made.contains(List.of(id, method))) {
           continue;
-        } else if (!SqlText.qualifiedNames(method).isEmpty()) {
+        } else if (!method.equals(index) || !SqlText.qualifiedNames(method).isEmpty()) {
           unenforced.add("the uniqueness of %s in %s".formatted(method, table.qualifiedName()));
           continue;
         }

@@ -21,6 +21,13 @@ final class SqlText {
           "(?s)(?:'[^']*+')++(?:::regclass)?|(\\$[a-z]++\\$).*?\\1|%1$s(?:\\.(?:%1$s|%2$s))?"
               .formatted(IDENTIFIER, OPERATOR));
 
+  /** What precedes a type or its later words, a field, a unit, a collation or an operator class. */
+  private static final Pattern BEFORE_OTHER_NAME =
+      Pattern.compile("(?:::|\\.|EXTRACT\\(|COLLATE |[a-z0-9_\"] |[^-+*/<>=~!@#%^&|`?]\\) )\\z");
+
+  /** What follows a function, an access method, an argument's name or a storage parameter. */
+  private static final Pattern AFTER_OTHER_NAME = Pattern.compile(" ?\\(| =>|=");
+
   private static final String REGCLASS = "'::regclass";
 
   private SqlText() {}
@@ -58,14 +65,15 @@ final class SqlText {
                     isName(token.group()) ? replacement.apply(token.group()) : token.group()));
   }
 
-  /** Replaces unqualified names, but not those of functions, and of types in casts. */
+  /** Replaces those unqualified names that stand where a column can. */
   static String replaceColumns(String sql, Map<String, String> names) {
     return TOKEN
         .matcher(sql)
         .replaceAll(
             token ->
                 Matcher.quoteReplacement(
-                    sql.startsWith("(", token.end()) || sql.startsWith("::", token.start() - 2)
+                    BEFORE_OTHER_NAME.matcher(sql.substring(0, token.start())).find()
+                            || AFTER_OTHER_NAME.matcher(sql.substring(token.end())).lookingAt()
                         ? token.group()
                         : names.getOrDefault(token.group(), token.group())));
   }

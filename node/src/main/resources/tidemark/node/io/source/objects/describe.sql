@@ -170,11 +170,11 @@ LEFT JOIN LATERAL (
       array_remove(
         array_agg(
           -- Only the printed text can say where its names end: they may be renamed at any moment.
-          CASE WHEN indisunique THEN 'UNIQUE ' ELSE '' END
+          CASE WHEN NOT indisunique THEN '' WHEN indimmediate THEN 'UNIQUE ' ELSE 'UNIQUE DEFERRABLE ' END
             || regexp_replace(pg_get_indexdef(indexrelid), '^(?:"[^"]*"|[^"])*? USING ', '')) FILTER (WHERE NOT is_key),
         NULL) AS others
     FROM (
-      SELECT indexrelid, indkey, indclass, indnkeyatts, indisunique,
+      SELECT indexrelid, indkey, indclass, indnkeyatts, indisunique, indimmediate,
         {thorough} AND indisreplident AND NOT indisprimary AND {has_own_equality} AS own_equality,
         indimmediate AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
           AND NOT ({thorough} AND {is_unreliable_key}) AS is_key
