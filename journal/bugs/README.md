@@ -150,6 +150,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A promotion could bring a table in a requested resync forward across DDL that no trigger had reported](promotion-restored-a-table-across-unreported-ddl.md) |
 | Wrong answer | [A promotion rewrote a trigger's name and arguments, or let it miss updates](promotion-rewrote-a-triggers-name-and-arguments.md) |
 | Wrong answer | [A promotion said that it had everything, and did not list what it lacked](promotion-was-silent-about-what-it-lacked.md) |
+| Wrong answer | [A promotion took other words for a renamed column, and left out indexes and a parent](promotion-took-a-keyword-for-a-renamed-column.md) |
 | Wrong answer | [A reader who had renamed its sessions on the shards could be denied a table during a rebuild](renamed-session-of-a-head-outlasted-a-rebuild.md) |
 | Wrong answer | [A replaced head answered a transaction that had begun early](replaced-head-answered-after-an-early-begin.md) |
 | Wrong answer | [A replaced head answered again with new queues](replaced-head-answered-again-with-new-queues.md) |
@@ -313,6 +314,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A node with an old data directory stood still until someone removed it](node-with-an-old-data-directory-stood-still.md) |
 | Stop | [A planned promotion refused a partition key with a collation of its own](promotion-refused-a-partition-keys-collation.md) |
 | Stop | [A power loss soon after a restart left a gap in ZooKeeper's log, and the cluster did not start](a-power-loss-left-a-gap-in-zookeepers-log.md) |
+| Stop | [A promotion made a new table's deferrable constraint immediate](promotion-made-a-deferred-constraint-immediate.md) |
 | Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
 | Stop | [A promotion took Tidemark's own login for a writer](own-login-was-taken-for-a-writer.md) |
 | Stop | [A read that hung on a frozen copy stopped the site at the next DDL](read-on-a-frozen-copy-stops-the-site.md) |
@@ -383,6 +385,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [The queues' client deadlocked while a bookie started](queue-client-deadlocked-while-a-bookie-started.md) |
 | Stop | [The rollback of a job with many savepoints stopped apply for good](rollback-of-many-savepoints-stopped-apply.md) |
 | Stop | [Two captures at once could lower a note on the source](two-captures-could-lower-a-note.md) |
+| Stop | [Under a pause, nothing recovered from a lost slot and lost queues](a-pause-refused-the-only-way-out.md) |
 | Stop | [Unrelated `CREATE TYPE`s kept a resync or first sync from ending](unrelated-enums-void-a-resync.md) |
 | Stop | [With `track_counts = off`, old row versions were never removed](old-versions-stay-without-statistics.md) |
 | Stop | [With a plain role, `check` and `resync --all` failed if a schema got its first table after `tidemark grants`](plain-role-is-refused-a-schema-with-its-first-table.md) |
