@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.TableFailureException;
@@ -19,11 +20,18 @@ public record AwaitedRow(int table, long handover, Lsn commit) {
    */
   public record Sender(boolean hasSaved, Lsn applied, Lsn floor, List<Long> awaits) {}
 
-  /** What the senders show of the row. */
+  /** The waiting channel on another copy of its own shard, at its own site. */
+  public record Peer(boolean isBeingRebuilt, Lsn applied) {}
+
+  /** What the senders and the peers show of the row. */
   public enum Outlook {
     MAY_COME,
     /** The sender's shard has skipped it or removed it. The gate sees that too, and rebuilds. */
     BELOW_FLOOR,
+    /** The same, and the gate is rebuilding a peer, which will not need the row. */
+    PEER_IS_BEING_REBUILT,
+    /** The same, but a peer is past the commit. The gate rebuilds this copy from that one. */
+    PEER_IS_PAST,
     LOST
   }
 
@@ -48,6 +56,16 @@ public record AwaitedRow(int table, long handover, Lsn commit) {
     return copies.stream().anyMatch(each -> each.floor().covers(commit))
         ? Outlook.BELOW_FLOOR
         : Outlook.LOST;
+  }
+
+  /** The same, but a row that was skipped is not missed by a shard that has another way on. */
+  public Outlook outlook(LongFunction<List<Sender>> senders, Supplier<List<Peer>> peers) {
+    Outlook alone = outlook(senders);
+    List<Peer> others = alone == Outlook.BELOW_FLOOR ? peers.get() : List.of();
+    if (others.stream().anyMatch(peer -> peer.applied().covers(commit))) {
+      return Outlook.PEER_IS_PAST;
+    }
+    return others.stream().anyMatch(Peer::isBeingRebuilt) ? Outlook.PEER_IS_BEING_REBUILT : alone;
   }
 
   private boolean waitsForThis(Sender sender, LongFunction<List<Sender>> senders, Set<Long> seen) {

@@ -41,8 +41,10 @@ public final class MovedRowWait {
   /** Whether to close the row's table, given what an inquiry has found. */
   public boolean givesUp(AwaitedRow.Outlook outlook, long nowNanos) {
     hopelessSinceNanos = hopeless ? hopelessSinceNanos : nowNanos;
-    hopeless = outlook != AwaitedRow.Outlook.MAY_COME;
+    // The time runs on during a peer's rebuild, so tries that all fail cannot prolong the wait.
+    hopeless = outlook != AwaitedRow.Outlook.MAY_COME && outlook != AwaitedRow.Outlook.PEER_IS_PAST;
     return outlook == AwaitedRow.Outlook.LOST
-        || (hopeless && nowNanos - hopelessSinceNanos >= REBUILD_NANOS);
+        || (outlook == AwaitedRow.Outlook.BELOW_FLOOR
+            && nowNanos - hopelessSinceNanos >= REBUILD_NANOS);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import tidemark.core.apply.AwaitedRow.Peer;
 import tidemark.core.apply.AwaitedRow.Sender;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
@@ -52,6 +53,30 @@ class AwaitedRowTest {
     assertThat(wait.givesUp(skipped, hour)).isFalse();
     assertThat(wait.givesUp(skipped, hour + Duration.ofSeconds(59).toNanos())).isFalse();
     assertThat(wait.givesUp(skipped, hour + Duration.ofSeconds(60).toNanos())).isTrue();
+  }
+
+  @Test
+  void aSkippedRowClosesNoTableWhileItsShardHasAnotherWayOn() {
+    MovedRowWait wait = new MovedRowWait(0);
+    Peer building = new Peer(true, Lsn.ZERO);
+    Peer past = new Peer(false, new Lsn(20));
+    Peer behind = new Peer(false, new Lsn(5));
+
+    assertThat(givesUpSkippedRow(wait, building, 0)).isFalse();
+    assertThat(givesUpSkippedRow(wait, building, 100)).isFalse();
+    assertThat(givesUpSkippedRow(wait, past, 200)).isFalse();
+    assertThat(givesUpSkippedRow(wait, behind, 300)).isFalse();
+    assertThat(givesUpSkippedRow(wait, building, 359)).isFalse();
+    assertThat(givesUpSkippedRow(wait, behind, 360)).isTrue();
+    assertThat(ROW.outlook(unused -> List.of(PAST), () -> List.of(past, building)))
+        .isEqualTo(AwaitedRow.Outlook.LOST);
+  }
+
+  private static boolean givesUpSkippedRow(MovedRowWait wait, Peer peer, int second) {
+    Sender rebuilt = new Sender(false, new Lsn(20), new Lsn(20), List.of());
+    return wait.givesUp(
+        ROW.outlook(unused -> List.of(rebuilt), () -> List.of(peer)),
+        Duration.ofSeconds(second).toNanos());
   }
 
   @Test

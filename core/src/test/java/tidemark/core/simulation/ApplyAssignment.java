@@ -291,7 +291,7 @@ final class ApplyAssignment extends Node {
         || own.rowWait.filter(wait -> wait.takeInquiry(nanos())).isEmpty()) {
       return false;
     }
-    AwaitedRow.Outlook outlook = row.get().outlook(this::senders);
+    AwaitedRow.Outlook outlook = row.get().outlook(this::senders, () -> peers(own.id));
     copy.stage().await(own.id, own.row.commits(), row.get().handover());
     boolean givesUp = own.rowWait.orElseThrow().givesUp(outlook, nanos());
     if (givesUp) {
@@ -309,6 +309,14 @@ final class ApplyAssignment extends Node {
             .filter(each -> each.answers(cluster.network(), host))
             .map(each -> each.sender(handover))
             .toList();
+  }
+
+  private List<AwaitedRow.Peer> peers(int channel) {
+    return copy.site.copies.stream()
+        .filter(each -> !each.equals(copy) && each.shard.equals(copy.shard))
+        .filter(each -> each.answers(cluster.network(), host))
+        .map(each -> each.peer(channel))
+        .toList();
   }
 
   /** Only a row that another shard has dropped may close a table. The gate then has it resynced. */

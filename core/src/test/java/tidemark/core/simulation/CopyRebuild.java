@@ -69,10 +69,12 @@ final class CopyRebuild {
       connect(copy).call(() -> new RebuildEvent.PlaceholdersCreated(name), gate::post);
     } else if (action instanceof RebuildAction.FromPeer step) {
       work.after(POLL_MILLIS, this::supervise);
+      copy.rebuilds.add(work);
       fromPeer(cluster.copy(step.peer()));
     } else if (action instanceof RebuildAction.FromSource step) {
       targets = step.copies().stream().map(cluster::copy).toList();
       work.after(POLL_MILLIS, this::supervise);
+      targets.forEach(target -> target.rebuilds.add(work));
       offsets.clear();
       chooseStart();
       awaitCapture(new Lsn(cluster.history().end()), this::chooseStart, this::takeSnapshot);

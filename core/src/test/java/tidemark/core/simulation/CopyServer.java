@@ -58,6 +58,7 @@ final class CopyServer extends Server {
   final Shard shard;
   final List<Integer> channels;
   final Map<Host, ServerReopener.Row> siteNodes = new HashMap<>();
+  final List<Node> rebuilds = new ArrayList<>();
   private final boolean needsPermission;
   private final Cluster cluster;
   private final Sabotage sabotage;
@@ -412,6 +413,14 @@ final class CopyServer extends Server {
     world.reachIf(atBarrier && awaits.contains(handover), Rare.SENDER_WAITED_AT_BARRIER);
     return new AwaitedRow.Sender(
         stage.handedOver(handover).isPresent(), progress(channel).applied().lsn(), floor(), awaits);
+  }
+
+  /** As {@code MovedRowFetcher.peers}. */
+  AwaitedRow.Peer peer(int channel) {
+    boolean isBeingRebuilt = rebuilds.stream().anyMatch(Node::isAlive);
+    return new AwaitedRow.Peer(
+        isBeingRebuilt,
+        isBuilt() && !isBeingRebuilt ? progress(channel).applied().lsn() : Lsn.ZERO);
   }
 
   boolean isStalled(int channel) {

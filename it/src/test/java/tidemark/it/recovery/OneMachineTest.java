@@ -182,6 +182,49 @@ class OneMachineTest {
     }
   }
 
+  /** A channel leaves such a row to the gate for a minute, and this rebuild takes longer. */
+  @SideBySide
+  @Test
+  void aCopyThatLacksAMovedRowClosesNoTableWhileItsPeerIsRebuilt() throws Exception {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE docs (k int PRIMARY KEY, n int, v text); ALTER TABLE docs ALTER v SET STORAGE EXTERNAL",
+        "INSERT INTO docs SELECT k, 0, repeat('x', 2500) FROM generate_series(1, 50) k");
+    try (Site site = Site.start(new Site.Layout(2, 2, 1, false), Site::smallServer);
+        Replication replication =
+            Replication.between(source, site, each -> each.set("apply.give-up", "600s"))) {
+      replication.catchUp();
+      awaitFollowing(replication.cluster());
+      List<Database> behind = site.copiesOf(0).stream().map(Site.Server::database).toList();
+      site.copiesOf(1).forEach(copy -> copy.postgres().halt());
+      String lock =
+          "BEGIN; LOCK %s IN SHARE MODE".formatted(Copies.currentTable(behind.get(0), "docs"));
+      try (OpenTransaction one = OpenTransaction.on(behind.get(0), lock);
+          OpenTransaction other = OpenTransaction.on(behind.get(1), lock)) {
+        source.execute("UPDATE docs SET n = 1", "UPDATE docs SET k = -k");
+        int seen = replication.run().log().length();
+        lose(site.copiesOf(1));
+        eventually(
+            () ->
+                assertThat(replication.run().log().substring(seen))
+                    .contains("copy main/1/0 is built", "copy main/1/1 is built"));
+        // The next snapshot waits for this transaction.
+        try (OpenTransaction open =
+            OpenTransaction.on(source, "BEGIN; SELECT pg_current_xact_id()")) {
+          one.execute("COMMIT");
+          other.execute("COMMIT");
+          String waits = "SELECT FROM tidemark_data.awaited_row";
+          eventually(() -> assertThat(behind).anyMatch(copy -> !copy.rows(waits).isEmpty()));
+          Thread.sleep(65_000);
+          open.execute("COMMIT");
+        }
+      }
+
+      replication.assertSame();
+      assertThat(replication.run().log()).doesNotContain("missing from its former channel");
+    }
+  }
+
   @SideBySide
   @Test
   void aHeadThatFreezesInASchemaChangeIsNoticedByItsSilence() {

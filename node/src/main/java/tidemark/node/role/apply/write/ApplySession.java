@@ -276,7 +276,8 @@ public final class ApplySession implements StagedChanges {
             handover ->
                 unchecked(() -> MovedRowFetcher.sender(session, handover))
                     .map(List::of)
-                    .orElseGet(() -> movedRows.senders(handover)));
+                    .orElseGet(() -> movedRows.senders(handover)),
+            () -> movedRows.peers(position.channel()));
     if (!session.queryBoolean(AWAIT, row.handover(), position.channel(), position.commits())) {
       throw new SQLException("another worker has taken over the channel", "TM001");
     }

@@ -17,6 +17,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.layout.HandoverTable;
 
 /**
@@ -32,7 +33,13 @@ public final class MovedRowFetcher implements AutoCloseable {
 
   private static final String SENDER = Sql.load(MovedRowFetcher.class, "sender.sql");
 
+  /** The gate keeps such a session on a copy for as long as it rebuilds that. */
+  private static final String IS_BEING_REBUILT =
+      "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database()"
+          + " AND application_name = 'tidemark rebuild' AND usename = session_user)";
+
   private final List<Copy> others;
+  private final List<Copy> peers;
   private final Scope scope = new Scope();
   private final Map<Copy, Session> sessions = new HashMap<>();
   private final Map<Copy, Long> failedNanos = new HashMap<>();
@@ -41,6 +48,11 @@ public final class MovedRowFetcher implements AutoCloseable {
     others =
         config.copies().stream()
             .filter(copy -> copy.site().equals(self.site()) && !copy.shard().equals(self.shard()))
+            .toList();
+    peers =
+        config.copies().stream()
+            .filter(copy -> copy.site().equals(self.site()) && copy.shard().equals(self.shard()))
+            .filter(copy -> !copy.name().equals(self.name()))
             .toList();
   }
 
@@ -95,6 +107,32 @@ public final class MovedRowFetcher implements AutoCloseable {
       }
     }
     return senders;
+  }
+
+  /** A channel of this shard on its other copies, as far as they answer. */
+  synchronized List<AwaitedRow.Peer> peers(int channel) {
+    List<AwaitedRow.Peer> found = new ArrayList<>();
+    for (Copy copy : peers) {
+      try {
+        Session session = sessionTo(copy);
+        if (session.queryBoolean(IS_BEING_REBUILT)) {
+          found.add(new AwaitedRow.Peer(true, Lsn.ZERO));
+        } else if (new Installation(session)
+            .stored()
+            .flatMap(Installation.Stored::setup)
+            .isPresent()) {
+          session
+              .first(
+                  "SELECT applied_lsn FROM tidemark_data.channel WHERE channel = ?",
+                  row -> new AwaitedRow.Peer(false, new Lsn(row.getLong(1))),
+                  channel)
+              .ifPresent(found::add);
+        }
+      } catch (SQLException e) {
+        failed(copy, e);
+      }
+    }
+    return found;
   }
 
   private Session sessionTo(Copy copy) throws SQLException {

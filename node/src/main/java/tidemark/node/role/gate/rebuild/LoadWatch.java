@@ -14,7 +14,8 @@ import tidemark.node.base.task.Scope;
 
 /**
  * Tells a rebuild that hangs from one that is slow, by the progress that its servers report. It
- * reads only their memory, so a disk that hangs does not stop it.
+ * reads only their memory, so a disk that hangs does not stop it. Its sessions also show the
+ * workers of other copies that this one is being rebuilt.
  */
 final class LoadWatch {
   private static final Logger LOG = LoggerFactory.getLogger(LoadWatch.class);
@@ -48,7 +49,7 @@ final class LoadWatch {
             try (Scope connections = scope.own(new Scope())) {
               List<Session> sessions = new ArrayList<>();
               for (Copy target : targets) {
-                sessions.add(Database.replica(target.uri()).open(connections, "watch"));
+                sessions.add(Database.replica(target.uri()).open(connections, "rebuild"));
               }
               keepWatching(sessions, runLimit, hangs);
             } catch (SQLException e) {
