@@ -30,6 +30,7 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
@@ -354,6 +355,56 @@ class LastWholeRowsTest {
 
         assertThat(listed("big", "change, columns ->> 'k'", report, running.copies()))
             .containsExactly("TRUNCATE|", "INSERT|-1", "INSERT|-2");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aCopyThatIsBuiltFromItsPeerListsWhatTheClosingTransactionHadWritten() {
+    try (Postgres server = Servers.small(Postgres.Version.V18);
+        Site site = Site.start(new Site.Layout(1, 2, 1, false), Site::smallServer)) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          SCHEMA,
+          """
+          CREATE TABLE big (k int PRIMARY KEY, v text); CREATE INDEX ON big ((k + one()));
+          INSERT INTO big SELECT k, repeat('x', 1500) FROM generate_series(1, 8000) k
+          """);
+      try (Replication replication =
+          Replication.between(source, site, each -> each.plan(Map.of("public.big", "0")))) {
+        replication.catchUp();
+        Copies.awaitFollowing(replication.cluster());
+        List<String> rates = source.rows("TABLE rates");
+        Site.Server rebuilt = site.copies().get(1);
+        rebuilt.postgres().halt();
+        source.execute(
+            "BEGIN",
+            "UPDATE rates SET v = 2 WHERE k = 1; DELETE FROM rates WHERE k = 7; ALTER TABLE rates ALTER k TYPE int8",
+            "TRUNCATE big; INSERT INTO big VALUES (-1); ALTER TABLE big ALTER k TYPE int8; INSERT INTO big VALUES (-2)",
+            UNREADABLE,
+            "COMMIT");
+        replication.catchUp();
+        int seen = replication.run().log().length();
+        rebuilt.wipe();
+        rebuilt.postgres().restart();
+        eventually(
+            () ->
+                assertThat(replication.run().log().substring(seen))
+                    .contains("copy main/0/1 is built\n"));
+        List<Database> left = List.of(rebuilt.database());
+        awaitSwept(replication, left);
+        replication.catchUp();
+        site.copies().get(0).postgres().halt();
+        server.halt();
+
+        PromotionReport report = promote(replication.cluster(), "--source-lost");
+
+        assertThat(lastListed("rates", left)).containsExactly("1|2", "7|gone");
+        assertThat(listed("big", "change, columns ->> 'k'", report, left))
+            .containsExactly("TRUNCATE|", "INSERT|-1", "INSERT|-2");
+        assertThat(exposed(report, "rates", left, Lsn.ZERO, Lsn.MAX))
+            .containsExactlyInAnyOrderElementsOf(rates);
       }
     }
   }

@@ -238,7 +238,8 @@ BEGIN
 END $$;
 
 -- Adds to a closed table's list of changes (see MissedListing) those that were written to its storage above an LSN.
-CREATE FUNCTION tidemark.list_versions_above(versions oid, lsn int8, list regclass) RETURNS void
+-- Storage that came from a peer has not been rewound to the final LSN.
+CREATE FUNCTION tidemark.list_versions_above(versions oid, lsn int8, final int8, list regclass) RETURNS void
   LANGUAGE plpgsql AS $$
 DECLARE
   names text[];
@@ -252,9 +253,9 @@ BEGIN
     $q$INSERT INTO %s (lsn, change, columns)
     SELECT pg_lsn '0/0' + e.lsn, e.change, json_object($2, ARRAY[%s]::text[])
     FROM %s v, LATERAL (VALUES (v._tm_to, 'DELETE'), (v._tm_from, 'INSERT')) e(lsn, change)
-    WHERE v._tm_from < v._tm_to AND e.lsn > $1 AND e.lsn < 9223372036854775807 ORDER BY 1, 2$q$,
+    WHERE v._tm_from < v._tm_to AND e.lsn > $1 AND e.lsn <= $3 ORDER BY 1, 2$q$,
     list, texts, versions::regclass)
-  USING lsn, names;
+  USING lsn, names, final;
 END $$;
 
 -- Turns the storage of a closed table into an ordinary table with the rows of an earlier LSN. That takes a scan. A

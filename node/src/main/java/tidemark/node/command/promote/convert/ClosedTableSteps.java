@@ -107,6 +107,7 @@ final class ClosedTableSteps {
             "list_versions_above",
             storage,
             Long.toString(rows.lsn().bits()),
+            Long.toString(finalLsn.bits()),
             MissedListing.name(layout.table())));
     steps.add(
         ConversionPhase.REFRESH,
@@ -141,7 +142,12 @@ final class ClosedTableSteps {
             .formatted(
                 list,
                 truncation.commit(),
-                call("list_versions_above", Long.toString(truncation.storage()), "0", list)));
+                call(
+                    "list_versions_above",
+                    Long.toString(truncation.storage()),
+                    "0",
+                    Long.toString(finalLsn.bits()),
+                    list)));
   }
 
   /** Someone may have dropped or replaced the storage, which closes a table too. */

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
@@ -178,6 +177,10 @@ final class PeerSnapshot {
    * target has no state from before that change.
    */
   Attachment release() throws SQLException {
+    StringBuilder recordings = new StringBuilder();
+    for (PeersLastWholeRows rows : lastWholeRows) {
+      recordings.append("; ").append(rows.recording());
+    }
     Attachment attachment =
         new Attachment(
             new Installation(holder).stored().orElseThrow().setup().orElseThrow(),
@@ -190,9 +193,7 @@ final class PeerSnapshot {
                         + " durable_lsn, durable_micros, greatest(collected, ?))"
                         + " FROM tidemark.consistent, tidemark_data.shard",
                     catalogVersion.since().bits())
-                + lastWholeRows.stream()
-                    .map(rows -> "; " + rows.recording())
-                    .collect(Collectors.joining()));
+                + recordings);
     scope.close();
     return attachment;
   }

@@ -7,16 +7,20 @@ import java.util.Map;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.PageRanges;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.layout.PrivateObjects;
 
 /**
- * The {@link LastWholeRows} of one table that is closed on a peer, for a copy that is built from
- * it. A column whose type is not built in is copied as text, since that type may be retired.
+ * The {@link LastWholeRows} of one table that is closed on a peer, or the storage of a truncation
+ * above them, for a copy that is built from it. The later row versions come too, for a promotion's
+ * list. A column whose type is not built in is copied as text, since that type may be retired.
  *
+ * @param above the row versions that had ended by this LSN are left out
  * @param schema the new copy's schema for them. Until they are recorded, any sweep drops it.
  */
-record PeersLastWholeRows(Session holder, int table, LastWholeRows.Kept kept, String schema) {
+record PeersLastWholeRows(
+    Session holder, int table, long storage, Lsn above, boolean isTruncation, String schema) {
   private static final String COLUMNS =
       "SELECT string_agg(%s, ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped";
 
@@ -26,21 +30,29 @@ record PeersLastWholeRows(Session holder, int table, LastWholeRows.Kept kept, St
   /** Finds and locks them. The caller holds the peer's schema changes and sweeps off. */
   static List<PeersLastWholeRows> lockAll(Session holder, Lsn lsn) throws SQLException {
     List<PeersLastWholeRows> all = new ArrayList<>();
-    for (Map.Entry<Integer, LastWholeRows.Kept> each :
-        new LastWholeRows(holder).at(lsn).entrySet()) {
-      String storage = holder.text("SELECT ?::oid::regclass", each.getValue().storage());
-      holder.execute("LOCK " + storage + " IN ACCESS SHARE MODE");
-      String schema =
-          "tidemark_retired_0_%d_%s"
-              .formatted(System.currentTimeMillis(), Integer.toUnsignedString(each.getKey()));
-      all.add(new PeersLastWholeRows(holder, each.getKey(), each.getValue(), schema));
+    LastWholeRows rows = new LastWholeRows(holder);
+    for (Map.Entry<Integer, LastWholeRows.Kept> each : rows.at(lsn).entrySet()) {
+      int table = each.getKey();
+      all.add(lock(holder, table, each.getValue().storage(), each.getValue().lsn(), false));
+      for (LastWholeRows.Truncation later : rows.truncationsAbove(Map.ofEntries(each))) {
+        all.add(lock(holder, table, later.storage(), Lsn.ZERO, true));
+      }
     }
     return all;
   }
 
+  private static PeersLastWholeRows lock(
+      Session holder, int table, long storage, Lsn above, boolean isTruncation)
+      throws SQLException {
+    String name = holder.text("SELECT ?::oid::regclass", storage);
+    holder.execute("LOCK " + name + " IN ACCESS SHARE MODE");
+    String schema = "tidemark_retired_0_%d_%d".formatted(System.currentTimeMillis(), storage);
+    return new PeersLastWholeRows(holder, table, storage, above, isTruncation, schema);
+  }
+
   /** The script that creates their storage on the new copy. */
   String creation() throws SQLException {
-    String columns = holder.text(COLUMNS.formatted(DEFINITION), kept.storage());
+    String columns = holder.text(COLUMNS.formatted(DEFINITION), storage);
     return String.join(
         ";\n",
         PrivateObjects.createSchema(schema),
@@ -51,21 +63,22 @@ record PeersLastWholeRows(Session holder, int table, LastWholeRows.Kept kept, St
   }
 
   List<PeerSnapshot.Piece> pieces() throws SQLException {
-    String columns = holder.text(COLUMNS.formatted("quote_ident(attname)"), kept.storage());
-    String whole = " AND _tm_from <= %1$d AND _tm_to > %1$d".formatted(kept.lsn().bits());
+    String columns = holder.text(COLUMNS.formatted("quote_ident(attname)"), storage);
     List<PeerSnapshot.Piece> pieces = new ArrayList<>();
     for (String part :
         holder.texts(
-            "SELECT inhrelid::regclass FROM pg_inherits WHERE inhparent = ?::oid",
-            kept.storage())) {
+            "SELECT inhrelid::regclass FROM pg_inherits WHERE inhparent = ?::oid", storage)) {
+      String kind =
+          holder.text(
+              "SELECT split_part(relname, '_', 1) FROM pg_class WHERE oid = ?::regclass", part);
       PageRanges pages = PageRanges.of(holder, part);
       for (int piece = 0; piece < pages.pieces(); piece++) {
         pieces.add(
             new PeerSnapshot.Piece(
                 part,
-                name("current"),
+                name(kind),
                 columns,
-                pages.range(piece).condition() + whole,
+                pages.range(piece).condition() + " AND _tm_to > " + above.bits(),
                 pages.bytes(piece)));
       }
     }
@@ -73,8 +86,13 @@ record PeersLastWholeRows(Session holder, int table, LastWholeRows.Kept kept, St
   }
 
   /** The statement to run once all pieces are copied. */
-  String recording() {
-    return LastWholeRows.recording(table, kept.lsn(), name("versions"));
+  String recording() throws SQLException {
+    return isTruncation
+        ? "COMMENT ON TABLE %s IS %s"
+            .formatted(
+                name("versions"),
+                Sql.literal(holder.text("SELECT obj_description(?::oid, 'pg_class')", storage)))
+        : LastWholeRows.recording(table, above, name("versions"));
   }
 
   private String name(String kind) {
