@@ -64,3 +64,30 @@ def head_alone_survives(rig):
     refusal = "is not a head of this replicator"
     assert eventually(lambda: refusal in rig.log() or attempt(rig.head, "TABLE bystander") == [(1,)], 150), "the set-up has failed"
     assert refusal not in rig.log(), "the head is refused"
+
+
+@expected_to_fail("skipped-moved-row-closes-its-table-if-no-rebuild-begins", fails_with="a table that nobody has altered")
+@case(shards=3, config='channels = 3\nplan."public.docs" = "0-2"\napply.give-up = "600s"')
+def skipped_moved_row_closes_its_table_while_a_third_shard_is_down(rig):
+    """One shard is rebuilt from the source while a lock holds the other behind a key update. Then a third stops answering."""
+    rig.follow("""CREATE TABLE docs (k int PRIMARY KEY, n int, v text); ALTER TABLE docs ALTER v SET STORAGE EXTERNAL;
+        INSERT INTO docs SELECT k, 0, repeat('x', 2500) FROM generate_series(1, 50) k""")
+    rig.kill()
+    with contextlib.closing(connect(rig.copies[0])) as holder:
+        (storage,), = ask(holder, "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_docs'")
+        (new,), = ask(holder, f"SELECT min(k) FROM {storage}")
+        with contextlib.closing(connect(rig.copies[1])) as lost:
+            (old,), = ask(lost, f"SELECT min(k) FROM {storage}")
+        rig.replica.sql("DROP DATABASE postgres_1 WITH (FORCE)")
+        rig.replica.sql("CREATE DATABASE postgres_1")
+        ask(holder, f"BEGIN; LOCK {storage} IN SHARE MODE")
+        rig.source.sql(f"DELETE FROM docs WHERE k = {new}")
+        rig.source.sql(f"UPDATE docs SET k = {new} WHERE k = {old}")
+        seen = len(rig.log())
+        rig.start()
+        assert eventually(lambda: "copy main/1/0 is built" in rig.log()[seen:], 150), "the set-up has failed"
+        rig.replica.sql("ALTER DATABASE postgres_2 ALLOW_CONNECTIONS false")
+        rig.replica.sql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = 'postgres_2'")
+        assert eventually(lambda: "publishing on main/2/0" in rig.log()[seen:], 150), "the set-up has failed"
+    closed = eventually(lambda: "missing from its former channel" in rig.log(), 240)
+    assert not closed, "a table that nobody has altered is closed"

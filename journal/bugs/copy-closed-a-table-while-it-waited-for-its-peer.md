@@ -13,7 +13,7 @@ No read was wrong. A channel does not pass a key update without its row, unless 
 One copy's peer took 68 s to fill, as any large shard would. The other's peer was whole, and the gate had not begun after 85 s; the logs do not say why.
 
 **Fix.** The closing is there so that a site does not stand still. So a channel first asks the other copies of its own shard (`AwaitedRow.Peer`). It goes on waiting while one of them is past the commit, or is being rebuilt,
-which the gate's session `tidemark rebuild` there shows. The minute runs on during a rebuild, so tries that all fail do not prolong the wait.
+which the gate's session `tidemark rebuild` there shows. The minute runs on during a rebuild, so tries that all fail do not prolong the wait. [Without such a peer the table is still closed](skipped-moved-row-closes-its-table-if-no-rebuild-begins.md).
 
 **Cost.** One more connection to each peer from a copy that has waited for such a row for ten seconds.
 
