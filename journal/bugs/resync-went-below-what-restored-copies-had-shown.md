@@ -11,6 +11,8 @@ Fixed. Wrong answer.
 **Fix.** The queues count too. The command asks the gate. Capture adds the queues' watermarks and its record in ZooKeeper to the request before it discards them, and a command that runs stopped nodes fails if the source is below that.
 The request then stands, and the resync begins once the source's WAL has got there.
 
+The status had named only the replica's trouble, with "Nothing to do". It now adds what keeps capture from the source.
+
 **What it does not cover.** If the data directory has gone back too, nothing knows the LSN.
 
 **Cost.** After a start, a resync waits until capture has opened the queues, or for 20 s if it cannot.

@@ -137,11 +137,24 @@ class RestoredMainSiteTest {
       Lsn seen = replication.cluster().consistentLsn().orElseThrow();
       if (isStopped) {
         replication.run().kill();
+      } else {
+        replication.run().pause();
       }
       whileStopped(Disk::restoreImage, sourceServer, server);
 
-      assertThat(finish(replication.cluster().command("resync", "--all", "--yes"), 1))
-          .contains("would move the consistent LSN backward");
+      // Otherwise the replica catches up from the queues, and knows the LSN itself.
+      try (ReplicaLock unused =
+          new ReplicaLock(replication.replica(), "LOCK tidemark_data.channel IN EXCLUSIVE MODE")) {
+        if (!isStopped) {
+          replication.run().resume();
+          eventually(
+              () ->
+                  assertThat(replication.cluster().status().path("waiting_for").toString())
+                      .contains("also waiting for source", "has lost WAL"));
+        }
+        assertThat(finish(replication.cluster().command("resync", "--all", "--yes"), 1))
+            .contains("would move the consistent LSN backward");
+      }
       overtake(replication.source());
       finish(replication.cluster().command("resync", "--all", "--yes"), 0);
       assertThat(Lsn.parse(replication.replica().value("SELECT tidemark.consistent_lsn()")))

@@ -53,7 +53,7 @@ record BottleneckFinder(
         .or(
             () ->
                 stuck && delays.isApplyHolding()
-                    ? notApplied(lag).map(this::notingRefusal)
+                    ? notApplied(lag).map(this::notingRefusal).map(this::notingCapture)
                     : Optional.empty())
         .or(() -> stuck ? walsenderWait() : Optional.empty())
         .or(this::brokenCapture)
@@ -246,6 +246,21 @@ record BottleneckFinder(
                     wait.channel(),
                     wait.tables(),
                     wait.reason() + "; " + why,
+                    wait.cause(),
+                    wait.moving()))
+        .orElse(wait);
+  }
+
+  /** The site would get no further than the gate, and a rebuild may need the source. */
+  private Wait notingCapture(Wait wait) {
+    return brokenCapture()
+        .filter(unused -> !upstream.notes().obstacle().isEmpty())
+        .map(
+            other ->
+                new Wait(
+                    wait.channel(),
+                    wait.tables(),
+                    wait.reason() + "; also waiting for " + other.cause() + ": " + other.reason(),
                     wait.cause(),
                     wait.moving()))
         .orElse(wait);
