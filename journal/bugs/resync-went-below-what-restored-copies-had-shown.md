@@ -15,6 +15,6 @@ The status had named only the replica's trouble, with "Nothing to do". It now ad
 
 **What it does not cover.** If the data directory has gone back too, nothing knows the LSN.
 
-**Cost.** After a start, a resync waits until capture has opened the queues, or for 20 s if it cannot.
+**Cost.** If the source has restarted too, a resync waits after a start until capture has opened the queues, or for 20 s if it cannot.
 
 **Test.** `RestoredMainSiteTest.aResyncDoesNotGoBelowWhatTheQueuesHold`.

@@ -65,6 +65,20 @@ public final class FullResync {
     }
   }
 
+  /** Whether the source has not restarted since capture accepted it, and so is past the queues. */
+  public boolean isSourceAdmitted(ZooKeeperSession zooKeeper) throws Exception {
+    Optional<Setup> present = Setup.read(zooKeeper);
+    Optional<VerifiedSourceRecord> verified = VerifiedSourceRecord.read(zooKeeper);
+    try (Scope scope = new Scope()) {
+      return present.isPresent()
+          && verified.isPresent()
+          && source
+              .wal(scope, present.get().slot())
+              .incarnation()
+              .equals(verified.get().incarnation());
+    }
+  }
+
   /** Discards the current {@link Setup}, if a full resync has been requested and is possible. */
   public void discardSetup(
       Session first, Lsn queued, ZooKeeperSession zooKeeper, Leadership leadership)

@@ -62,9 +62,9 @@ final class FullResyncWatch {
     for (; ; Thread.sleep(POLL_MILLIS)) {
       boolean awaitsQueues = latest.isEmpty() && polls++ < POLLS_FOR_THE_QUEUES;
       // Not while paused: a pause guarantees readers one fixed LSN until it ends.
-      if (!awaitsQueues
-          && FullResyncRequest.on(first).isPresent()
-          && StoredPause.read(zooKeeper).isEmpty()) {
+      if (FullResyncRequest.on(first).isPresent()
+          && StoredPause.read(zooKeeper).isEmpty()
+          && (!awaitsQueues || new FullResync(config).isSourceAdmitted(zooKeeper))) {
         new FullResync(config.withSelection(selection.get()))
             .discardSetup(first, queued(), zooKeeper, leadership);
       }

@@ -141,8 +141,9 @@ final class CopyRebuild {
     checkReplaceable(scope, copy);
     PeerSnapshot snapshot =
         new PeerSnapshot(scope, new Replica(config, peer, setup.id(), setup.queues()));
-    Target target = begin(scope, copy, "copy " + peer.name(), snapshot.applied(), false);
+    checkReached(scope, copy, "copy " + peer.name(), snapshot.applied());
     LOG.info("building copy {} from {}", copy.name(), peer.name());
+    Target target = begin(scope, copy, false);
     CopyLoader loader = new CopyLoader(scope, copy, target.attempt().attempt());
     Lsn since = snapshot.catalogVersion().since();
     loader.create(snapshot.catalog(), since, List.of());
@@ -218,10 +219,13 @@ final class CopyRebuild {
             ? new Basis(setup.catalog(), snapshot.lsn())
             : basisAt(snapshot.lsn(), queues, resyncSource.get());
     Catalog catalog = basis.catalog();
+    for (Copy copy : copies) {
+      checkReached(scope, copy, "the source", snapshot.lsn());
+    }
     List<Target> targets = new ArrayList<>();
     Map<Shard, CopyLoader> loaders = new LinkedHashMap<>();
     for (Copy copy : copies) {
-      Target target = begin(scope, copy, "the source", snapshot.lsn(), areAllShards(copies));
+      Target target = begin(scope, copy, areAllShards(copies));
       targets.add(target);
       loaders.put(copy.shard(), new CopyLoader(scope, copy, target.attempt().attempt()));
     }
@@ -365,17 +369,23 @@ final class CopyRebuild {
     return copies.size() > 1 && copies.size() == copies.get(0).shard().count();
   }
 
-  /** Empties the copy, to be filled from an origin that has reached this LSN. */
-  private Target begin(Scope scope, Copy copy, String origin, Lsn reached, boolean withAllShards)
-      throws Exception {
+  /** What a copy has published from the present queues is still in them. */
+  private void checkReached(Scope parent, Copy copy, String origin, Lsn reached)
+      throws IOException, SQLException {
+    try (Scope scope = parent.own(new Scope())) {
+      Installation target = Installation.open(scope, copy.uri(), "setup");
+      Lsn published =
+          hasEarlierQueues(target.stored()) ? target.consistent().orElse(Lsn.ZERO) : Lsn.ZERO;
+      if (!reached.covers(EarlyClosures.resumable(published))) {
+        throw new IOException(
+            "%s has yet to reach %s, which the copy has published".formatted(origin, published));
+      }
+    }
+  }
+
+  private Target begin(Scope scope, Copy copy, boolean withAllShards) throws Exception {
     Installation target = Installation.open(scope, copy.uri(), "setup");
     Optional<Installation.Stored> found = target.stored();
-    // What it has published from the present queues is still in them.
-    Lsn published = hasEarlierQueues(found) ? target.consistent().orElse(Lsn.ZERO) : Lsn.ZERO;
-    if (!reached.covers(EarlyClosures.resumable(published))) {
-      throw new IOException(
-          "%s has yet to reach %s, which the copy has published".formatted(origin, published));
-    }
     List<Problem> problems = target.suitability().copyProblems(config.apply().connections());
     if (!problems.isEmpty()) {
       throw new ProblemException(problems);
