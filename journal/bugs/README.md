@@ -45,6 +45,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [The slot of a node and a replica that were both lost keeps the source's WAL](slot-of-a-lost-node-and-replica-keeps-wal.md) |
 | Harm to the source | [Without a superuser, a user's `ENABLE ALWAYS` event trigger fires for Tidemark's commands](users-event-trigger-fires-for-tidemarks-commands.md) |
 | Stall | [A machine that restarts with the only node and the replica refuses readers while the source is down](restarted-machine-stays-closed-while-the-source-is-down.md) |
+| Stall | [A moved row that a rebuild has skipped closes its table, if the next rebuild cannot begin](skipped-moved-row-closes-its-table-if-no-rebuild-begins.md) |
 | Stall | [A note that is reset just before the source restarts stops replication](note-that-is-reset-before-a-restart-stops-replication.md) |
 | Stall | [A restarted site that has all that was published stays closed while capture is down](restarted-site-stays-closed-while-capture-is-down.md) |
 | Stall | [A table that one copy has closed is resynced, and refuses, though another copy has it](table-refuses-though-the-spare-copy-has-it.md) |
@@ -98,6 +99,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [An intact second site was overwritten from a restored one](second-site-was-overwritten-from-a-restored-one.md) |
 | Lost data | [Capture stood in for the source's synchronous standby](capture-stood-in-for-a-synchronous-standby.md) |
 | Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
+| Lost data | [On a copy that was built from its peer, the list of a left-out table's changes had half of the closing transaction](copy-from-a-peer-listed-half-of-the-closing-transaction.md) |
 | Lost data | [The later changes of a table that a promotion left out were thrown away](later-changes-of-a-left-out-table-were-thrown-away.md) |
 | Lost data | [The list of a left-out table's changes lacked those from a rejected change on, and those before a rewrite](a-rejected-tables-changes-were-missing-from-its-list.md) |
 | Lost data | [The physical decoder skipped a backlog's rows after the database had moved](physical-decoder-skipped-rows-after-a-database-move.md) |
@@ -425,6 +427,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [With a login trigger that writes, an interrupted promotion locked everyone out of the source](login-trigger-locked-everyone-out-of-the-source.md) |
 | Stall | [A brief lock on a note stopped capture for a minute more](a-lock-on-a-note-was-remembered-for-a-minute.md) |
 | Stall | [A commit with `NOTIFY` that waited for a synchronous standby held up all tables](notify-that-waited-for-a-standby-held-up-capture.md) |
+| Stall | [A copy closed a table for want of a moved row, while it only had to wait for its peer](copy-closed-a-table-while-it-waited-for-its-peer.md) |
 | Stall | [A copy that got a late moved row just after its peer was rebuilt](copy-that-got-a-late-row-second-was-rebuilt.md) |
 | Stall | [A frozen gate held a site's only head for a minute](frozen-gate-held-the-only-head-for-a-minute.md) |
 | Stall | [A head stayed on a copy that lacked a table, though the spare copy had it](head-stayed-on-a-copy-that-lacked-a-table.md) |
