@@ -66,3 +66,46 @@ def reader_of_a_note_holds_up_destroy(rig):
             destroy.kill()
     assert not waits, "destroy waits for the reader"
     assert not rig.source.sql("SELECT FROM pg_class WHERE relname = 'read_limit'"), "the set-up has failed"
+
+
+@expected_to_fail("role-that-was-a-superuser-has-lost-its-views", fails_with="no longer owns its views")
+@case(Cluster, **SINGLE)
+def role_is_a_superuser_for_one_start(rig):
+    """The replica's plain role is a superuser for one start. Later, a table is altered."""
+    rig.replica.sql("CREATE ROLE plain LOGIN; ALTER DATABASE bank OWNER TO plain")
+    rig.configure(f'replica = "{rig.replica.uri.replace("postgres@", "plain@")}"')
+    rig.follow(seconds=250)
+    rig.kill()
+    rig.replica.sql("ALTER ROLE plain SUPERUSER")
+    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+    rig.start()
+    assert eventually(lambda: attempt(rig.replica, "TABLE bystander") == [(1,)], 150), "the set-up has failed"
+    rig.kill()
+    rig.replica.sql("ALTER ROLE plain NOSUPERUSER")
+    rig.source.sql("ALTER TABLE accounts ADD z int")
+    rig.start()
+    error = "must be owner of view"
+    assert eventually(lambda: error in rig.log() or attempt(rig.replica, "SELECT count(z) FROM accounts") == [(0,)], 150), \
+        "the set-up has failed"
+    assert error not in rig.log(), "the role no longer owns its views"
+
+
+@expected_to_fail("old-zookeeper-lists-ledgers-that-a-bookie-half-removed", fails_with="the replica stands still", race=True)
+@case(Cluster, servers="replica", sites="replica = {replica}",
+      nodes={"one": 'roles = ["queue", "capture", "gate", "apply"]', "keeper": 'roles = ["coordination"]'})
+def old_zookeeper_lists_half_removed_ledgers(rig):
+    """The bookie is killed just after it has removed an entry log, and the only ZooKeeper node returns with an old disk."""
+    rig.follow(seconds=250)
+    rig.load(20)
+    time.sleep(4)
+    rig.kill()
+    keeper, logs = rig.folder / "keeper", sorted((rig.folder / "one/queue/ledgers/current").glob("*.log"))
+    sh("cp", "-a", keeper, f"{keeper}.old")
+    rig.start()
+    if not (logs and eventually(lambda: not logs[0].exists(), 120, 0.01)):
+        return
+    rig.kill()
+    shutil.rmtree(keeper)
+    sh("mv", f"{keeper}.old", keeper)
+    rig.start()
+    assert rig.reaches(rig.replica, 45), f"the replica stands still: {rig.status()['summary']}"
