@@ -373,6 +373,40 @@ class StoppedSourceTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aSiteThatIsFencedAndHasNoFinalLsnYetIsNotSaidToHaveEveryCommit() {
+    try (Postgres server = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Database spare = Servers.newDatabase();
+      try (Replication replication =
+          Replication.between(
+              source,
+              Servers.newDatabase(),
+              cluster -> cluster.set("sites.spare.replica", spare.uri()))) {
+        LocalCluster cluster = replication.cluster();
+        replication.catchUp();
+        eventually(() -> assertThat(refusal(spare, "TABLE postings")).isEmpty());
+        promote(cluster, "--source-lost", "--site=spare");
+        replication.assertSameAfter("INSERT INTO postings VALUES (gen_random_uuid())");
+        server.halt();
+        String lsn = spare.value("SELECT final_lsn FROM tidemark.promotion");
+        spare.execute("UPDATE tidemark.promotion SET final_lsn = NULL"); // As the fence leaves it.
+
+        ChildProcess command =
+            cluster.command("promote", "--yes", "--source-lost", "--site=replica");
+        eventually(() -> assertThat(command.log()).containsAnyOf("waiting for site", "ERROR"));
+        assertThat(command.log()).doesNotContain("with every commit");
+        assertThat(refusal(replication.replica(), WRITE)).isNotEmpty();
+        spare.execute("UPDATE tidemark.promotion SET final_lsn = '%s'".formatted(lsn));
+
+        assertThat(finish(command, 0)).contains("two databases will take writes");
+        assertThat(replication.replica().rows("TABLE postings")).hasSize(1);
+      }
+    }
+  }
+
   /** Neither fence commits before both commands have got as far as they can. */
   @SideBySide
   @Test

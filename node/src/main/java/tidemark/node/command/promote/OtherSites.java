@@ -25,7 +25,7 @@ import tidemark.node.io.replica.PromotedCheck;
  * OldSource}.
  *
  * @param promoted by name, with the final LSN; {@link Lsn#MAX} until that is decided
- * @param fencing those whose promotion has announced its fence, and has yet to make it
+ * @param fencing those whose promotion has announced its fence, and has yet to decide its final LSN
  */
 record OtherSites(Map<String, Lsn> promoted, Set<String> fencing) {
   /** After a disaster, they are likely to be away. */
@@ -38,10 +38,10 @@ record OtherSites(Map<String, Lsn> promoted, Set<String> fencing) {
 
   /**
    * Announces the fence of our own servers, and then asks. Of two promotions that race, at least
-   * one sees the other, and backs off until that has fenced its site or backed off too.
+   * one sees the other, and backs off until that has its final LSN or has backed off too.
    */
   static OtherSites askBeforeFencing(
-      List<Site> others, List<SiteServer> own, ProgressListener listener)
+      List<Site> others, List<SiteServer> own, DatabaseUri chosen, ProgressListener listener)
       throws SQLException, InterruptedException {
     boolean said = false;
     for (long since = System.nanoTime(); ; ) {
@@ -56,7 +56,8 @@ record OtherSites(Map<String, Lsn> promoted, Set<String> fencing) {
         throw new ProblemException(
             "site %s is being promoted".formatted(rivals),
             "Promoting this site too would leave two writable databases.",
-            "Wait for that promotion. If it hangs, end it and its sessions.");
+            "Wait for that promotion. If it hangs, end it and its sessions; if it has fenced its site, run it again. If you have given that site up, run: tidemark promote --source-lost --replica "
+                + chosen);
       } else if (!said) {
         said = true;
         listener.say("waiting for site %s, which is being promoted too".formatted(rivals));
@@ -91,7 +92,16 @@ record OtherSites(Map<String, Lsn> promoted, Set<String> fencing) {
       }
       boolean unused = asked.await(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
-    answer.fencing().removeAll(answer.promoted().keySet());
+    answer
+        .promoted()
+        .forEach(
+            (site, lsn) -> {
+              if (lsn.equals(Lsn.MAX)) {
+                answer.fencing().add(site);
+              } else {
+                answer.fencing().remove(site);
+              }
+            });
     return answer;
   }
 

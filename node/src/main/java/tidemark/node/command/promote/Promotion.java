@@ -280,7 +280,7 @@ public final class Promotion {
       throws SQLException, InterruptedException {
     OtherSites others =
         OtherSites.askBeforeFencing(
-            last.isPresent() ? otherSites : List.of(), reachable.servers(), listener);
+            last.isPresent() ? otherSites : List.of(), reachable.servers(), chosen, listener);
     others.warnings().stream().filter(each -> !warnedOf.contains(each)).forEach(listener::say);
     last.ifPresent(lsn -> others.checkNoneHas(lsn, chosen));
   }
