@@ -6,10 +6,15 @@ import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -89,6 +94,38 @@ class AbsentStandbyTest {
 
   @SideBySide
   @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void oneThatLosesItAtTheStopGivesTheSourceBack(boolean afterTheStop, boolean interrupted) {
+    String settings = "SELECT setconfig FROM pg_db_role_setting";
+    try (Postgres server = start()) {
+      Database source = withoutItsStandby(server);
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.catchUp();
+        ChildProcess promote = replication.cluster().command("promote", "--yes");
+        acknowledgeUntil(
+            source,
+            () ->
+                afterTheStop
+                    ? !source.rows(settings).isEmpty()
+                    : promote.log().contains("If this command is killed"));
+
+        if (interrupted) {
+          promote.signal("TERM");
+        }
+        promote.awaitExit(Duration.ofSeconds(90));
+
+        assertThat(promote.log()).contains("the source takes writes as it did before");
+        assertThat(source.rows(WAITING)).isEmpty();
+        setStandbys(source, "");
+        assertThat(source.rows(settings)).isEmpty();
+        replication.assertSameAfter("INSERT INTO t VALUES (2, 2)");
+        finish(replication.cluster().command("promote", "--yes"), 0);
+      }
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
   @ValueSource(strings = {"NOTIFY news", "SELECT lo_unlink(4711)"})
   void aWaitingCommitWithALockThatIsNotDdlsHoldsUpNoOther(String statement) {
     try (Postgres server = start()) {
@@ -110,6 +147,25 @@ class AbsentStandbyTest {
         commit.join();
         replication.assertSame();
       }
+    }
+  }
+
+  /** Stands in for the standby, and returns while the first commit after its loss waits. */
+  private static void acknowledgeUntil(Database source, BooleanSupplier lost) {
+    String waiting =
+        " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_xid IS NOT NULL";
+    Set<String> seen = new HashSet<>();
+    while (true) {
+      eventually(
+          () ->
+              assertThat(source.rows("SELECT backend_xid" + waiting))
+                  .anyMatch(xid -> !seen.contains(xid)));
+      List<String> xids = source.rows("SELECT backend_xid" + waiting);
+      if (lost.getAsBoolean()) {
+        return;
+      }
+      seen.addAll(xids);
+      source.execute("SELECT pg_cancel_backend(pid)" + waiting);
     }
   }
 

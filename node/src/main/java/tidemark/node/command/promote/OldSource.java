@@ -55,6 +55,9 @@ final class OldSource implements AutoCloseable {
       WHERE classid = 'pg_database'::regclass AND mode = 'RowExclusiveLock' AND datname = current_database()
       """;
 
+  /** Tells a session from a later one with its process id. */
+  private static final String IDENTITY = "concat(pid, '/', backend_start, '/', application_name)";
+
   private static final Duration DDL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration READER_TIMEOUT = Duration.ofSeconds(10);
 
@@ -63,17 +66,19 @@ final class OldSource implements AutoCloseable {
   private final String role;
   private final ProgressListener listener;
   private final Thread onSignal = new Thread(this::interrupted);
+  private final Object releasing = new Object();
+  private final String identity;
   private String stoppedAt = "infinity";
 
   /** Present while there are changes of ours to undo. */
-  private Optional<SourceAccess> before = Optional.empty();
+  private volatile Optional<SourceAccess> before = Optional.empty();
 
   /** What this attempt has put on the source, or taken over. */
   private Optional<SourceStop> stop = Optional.empty();
 
   private String unguarded = "";
-  private boolean fenced;
-  private boolean released;
+  private volatile boolean fenced;
+  private volatile boolean released;
 
   private OldSource(Database source, Session session, ProgressListener listener)
       throws SQLException {
@@ -81,6 +86,8 @@ final class OldSource implements AutoCloseable {
     this.session = session;
     this.listener = listener;
     role = session.text("SELECT session_user::text");
+    identity =
+        session.text("SELECT " + IDENTITY + " FROM pg_stat_activity WHERE pid = pg_backend_pid()");
     // After a failover that lost the stop, the source would take writes again. With a standby
     // that is down, the wait comes at the first endOfWal, before anything has been changed.
     session.execute("SET synchronous_commit = on");
@@ -90,8 +97,9 @@ final class OldSource implements AutoCloseable {
       throws InterruptedException {
     Database source = Database.source(uri);
     try {
-      OldSource opened = new OldSource(source, source.open(scope, "promote"), listener);
-      PromotionLock.acquireOnSource(opened.session, uri);
+      Session session = source.open(scope, "promote");
+      PromotionLock.acquireOnSource(session, uri);
+      OldSource opened = new OldSource(source, session, listener);
       Runtime.getRuntime().addShutdownHook(opened.onSignal);
       return scope.own(opened);
     } catch (SQLException e) {
@@ -212,9 +220,15 @@ final class OldSource implements AutoCloseable {
     }
   }
 
-  /** An LSN that covers all that has committed, and that capture is sure to pass. */
+  /**
+   * An LSN that covers all that has committed, and that capture is sure to pass. A source that is
+   * stopped does not wait long for its standby.
+   */
   Lsn endOfWal() throws SQLException {
-    return session.lsn("SELECT pg_logical_emit_message(true, 'tidemark promote', '')::text");
+    session.withNetworkTimeout(before.isPresent() ? DDL_TIMEOUT : Duration.ZERO);
+    Lsn end = session.lsn("SELECT pg_logical_emit_message(true, 'tidemark promote', '')::text");
+    session.withNetworkTimeout(Duration.ZERO);
+    return end;
   }
 
   /**
@@ -262,6 +276,7 @@ final class OldSource implements AutoCloseable {
             stop.map(earlier -> new SourceStop(earlier.schema(), note))
                 .orElseGet(() -> SourceStop.of(note)));
     before = Optional.of(note.before());
+    checkNotReleased(); // A signal may have found nothing to undo just now.
     listener.say(
         "If this command is killed, run it again. Or, to give up before the replica takes writes, run on the source: "
             + undo());
@@ -282,7 +297,10 @@ final class OldSource implements AutoCloseable {
   private synchronized void guardTables() throws SQLException {
     checkNotReleased();
     if (stop.isPresent() && session.queryBoolean("SELECT current_setting('is_superuser')::bool")) {
+      // The next endOfWal waits for the standby to have these too, and holds no table meanwhile.
+      session.execute("SET synchronous_commit = local");
       List<String> locked = stop.get().guard(session);
+      session.execute("SET synchronous_commit = on");
       unguarded =
           locked.isEmpty() ? "" : "to " + String.join(", ", locked) + ", which could not be locked";
     } else {
@@ -403,46 +421,83 @@ final class OldSource implements AutoCloseable {
     }
   }
 
-  private synchronized void interrupted() {
+  private void interrupted() {
     release();
     if (fenced) {
       listener.say("The source stays stopped. Run \"tidemark promote\" again to finish.");
     }
   }
 
-  private synchronized void release() {
-    released = true;
-    if (before.isEmpty() || fenced) {
+  /** Begins outside the monitor, whose holder may be waiting for the source. */
+  private void release() {
+    synchronized (releasing) {
+      released = true;
+      if (before.isEmpty() || fenced) {
+        return;
+      }
+      try (Scope scope = new Scope()) {
+        giveBack(replaceSession(scope));
+      } catch (SQLException e) {
+        warn(e);
+      }
+    }
+  }
+
+  /**
+   * Ends our session, and returns another. A commit that waits for a standby outlives its client,
+   * unseen, and would stop the source whenever the standby came back.
+   */
+  private Session replaceSession(Scope scope) throws SQLException {
+    Session own;
+    try {
+      own = source.open(scope, "promote").withNetworkTimeout(DDL_TIMEOUT);
+      PromotionLock.inherit(own);
+    } finally {
+      session.connection().abort(Runnable::run);
+    }
+    String former = "SELECT pid::text FROM pg_stat_activity WHERE " + IDENTITY + " = ?";
+    long since = System.nanoTime();
+    for (List<String> pids = own.texts(former, identity);
+        !pids.isEmpty();
+        pids = own.texts(former, identity)) {
+      if (System.nanoTime() - since > DDL_TIMEOUT.toNanos()) {
+        throw new SQLException("process " + pids.get(0) + " on the source has to be ended first");
+      }
+      SiteServer.end(own, pids);
+      own.execute("SELECT pg_sleep(0.02)");
+    }
+    return own;
+  }
+
+  private synchronized void giveBack(Session own) throws SQLException {
+    if (fenced) {
       return;
     }
-    // The failure may have been that of our session.
-    try (Scope scope = new Scope()) {
-      Session own = source.open(scope, "promote").withNetworkTimeout(DDL_TIMEOUT);
-      Optional<SourceStop> found = SourceStop.find(own);
-      if (found.isPresent()
-          && !found.get().note().site().equals(stop.orElseThrow().note().site())) {
-        return; // Our session was lost, and the promotion of another site has taken over.
-      }
-      try {
-        stop.orElseThrow().removeGuards(own); // While no client waits for the tables.
-      } catch (SQLException e) {
-        // They do nothing once the source is open.
-      }
-      own.execute(inTransaction(change(SourceAccess.read(own), before.get())));
-      before = Optional.empty();
-      listener.say("Nothing was promoted, and the source takes writes as it did before.");
-      // A session keeps the default that it began with.
-      SiteServer.end(own, own.texts(EARLIER, awaitConnecting(own)));
-      stop.get().remove(own);
-    } catch (SQLException e) {
-      listener.say(
-          "WARNING: %s.%s"
-              .formatted(
-                  Database.firstLine(e),
-                  before.isEmpty()
-                      ? ""
-                      : " The source may still refuse its clients. Run there: " + undo()));
+    Optional<SourceStop> found = SourceStop.find(own);
+    if (found.isPresent() && !found.get().note().site().equals(stop.orElseThrow().note().site())) {
+      return; // Our session was lost, and the promotion of another site has taken over.
     }
+    try {
+      stop.orElseThrow().removeGuards(own); // While no client waits for the tables.
+    } catch (SQLException e) {
+      // They do nothing once the source is open.
+    }
+    own.execute(inTransaction(change(SourceAccess.read(own), before.orElseThrow())));
+    before = Optional.empty();
+    listener.say("Nothing was promoted, and the source takes writes as it did before.");
+    // A session keeps the default that it began with.
+    SiteServer.end(own, own.texts(EARLIER, awaitConnecting(own)));
+    stop.get().remove(own);
+  }
+
+  private synchronized void warn(SQLException failure) {
+    listener.say(
+        "WARNING: %s.%s"
+            .formatted(
+                Database.firstLine(failure),
+                before.isEmpty() || fenced
+                    ? ""
+                    : " The source may still refuse its clients. Run there: " + undo()));
   }
 
   /** For the report. */
