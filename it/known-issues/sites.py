@@ -66,6 +66,30 @@ def head_alone_survives(rig):
     assert refusal not in rig.log(), "the head is refused"
 
 
+@expected_to_fail("head-that-alone-survives-is-left-behind", fails_with="the head is refused")
+@case(Cluster, **TWO_SHARDS)
+def head_alone_has_the_plan(rig):
+    """The only node returns empty while both shards are being rebuilt. A new table gives "journal" another shard."""
+    rig.follow("CREATE TABLE journal AS SELECT 1 AS id", 250)
+    rig.source.sql("CREATE TABLE audit (id int PRIMARY KEY)")
+    assert eventually(lambda: attempt(rig.head, "TABLE audit") == [], 150), "the set-up has failed"
+    holder = session(rig.source)
+    ask(holder, "BEGIN; SELECT txid_current()")  # No rebuild gets its snapshot.
+    rig.a.wipe()
+    rig.b.wipe()
+    begun = lambda: all(attempt(shard, "SELECT setup FROM tidemark_data.setup") == [(None,)] for shard in (rig.a, rig.b))
+    assert eventually(begun, 150), "the set-up has failed"
+    rig.kill()
+    holder.close()
+    shutil.rmtree(rig.folder / "one")
+    rig.start()
+    refusal = "was made for another routing plan"
+    answers = lambda: attempt(rig.head, "TABLE journal") in ([], [(1,)])
+    assert eventually(lambda: refusal in rig.log() or answers(), 150), "the set-up has failed"
+    assert attempt(rig.head, "TABLE journal") != [], "the head has lost a row"
+    assert refusal not in rig.log(), "the head is refused"
+
+
 @expected_to_fail("skipped-moved-row-closes-its-table-if-no-rebuild-begins", fails_with="a table that nobody has altered")
 @case(shards=3, config='channels = 3\nplan."public.docs" = "0-2"\napply.give-up = "600s"')
 def skipped_moved_row_closes_its_table_while_a_third_shard_is_down(rig):

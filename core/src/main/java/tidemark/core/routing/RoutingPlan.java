@@ -40,6 +40,15 @@ public record RoutingPlan(Lsn since, int channels, int shards, Map<Integer, List
         : List.of(chosen.get(Math.floorMod(table.id(), chosen.size())));
   }
 
+  /** Whether both plans put each of the table's rows on the same one of a site's shards. */
+  public boolean placesAlike(RoutingPlan other, Table table, int shardsOfSite) {
+    return shardsOf(table, shardsOfSite).equals(other.shardsOf(table, shardsOfSite));
+  }
+
+  private List<Integer> shardsOf(Table table, int shardsOfSite) {
+    return slicesOf(table).stream().map(channel -> channel % shardsOfSite).distinct().toList();
+  }
+
   /** For each channel, the names of the tables that have a slice on it. */
   public List<List<String>> tablesByChannel(Catalog catalog) {
     List<List<String>> names = new ArrayList<>();

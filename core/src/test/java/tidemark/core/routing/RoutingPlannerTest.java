@@ -59,6 +59,20 @@ class RoutingPlannerTest {
             "cannot split table public.t1", "the plan names the unknown table t9");
   }
 
+  @Test
+  void aNewTableMovesOnlyTheUnslicedOnesToAnotherShard() {
+    Table sliced = table(2, BIGINT, 0);
+    Table unsliced = table(3, NUMERIC, 0);
+    RoutingPlanner planner = new RoutingPlanner(16, 2, Map.of());
+    RoutingPlan before = planner.plan(List.of(sliced, unsliced), Lsn.ZERO);
+    RoutingPlan after = planner.plan(List.of(table(1, BIGINT, 9000), sliced, unsliced), Lsn.ZERO);
+
+    assertThat(after.slicesOf(sliced)).isNotEqualTo(before.slicesOf(sliced));
+    assertThat(before.placesAlike(after, sliced, 2)).isTrue();
+    assertThat(before.placesAlike(after, unsliced, 2)).isFalse();
+    assertThat(before.placesAlike(after, unsliced, 1)).isTrue();
+  }
+
   private static RoutingPlan plan(
       int channels, Map<String, List<Integer>> overrides, Table... tables) {
     return new RoutingPlanner(channels, 1, overrides).plan(List.of(tables), Lsn.ZERO);

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
+import tidemark.core.routing.RoutingPlan;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -29,6 +30,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
+import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.task.Scope;
@@ -544,8 +546,8 @@ class NewQueuesTest {
           .forEach(shard -> shard.execute("UPDATE tidemark_data.shard SET fence = 0"));
       DatabaseUri uri = DatabaseUri.parse(head.uri());
       String id = head.value("SELECT replicator FROM tidemark_data.head");
-      var unchanged = new tidemark.node.base.config.Site("main", List.of(uri), List.of(), false);
-      new HeadSession(scope, uri, new HeadLayout(unchanged, null, id, 1, Duration.ZERO));
+      var unchanged = replication.cluster().config().sites().get(0);
+      new HeadSession(scope, uri, new HeadLayout(unchanged, planOf(head), id, 1, Duration.ZERO));
       assertThat(refusal(head, COUNT)).isEqualTo("40001");
 
       dataDirectory(replication).erase();
@@ -578,11 +580,12 @@ class NewQueuesTest {
               main,
               List.of(),
               unused -> {});
+      RoutingPlan plan = planOf(replication.replica());
       HeadSession head =
           new HeadSession(
-              scope, main.heads().get(0), new HeadLayout(main, null, id, queues, Duration.ZERO));
+              scope, main.heads().get(0), new HeadLayout(main, plan, id, queues, Duration.ZERO));
       new HeadSession(
-          scope, main.heads().get(0), new HeadLayout(main, null, id, queues + 1, Duration.ZERO));
+          scope, main.heads().get(0), new HeadLayout(main, plan, id, queues + 1, Duration.ZERO));
       assertThatThrownBy(() -> head.standBy(Long.MAX_VALUE)).hasMessageContaining("other queues");
       assertThatThrownBy(() -> head.activate(Long.MAX_VALUE)).hasMessageContaining("other queues");
 
@@ -628,6 +631,10 @@ class NewQueuesTest {
     List.of(dataDirectory(replication), new Disk(server.dataFolder())).forEach(action);
     server.restart();
     replication.run().restart();
+  }
+
+  private static RoutingPlan planOf(Database head) {
+    return Json.read(head.value("SELECT plan FROM tidemark_data.head"), RoutingPlan.class);
   }
 
   private static Disk dataDirectory(Replication replication) {

@@ -15,6 +15,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.command.promote.convert.ConversionCheck;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedTables;
@@ -22,13 +23,16 @@ import tidemark.node.command.promote.convert.ReservedWords;
 import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.definitions.StoredDefinitions;
+import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.head.HeadPlan;
 import tidemark.node.io.sequence.SequenceReader;
 
 /** Refuses a promotion whose conversion would go wrong, while nothing has been changed. */
 record PreFenceChecks(ReachableServers.Best best) {
   /** For a planned promotion, while the source still takes writes. It can afford to be strict. */
   void beforeStopping(DatabaseUri uri) throws SQLException {
+    requireHeadFitsPlan();
     Set<Problem> problems = new LinkedHashSet<>();
     PromotedTables tables;
     try (Scope scope = new Scope()) {
@@ -53,6 +57,7 @@ record PreFenceChecks(ReachableServers.Best best) {
 
   /** For every promotion. After a disaster, what can be left out is no reason to refuse. */
   void beforeFencing(PromotionInputs inputs) throws SQLException {
+    requireHeadFitsPlan();
     refuseFor(takenNames(inputs.planned() ? tablesOf(inputs.definitions()) : storedTables()));
   }
 
@@ -67,6 +72,14 @@ record PreFenceChecks(ReachableServers.Best best) {
     tables.emptied().ifPresent(lines::add);
     lines.addAll(new ConversionCheck(firstCopy(), tables).untriedPartitions());
     return lines;
+  }
+
+  private void requireHeadFitsPlan() throws SQLException {
+    if (best.head().isPresent()) {
+      SiteServer head = best.head().get();
+      new HeadPlan(head.session(), head.uri(), best.shards().size())
+          .requireFits(Setup.on(new Installation(firstCopy())).orElseThrow().plan());
+    }
   }
 
   private Set<Problem> takenNames(PromotedTables tables) throws SQLException {

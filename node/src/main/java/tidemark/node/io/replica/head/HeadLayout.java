@@ -55,6 +55,8 @@ public record HeadLayout(
                 Sql.literal(replicator),
                 "queues",
                 Long.toString(queues),
+                "plan",
+                Sql.literal(Json.write(plan)),
                 "servers",
                 servers,
                 "readable",

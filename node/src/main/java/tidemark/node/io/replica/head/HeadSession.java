@@ -131,6 +131,7 @@ public final class HeadSession {
           "Give it a new database.");
     }
     Installation.requireReadable(session, "head");
+    new HeadPlan(session, uri, layout.site().shards()).adopt(layout.plan());
     // At each connection, since a dump does not have the labels.
     session.execute(HeadLayout.labelFunctionsThatFollowSettings("STABLE"));
     lags = session.queryBoolean("SELECT lags FROM tidemark_data.head");
