@@ -109,3 +109,89 @@ def old_zookeeper_lists_half_removed_ledgers(rig):
     sh("mv", f"{keeper}.old", keeper)
     rig.start()
     assert rig.reaches(rig.replica, 45), f"the replica stands still: {rig.status()['summary']}"
+
+
+def back_up(*servers):
+    """Images of the servers' disks, slots included. Returns a function for each that restores it."""
+    def one(server):
+        server.tool("pg_ctl", "-D", server.folder, "-m", "fast", "-t", 120, "stop")
+        sh("cp", "-a", server.folder, f"{server.folder}.old")
+        server.start()
+        return lambda: server.restore(f"{server.folder}.old")
+    return list(map(one, servers))
+
+
+def advance_wal(rig, beyond):
+    while rig.end() <= beyond:
+        rig.source.sql("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()")
+
+
+def replicate(rig, row, server):
+    rig.source.sql(f"INSERT INTO bystander VALUES ({row})")
+    arrived = eventually(lambda: attempt(server, f"TABLE bystander INTERSECT SELECT {row}") == [(row,)], 200)
+    assert arrived, f"the set-up has failed: row {row}: {rig.log()[-3000:]}"
+
+
+@expected_to_fail("lsn-goes-back-when-everything-is-restored", fails_with="the consistent LSN has gone back")
+@case(Cluster, **SINGLE)
+def lsn_goes_back_when_everything_is_restored(rig):
+    """The source, the replica and the data directory return to one backup. Then: resync --all."""
+    directory = rig.folder / "tidemark-data"
+    rig.follow("", 200)
+    rig.kill()
+    sh("cp", "-a", directory, f"{directory}.old")
+    restore_source, restore_replica = back_up(rig.source, rig.replica)
+    advance_wal(rig, rig.end() + (64 << 20))  # Far more than the rest of the case writes.
+    rig.start()
+    replicate(rig, 1, rig.replica)
+    seen = eventually(rig.replica.lsn, 200)
+    rig.kill()
+
+    shutil.rmtree(directory)
+    os.rename(f"{directory}.old", directory)
+    restore_source()
+    restore_replica()
+    rig.start()
+    replicate(rig, 2, rig.replica)
+    before = eventually(rig.replica.lsn, 200)
+    code, said = rig.command("resync", "--all", "--yes", timeout=300)
+    assert code == 0, f"the set-up has failed: {said}"
+    after = eventually(rig.replica.lsn, 200)
+    assert after >= seen, f"the consistent LSN has gone back from {seen:X} to {before:X}, and is {after:X} after the resync"
+
+
+@expected_to_fail("second-site-is-overwritten-if-the-restore-is-forgotten", fails_with="has lost the only copy of row 1")
+@case(Cluster, servers="replica far", sites="replica = {replica}\nsites.second.replica = {far}", nodes={})
+def second_site_is_overwritten_if_the_restore_is_forgotten(rig):
+    """The main site is restored while the second is away. Before that returns, the data directory is lost and the first copy restored again."""
+    def start_without_the_directory(row):
+        shutil.rmtree(rig.folder / "tidemark-data")
+        restore_replica()
+        rig.start()
+        assert rig.reaches(rig.replica, 200), f"the set-up has failed: {rig.log()[-3000:]}"
+        replicate(rig, row, rig.replica)  # No snapshot has this row, so capture has accepted the source.
+
+    def rows():
+        return attempt(rig.far, "TABLE bystander ORDER BY id")
+
+    def is_kept():
+        return "holds WAL that the source has lost" in rig.log()
+
+    rig.follow("", 200)
+    rig.kill()
+    restore_source, restore_replica = back_up(rig.source, rig.replica)
+    rig.start()
+    replicate(rig, 1, rig.far)
+    rig.kill()
+    rig.far.stop()
+    lost = rig.end()
+
+    restore_source()
+    advance_wal(rig, lost)
+    start_without_the_directory(2)
+    rig.kill()
+    start_without_the_directory(3)
+
+    rig.far.start()
+    assert eventually(lambda: rows() == [(2,), (3,)] or is_kept(), 200), f"the set-up has failed: {rows()} {rig.log()[-3000:]}"
+    assert is_kept(), "the second site has lost the only copy of row 1"

@@ -13,7 +13,7 @@ The request then stands, and the resync begins once the source's WAL has got the
 
 The status had named only the replica's trouble, with "Nothing to do". It now adds what keeps capture from the source.
 
-**What it does not cover.** If the data directory has gone back too, nothing knows the LSN.
+**What it does not cover.** If the data directory has gone back too, [nothing knows the LSN](lsn-goes-back-when-everything-is-restored.md).
 
 **Cost.** If the source has restarted too, a resync waits after a start until capture has opened the queues, or for 20 s if it cannot.
 
