@@ -192,11 +192,7 @@ class FreshStartTest {
   }
 
   private static void awaitRows(Replication replication, Database server, String... rows) {
-    eventually(
-        () -> {
-          assertThat(refusal(server, "TABLE t")).as(replication.cluster()::logTails).isEmpty();
-          assertThat(server.rows("TABLE t ORDER BY k")).containsExactly(rows);
-        });
+    replication.awaitRows(server, "TABLE t ORDER BY k", rows);
   }
 
   private static Database source() {

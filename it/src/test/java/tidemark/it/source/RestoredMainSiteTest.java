@@ -3,7 +3,6 @@ package tidemark.it.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
-import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.source.Sources.OURS;
 import static tidemark.it.source.Sources.TABLE;
 import static tidemark.it.source.Sources.createSource;
@@ -208,11 +207,7 @@ class RestoredMainSiteTest {
     }
 
     void awaitOnSecondSite(String... rows) {
-      eventually(
-          () -> {
-            assertThat(refusal(far, "TABLE t")).as(replication.cluster()::logTails).isEmpty();
-            assertThat(far.rows("TABLE t ORDER BY k")).containsExactly(rows);
-          });
+      replication.awaitRows(far, "TABLE t ORDER BY k", rows);
     }
 
     void assertLeftAlone(String... reasons) {
