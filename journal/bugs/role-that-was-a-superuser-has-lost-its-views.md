@@ -11,6 +11,6 @@ Open. Stop.
 **What was tried.** Nothing was built. To leave the views with a superuser lets `FOR SHARE` skip rows. To make the role a member of `tidemark_views` lets it read
 every database of the server after it has been demoted.
 
-**How to avoid it.** After the demotion, run `REASSIGN OWNED BY tidemark_views TO` that role in the replica's database, as a superuser.
+**How to avoid it.** After the demotion, run `REASSIGN OWNED BY tidemark_views TO` that role in the replica's database, as a superuser. The site then goes on.
 
 **Test.** `role_is_a_superuser_for_one_start` in [it/known-issues](../../it/known-issues), expected to fail.
