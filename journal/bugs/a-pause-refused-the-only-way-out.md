@@ -8,7 +8,7 @@ Fixed. Stop.
 
 **Cause.** The command refused whenever the source had a note of a pause, which outlives the slot.
 
-**Fix.** While Tidemark is stopped, it refuses only if Tidemark could start from the slot alone.
+**Fix.** While Tidemark is stopped, it refuses unless the slot is lost, or [a copy is known to be behind it](a-silent-copy-let-a-resync-past-a-pause.md).
 
 **Cost.** Otherwise the operator's `resync --all` ends the pause.
 

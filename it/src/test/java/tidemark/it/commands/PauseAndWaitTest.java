@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
@@ -32,6 +33,7 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
+import tidemark.lab.rig.Site;
 
 /** {@code pause}, {@code resume} and {@code wait}. */
 class PauseAndWaitTest {
@@ -186,6 +188,26 @@ class PauseAndWaitTest {
       finish(cluster.command("resume"), 0);
       replication.run().kill();
       finish(cluster.command("resync", "--all", "--yes", "--no-wait"), 0);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aPauseRefusesAResyncOfAllThoughASiteIsDownToo() {
+    try (Site second = Site.start("second", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication =
+            Replication.between(
+                withTables(Servers.newDatabase()),
+                Servers.newDatabase(),
+                cluster -> Replication.usual(cluster).site(second))) {
+      replication.catchUp();
+      Copies.awaitFollowing(replication.cluster());
+      pause(replication.cluster());
+      replication.run().kill();
+      second.servers().get(0).postgres().stop();
+
+      assertThat(finish(replication.cluster().command("resync", "--all", "--yes", "--no-wait"), 1))
+          .contains("the replica is paused");
     }
   }
 

@@ -90,22 +90,23 @@ final class FullResyncRun {
     try {
       Source source = Source.of(config);
       Optional<SourceNotes> notes = source.notes(scope, setup.get().slot());
-      return notes.isPresent()
-          && notes.get().pause().isPresent()
-          && allCopiesCover(scope, source.released(scope, setup.get().slot()));
+      if (notes.isEmpty() || notes.get().pause().isEmpty()) {
+        return false;
+      }
+      Lsn released = source.released(scope, setup.get().slot());
+      return config.copies().stream().noneMatch(copy -> isKnownToBeBelow(scope, copy, released));
     } catch (IOException | SQLException | ProblemException e) {
       return false; // A resync is the remedy for a lost slot, and damaged objects on the source.
     }
   }
 
-  /** Otherwise Tidemark may be unable to start, and so to be resumed. */
-  private boolean allCopiesCover(Scope scope, Lsn released) throws SQLException {
-    for (Copy copy : config.copies()) {
-      if (!Installation.open(scope, copy.uri(), "resync").applied().covers(released)) {
-        return false;
-      }
+  /** Tidemark may then be unable to start, and so to be resumed. */
+  private static boolean isKnownToBeBelow(Scope scope, Copy copy, Lsn released) {
+    try {
+      return !Installation.open(scope, copy.uri(), "resync").applied().covers(released);
+    } catch (SQLException | ProblemException e) {
+      return false;
     }
-    return true;
   }
 
   /**
