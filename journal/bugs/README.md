@@ -26,6 +26,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [Without a superuser a REVOKE on a placeholder is lost, and a view that is made on one never works](privileges-do-not-pass-through-a-placeholder.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
+| Stop | [A plain role that was a superuser for a while has lost its views](role-that-was-a-superuser-has-lost-its-views.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A reader's prepared statement fails for good after a type is altered](prepared-statement-fails-after-a-type-is-replaced.md) |
@@ -34,6 +35,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
 | Stop | [A table with a virtual column stays closed if a user's operator class tells apart equal values of its key](key-with-a-users-operator-class-beside-a-virtual-column.md) |
 | Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
+| Stop | [Capture does not start if an old ZooKeeper lists ledgers that a bookie has half removed](old-zookeeper-lists-ledgers-that-a-bookie-half-removed.md) |
 | Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
 | Stop | [Superusers on a head can take all connections of a copy](superusers-on-a-head-take-the-connections-of-a-copy.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
@@ -51,11 +53,13 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A table that one copy has closed is resynced, and refuses, though another copy has it](table-refuses-though-the-spare-copy-has-it.md) |
 | Stall | [A table that one shard has renamed or resynced refuses while another shard is stalled](renamed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A transaction that has read a note holds up `destroy`](a-reader-of-a-note-holds-up-destroy.md) |
+| Stall | [After new queues, a second site waits for as long as the first waits for a closed table](second-site-waits-with-the-first-after-new-queues.md) |
 | Stall | [An open `ALTER TYPE`, or a flood of DDL, holds up all tables](open-alter-type-holds-up-all-tables.md) |
 | Stall | [Any role on the source can hold up capture](any-role-on-the-source-can-hold-up-capture.md) |
 | Stall | [Capture cannot start during an open refresh of the signing secret](capture-cannot-start-during-a-refresh-of-the-secret.md) |
 | Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |
 | Stall | [DDL that waits for a synchronous standby holds up all tables](ddl-that-waits-for-a-standby-holds-up-capture.md) |
+| Stall | [The guards against a lost REVOKE and against ONLY refuse some harmless statements](guards-refuse-some-harmless-statements.md) |
 | Status | [A pause that the source has not noted is lost with the data directory](pause-without-the-source-is-lost-with-the-data-directory.md) |
 | Status | [A resync drops a user's index that calls a function of the user's](a-resync-drops-some-indexes-of-users.md) |
 | Status | [On a head, `UPDATE` or `DELETE` fails if a split table of 1,594 columns is in its `FROM`](update-from-the-widest-table-fails-on-a-head.md) |
@@ -132,6 +136,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A generated column that the replica computes differed for good](a-generated-column-differed-for-good.md) |
 | Wrong answer | [A head denied a table that was changed after its shard's old disk was made](head-denies-a-table-that-an-old-shard-lacks.md) |
 | Wrong answer | [A head denied a table while its shard was restored from a dump](head-denied-a-table-while-its-shard-was-restored.md) |
+| Wrong answer | [A head kept the foreign tables of an old routing plan](head-kept-the-tables-of-an-old-plan.md) |
 | Wrong answer | [A head misread money under another lc_monetary](head-misread-money-under-another-locale.md) |
 | Wrong answer | [A head read the wrong shard](head-read-the-wrong-shard.md) |
 | Wrong answer | [A head that had passed a reader denied tables and values, or showed a user's table](head-that-passed-a-reader-denied-tables.md) |
@@ -139,6 +144,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A head took a null element of an array for the text NULL](head-took-a-null-element-for-text.md) |
 | Wrong answer | [A head's old snapshot of a shard outlived the shard's rebuild](old-snapshot-of-a-shard-outlived-its-rebuild.md) |
 | Wrong answer | [A join with a LIMIT through a head returned rows that its WHERE excludes](join-with-a-limit-lost-its-conditions.md) |
+| Wrong answer | [A lagging site was said to have every commit](lagging-site-was-said-to-have-every-commit.md) |
 | Wrong answer | [A left join through a head showed a posting without its hold](left-join-through-a-head-showed-a-posting-without-its-hold.md) |
 | Wrong answer | [A locked partition did not join the selection with its parent](a-locked-partition-did-not-join-the-selection.md) |
 | Wrong answer | [A locked signing secret hid a schema change](a-locked-signing-secret-hid-a-schema-change.md) |
@@ -407,6 +413,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [A lock on a note held up the users' index builds, and the status gave a false cause](a-locked-note-held-up-index-builds.md) |
 | Harm to the source | [A long `CREATE TABLE AS` failed if it spanned `resync --all` or `destroy`](long-statement-fails-across-a-full-resync.md) |
 | Harm to the source | [A plain role's promotion disconnected the source's clients, and then failed at a superuser's session](promotion-disconnected-clients-and-failed-at-a-superuser.md) |
+| Harm to the source | [A planned promotion that lost the source's standby left the source stopped](promotion-that-lost-the-standby-left-the-source-stopped.md) |
 | Harm to the source | [A procedure that commits in a loop held the slot back, though the standby was healthy](long-procedure-held-the-slot-back.md) |
 | Harm to the source | [A promotion that did not happen left the source read-only](failed-promotion-left-the-source-read-only.md) |
 | Harm to the source | [A promotion that was killed left the source stopped, if the next attempt could not get as far](killed-promotion-leaves-the-source-stopped.md) |

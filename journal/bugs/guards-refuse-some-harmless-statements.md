@@ -1,0 +1,17 @@
+# The guards against a lost REVOKE and against ONLY refuse some harmless statements
+
+Open. Stall.
+
+**Found by.** A tester of the fixes for [a lost REVOKE](revoke-during-a-rename-was-lost-on-a-single-server.md) and for `FROM ONLY`.
+
+**How it showed.**
+- A promoted single server keeps the event trigger `tidemark_placeholders` if a user's view rests on one of Tidemark's. A `GRANT` in `REPEATABLE READ` on a newer view then gets 40001.
+- A `GRANT` on a user's own table gets 40001 if a placeholder was made after its transaction's first write, and is still there. That is some 50 ms of a drop or rename.
+- `FROM ONLY /* a */ child JOIN /* b */ parent` gets 0A000.
+
+**Cause.** Only a head's promotion drops the trigger by name. The trigger takes any row that is newer than the transaction for one that it wrote. And the search for `ONLY` lets a comment run on to the end of a later one.
+All three came with those fixes, which were kept since a lost `REVOKE` and a wrong answer are worse. No fix has been tried yet.
+
+**How to avoid it.** Drop the event trigger after the promotion, repeat the `GRANT`, and put no comment right after `ONLY`.
+
+**Test.** `promoted_server_keeps_the_trigger_on_grants` and `only_on_a_child_between_comments_is_refused` in [it/known-issues](../../it/known-issues), expected to fail. The second point has no case.
