@@ -35,7 +35,7 @@ class ReplicaUsersSessionsTest {
         assertThat(new Installation(session).isBeingFed()).isEqualTo(counts);
         new Session(named).execute("SET application_name = 'tidemark load'");
         String activity = Sql.load(RebuildRunner.class, "load-activity.sql");
-        assertThat(session.first(activity, row -> !row.getString(3).isEmpty())).contains(counts);
+        assertThat(session.first(activity, row -> !row.getString(4).isEmpty())).contains(counts);
       }
     }
   }
