@@ -6,6 +6,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
+| Lost data | [A second site that was away during a restore is overwritten if the record of the restore is lost](second-site-is-overwritten-if-the-restore-is-forgotten.md) |
 | Lost data | [A superuser can still use sequences and large objects on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
 | Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
 | Wrong answer | [`verify` exits with 0 though an index that it cannot read in full is damaged](verify-does-not-read-indexes.md) |
@@ -16,6 +17,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
 | Wrong answer | [After a lost source, a promotion leaves out a table that was partitioned by an expression in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
+| Wrong answer | [The consistent LSN goes back if the source, the replica and the data directory are all restored](lsn-goes-back-when-everything-is-restored.md) |
 | Wrong answer | [Types that are kept as text compare and sort as text](types-kept-as-text-compare-as-text.md) |
 | Wrong answer | [Without a superuser `pg_dump` of a table has no rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
@@ -53,7 +55,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A table that one copy has closed is resynced, and refuses, though another copy has it](table-refuses-though-the-spare-copy-has-it.md) |
 | Stall | [A table that one shard has renamed or resynced refuses while another shard is stalled](renamed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A transaction that has read a note holds up `destroy`](a-reader-of-a-note-holds-up-destroy.md) |
-| Stall | [After new queues, a second site waits for as long as the first waits for a closed table](second-site-waits-with-the-first-after-new-queues.md) |
 | Stall | [An open `ALTER TYPE`, or a flood of DDL, holds up all tables](open-alter-type-holds-up-all-tables.md) |
 | Stall | [Any role on the source can hold up capture](any-role-on-the-source-can-hold-up-capture.md) |
 | Stall | [Capture cannot start during an open refresh of the signing secret](capture-cannot-start-during-a-refresh-of-the-secret.md) |
@@ -450,6 +451,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A server that admitted no one stopped apply after some schema changes](a-full-server-stopped-apply-after-some-schema-changes.md) |
 | Stall | [A table that one shard had changed refused while another shard was stalled](changed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A table whose column was widened refused readers for as long as its site waited](widened-table-refuses-at-a-site-that-waits.md) |
+| Stall | [After new queues, a second site waited for as long as the first waited for a closed table](second-site-waits-with-the-first-after-new-queues.md) |
 | Stall | [After the queues were lost, unreported DDL stopped the replica for good](closure-below-a-channel-stopped-the-replica.md) |
 | Stall | [Capture stopped within a minute when the source admitted no new session](capture-stopped-when-the-source-admitted-no-session.md) |
 | Stall | [Each attempt of capture scanned a backlog for DDL again](backlog-was-scanned-again-by-each-attempt.md) |
@@ -466,6 +468,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [`resync` waited for ever for a table that needed an operator](resync-waited-for-a-table-that-needed-an-operator.md) |
 | Status | [`verify` called a sound index damaged, or failed on it](verify-blamed-a-sound-index.md) |
 | Status | [`verify` fixed no snapshot on the shards behind a head](verify-fixed-no-snapshot-on-the-shards.md) |
+| Status | [A copy that was down let `resync --all` get past a pause](a-silent-copy-let-a-resync-past-a-pause.md) |
 | Status | [A damaged frame in the only queue stopped its channel, and no remedy was named](damaged-frame-names-no-remedy.md) |
 | Status | [A data directory from before a pause ended it](old-data-directory-ended-a-pause.md) |
 | Status | [A data directory that was moved from a path beyond ASCII got BookKeeper's own error](a-moved-directory-with-an-accent-got-bookkeepers-error.md) |
