@@ -55,6 +55,17 @@ public record Admissions(List<Admission> list) {
   }
 
   /**
+   * Whether the source may have been restored since a copy was last fed.
+   *
+   * @param attempt the last whose frames any of its channels has taken; zero if none has taken any
+   */
+  public boolean hasAnyAfter(long attempt) {
+    return list.stream()
+        .skip(attempt == 0 ? 1 : 0) // That of the first start.
+        .anyMatch(each -> each.attempt() > attempt && !each.limits().equals(Limits.NONE));
+  }
+
+  /**
    * The LSN above which a channel of a copy has applied what the source has lost, if it has. Each
    * is judged alone: one that has lost nothing may go on with the frames of later attempts.
    *

@@ -45,6 +45,15 @@ class AdmissionsTest {
   }
 
   @Test
+  void onlyAnAdmissionThatACopyMissedCanBeARestore() {
+    assertThat(RESTORED.hasAnyAfter(20)).isTrue();
+    assertThat(RESTORED.hasAnyAfter(0)).isTrue();
+    assertThat(RESTORED.hasAnyAfter(30)).isFalse();
+    assertThat(Admissions.NONE.with(10, limits(8, 8)).hasAnyAfter(0)).isFalse();
+    assertThat(RESTORED.with(40, Admissions.Limits.NONE).hasAnyAfter(20)).isFalse();
+  }
+
+  @Test
   void theBoundForgetsNoRestore() {
     Admissions many = RESTORED;
     for (int restart = 0; restart < Admissions.MOST; restart++) {

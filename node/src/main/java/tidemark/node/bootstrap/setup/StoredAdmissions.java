@@ -91,10 +91,7 @@ public final class StoredAdmissions {
     if (installation.stored().filter(found -> found.id().equals(replicator)).isEmpty()) {
       return;
     }
-    Optional<Lsn> lost =
-        installation.progress().stream()
-            .flatMap(it -> admissions.lostAbove(it.cursor().attempt(), it.applied()).stream())
-            .findAny();
+    Optional<Lsn> lost = lostAbove(admissions, installation);
     if (lost.isPresent()) {
       throw new ProblemException(
           "copy %s holds WAL that the source has lost, and is left as it is".formatted(copy.name()),
@@ -103,5 +100,16 @@ public final class StoredAdmissions {
           "Save what you need from the copy; if it refuses readers, \"tidemark promote --source-lost --replica URI\" opens it."
               + " Then give it an empty database, or run \"tidemark resync --all\".");
     }
+  }
+
+  /** Whether the first copy holds WAL that the source had lost when it fed the second. */
+  public static boolean areOfTwoHistories(Session earlier, Session later) throws SQLException {
+    return lostAbove(on(later), new Installation(earlier)).isPresent();
+  }
+
+  static Optional<Lsn> lostAbove(Admissions admissions, Installation copy) throws SQLException {
+    return copy.progress().stream()
+        .flatMap(it -> admissions.lostAbove(it.cursor().attempt(), it.applied()).stream())
+        .findAny();
   }
 }

@@ -20,6 +20,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.command.promote.SiteServer.CopyContents;
 import tidemark.node.command.promote.convert.PromotedRole;
 import tidemark.node.io.replica.Installation;
@@ -168,6 +169,7 @@ final class ReachableServers {
 
   /** Fails if that state lies below what readers have seen, or below {@code floor}. */
   void check(Best best, Lsn floor) throws SQLException {
+    checkOneHistory(best.shards());
     Lsn needed = floor.max(lowestState(best));
     // Until it is fenced the site keeps running, and may have published more since "best" was
     // found.
@@ -176,6 +178,21 @@ final class ReachableServers {
           "the copies that answer reach only %s, and the site has been at %s"
               .formatted(best.resolved().lsn(), needed),
           "Bring back a copy that is up to date, or the queues, from which these can catch up.");
+    }
+  }
+
+  /** After a restore of the source, one LSN can mean different commits on different shards. */
+  private void checkOneHistory(List<SiteServer> shards) throws SQLException {
+    for (SiteServer earlier : shards) {
+      for (SiteServer later : shards) {
+        if (!earlier.equals(later)
+            && StoredAdmissions.areOfTwoHistories(earlier.session(), later.session())) {
+          throw lacking(
+              "%s holds WAL that the source has lost, and %s follows the restored source"
+                  .formatted(earlier.uri(), later.uri()),
+              "Together they would show parts of transactions. Promote another site, or other copies of these shards.");
+        }
+      }
     }
   }
 

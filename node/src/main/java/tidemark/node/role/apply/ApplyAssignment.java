@@ -21,8 +21,8 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Signal;
+import tidemark.node.bootstrap.setup.KeptSiteCheck;
 import tidemark.node.bootstrap.setup.Setup;
-import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.Replica;
@@ -104,8 +104,8 @@ final class ApplyAssignment implements AutoCloseable {
     ReplicaBackends backends = new ReplicaBackends(run, replica, barriers);
     backends.endZombies(placement.epoch());
     // Queues that were restored with the source may fit the cursors of some of its channels.
-    StoredAdmissions.checkNotLost(
-        resources.admissions().get(), copy, backends.installation(), resources.setup().id());
+    new KeptSiteCheck(resources.config(), resources.admissions().get(), resources.setup().id())
+        .check(run, copy, backends.installation());
     TimedLsn found = backends.consistent();
     long cacheBytes = ChannelScheduler.batchBytes(placement.channels().size()) / 2;
     List<AssignedChannel> channels =

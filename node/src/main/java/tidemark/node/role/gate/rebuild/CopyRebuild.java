@@ -34,6 +34,7 @@ import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.load.CopyLoader;
 import tidemark.node.bootstrap.load.InitialSync;
 import tidemark.node.bootstrap.load.SyncProgressMeter;
+import tidemark.node.bootstrap.setup.KeptSiteCheck;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
@@ -362,7 +363,8 @@ final class CopyRebuild {
         throw new IOException(
             "capture has not accepted the source's WAL, so the copy is left as it is");
       }
-      StoredAdmissions.checkNotLost(StoredAdmissions.read(zooKeeper), copy, target, setup.id());
+      new KeptSiteCheck(config, StoredAdmissions.read(zooKeeper), setup.id())
+          .check(scope, copy, target);
     }
   }
 

@@ -1,0 +1,152 @@
+package tidemark.it.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.source.Sources.TABLE;
+import static tidemark.it.source.Sources.createSource;
+import static tidemark.it.source.Sources.overtake;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.it.fixture.Commands;
+import tidemark.it.fixture.Copies;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Disk;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
+import tidemark.lab.rig.Site;
+
+/** All but the second site is restored. Only its shard 0 has a commit that the source has lost. */
+class RestoredShardedSiteTest {
+  private static final Site.Layout TWO_SHARDS = new Site.Layout(2, 1, 1, false);
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theShardThatHasLostNothingIsKeptToo(boolean directoryIsEmpty) {
+    try (TwoSites sites = new TwoSites()) {
+      sites.restore(directoryIsEmpty);
+
+      sites.shard(1).postgres().restart();
+      sites.assertShardIsLeft("until other/0/0 answers");
+      sites.shard(0).postgres().restart();
+      sites.assertShardIsLeft("since other/0/0 holds WAL that the source has lost");
+
+      sites.promote(0);
+      assertThat(sites.head.rows("TABLE t ORDER BY k")).containsExactly("1", "2");
+      assertThat(sites.head.rows("TABLE u")).containsExactly("1");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void shardsOfTwoHistoriesAreNotPromoted() {
+    try (TwoSites sites = new TwoSites()) {
+      sites.restore(true);
+      sites.shard(1).wipe();
+      sites.other.copies().forEach(copy -> copy.postgres().restart());
+      eventually(() -> assertThat(sites.log()).contains("copy other/1/0 is built"));
+
+      assertThat(sites.promote(1)).contains("follows the restored source");
+    }
+  }
+
+  private static final class TwoSites implements AutoCloseable {
+    final Postgres sourceServer = Site.smallServer();
+    final Site main = Site.start(TWO_SHARDS, Site::smallServer);
+    final Site other = Site.start("other", TWO_SHARDS, Site::smallServer);
+    final Database head = other.heads().get(0).database();
+    final Database source =
+        createSource(
+            sourceServer, TABLE + "; CREATE TABLE u (k int PRIMARY KEY); INSERT INTO u VALUES (1)");
+    final Replication replication =
+        Replication.between(
+            source, main, it -> it.site(other).plan(Map.of("public.t", "0", "public.u", "1")));
+    private int logged;
+
+    Site.Server shard(int number) {
+      return other.copies().get(number);
+    }
+
+    String log() {
+      return replication.run().log().substring(logged);
+    }
+
+    /** Leaves the second site's shards stopped. */
+    void restore(boolean directoryIsEmpty) {
+      replication.assertSame();
+      awaitOnSecondSite("1");
+      withMainSiteStopped(Disk::keepImage);
+      replication.run().restart();
+      replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
+      awaitOnSecondSite("1", "2");
+      withMainSiteStopped(Disk::restoreImage);
+      other.copies().forEach(copy -> copy.postgres().stop());
+      if (directoryIsEmpty) {
+        directory().erase();
+      }
+      source.execute("INSERT INTO t VALUES (3); INSERT INTO u VALUES (3)");
+      overtake(source);
+      logged = replication.run().log().length();
+      replication.run().restart();
+      replication.assertSame();
+    }
+
+    void assertShardIsLeft(String reason) {
+      Database shard = shard(1).database();
+      eventually(() -> assertThat(log()).containsPattern(reason + "|building copy other/1"));
+      assertThat(log()).doesNotContain("building copy other/1");
+      assertThat(shard.rows("SELECT k FROM " + Copies.currentTable(shard, "u")))
+          .containsExactly("1");
+    }
+
+    String promote(int exitCode) {
+      replication.run().kill();
+      List<String> command = List.of("promote", "--source-lost", "--yes", "--replica", head.uri());
+      try (Scratch scratch = Scratch.create("promote")) {
+        return finish(Commands.start(scratch, "promote", command), exitCode);
+      }
+    }
+
+    private Disk directory() {
+      return new Disk(replication.cluster().dataFolder("run"));
+    }
+
+    private void withMainSiteStopped(Consumer<Disk> action) {
+      replication.run().kill();
+      action.accept(directory());
+      List<Postgres> servers = new ArrayList<>(List.of(sourceServer));
+      main.servers().forEach(server -> servers.add(server.postgres()));
+      for (Postgres server : servers) {
+        server.stop();
+        action.accept(new Disk(server.dataFolder()));
+        server.restart();
+      }
+    }
+
+    private void awaitOnSecondSite(String... rows) {
+      eventually(
+          () -> {
+            assertThat(refusal(head, "TABLE t")).as(replication.cluster()::logTails).isEmpty();
+            assertThat(head.rows("TABLE t ORDER BY k")).containsExactly(rows);
+          });
+    }
+
+    @Override
+    public void close() {
+      replication.close();
+      other.close();
+      main.close();
+      sourceServer.close();
+    }
+  }
+}
