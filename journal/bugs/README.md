@@ -208,6 +208,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [An unusual spelling hid a concurrent detach](an-unusual-spelling-hid-a-concurrent-detach.md) |
 | Wrong answer | [DDL that fired no event trigger showed half a transaction](ddl-without-a-trigger-shows-half-a-transaction.md) |
 | Wrong answer | [Nodes acted on configuration files that disagreed](nodes-act-on-files-that-disagree.md) |
+| Wrong answer | [One shard of a kept site was overwritten, and a promotion mixed two histories](one-shard-of-a-kept-site-was-overwritten.md) |
 | Wrong answer | [Promoted shards took duplicates in a unique index](promoted-shards-took-duplicates.md) |
 | Wrong answer | [The consistent LSN went back when the queues were new, or had an old disk too](consistent-lsn-went-back-with-new-or-old-queues.md) |
 | Wrong answer | [The physical decoder's rows were published before its audit, and most were never audited](physical-decoders-rows-are-published-unaudited.md) |
