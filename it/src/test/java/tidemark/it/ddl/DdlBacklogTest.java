@@ -134,6 +134,7 @@ class DdlBacklogTest {
           .isNotEmpty();
 
       Session session = new Session(holder.connection());
+      session.execute("SET tidemark.own_session = on"); // As in a promotion, whose work this is.
       publishEachCommit(session, states);
       for (Map.Entry<Lsn, Map<String, List<String>>> state : states.entrySet()) {
         session.execute("SAVEPOINT ahead");

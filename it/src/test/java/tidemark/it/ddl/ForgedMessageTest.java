@@ -43,10 +43,16 @@ class ForgedMessageTest {
       }
       assertThat(
               source.rows(
-                  "SELECT FROM pg_class WHERE relnamespace = '%s'::regnamespace AND relkind NOT IN ('m', 'i', 'c')"
+                  "SELECT FROM pg_class WHERE relnamespace = '%s'::regnamespace AND relkind NOT IN ('m', 'v', 'i', 'c')"
                       .formatted(objectsSchema)))
           .as("a table or sequence that the user cannot read would make their pg_dump fail")
           .isEmpty();
+      assertThat(
+              source.rows(
+                  "SELECT relname, relnatts FROM pg_class WHERE relnamespace = '%s'::regnamespace AND relkind = 'v'"
+                      .formatted(objectsSchema)))
+          .as("pg_dump neither locks nor reads a view, and this one shows nothing")
+          .containsExactly("note_lock|0");
       try (Connection connection = source.connect();
           Statement statement = connection.createStatement()) {
         statement.execute("SET ROLE developer");

@@ -56,8 +56,13 @@ class SourceRestoreTest {
       replication.run().kill();
       replication.source().execute("SELECT pg_switch_wal()", "CREATE SEQUENCE s");
       overtake(replication.source());
-      restartAndAwait(replication, "is no longer in the source's WAL");
-      assertStoppedAt(replication, "is no longer in the source's WAL", "1", "2");
+      int seen = replication.run().log().length();
+      restartAndAwait(replication, "The source has been restored from a backup");
+      // Which proof comes first depends on whether the new commit lies below the old position.
+      String gained = "that was not there when Tidemark first read it";
+      boolean liesBelow = replication.run().log().substring(seen).contains(gained);
+      assertStoppedAt(
+          replication, liesBelow ? gained : "is no longer in the source's WAL", "1", "2");
 
       withoutDataDirectory(replication, "HINT:");
       assertStoppedAt(replication, "has lost WAL that Tidemark had already read", "1", "2");
