@@ -182,6 +182,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A table that the replica could not create in any form lost its grants, and users' views denied it](absent-table-lost-its-grants.md) |
 | Wrong answer | [A table that was made while its schema joined the selection was unknown](a-table-made-while-its-schema-joins-the-selection-is-unknown.md) |
 | Wrong answer | [A table whose rename failed on the replica was said not to exist](table-whose-rename-fails-is-denied.md) |
+| Wrong answer | [A table's name was denied for a moment after an unreported swap](a-name-was-denied-between-two-looks.md) |
 | Wrong answer | [A temporary type hid a table's rewrite and its drop](a-temporary-type-hid-a-tables-rewrite-and-drop.md) |
 | Wrong answer | [A type that was in use could go with a temporary object unseen](a-type-can-come-to-rest-on-a-temporary-object.md) |
 | Wrong answer | [A user's object on the replica answered for a new table of that name](users-object-answers-for-a-new-table.md) |

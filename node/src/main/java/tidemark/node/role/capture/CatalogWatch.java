@@ -42,6 +42,9 @@ final class CatalogWatch {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogWatch.class);
   private static final RateLimitedLog WARNINGS = new RateLimitedLog(LOG);
 
+  /** A flood of new tables must not keep a look from ending. */
+  private static final int MAX_COMPARISONS_AGAIN = 2;
+
   /** The pause is this many times as long as a look, so quick ones take a third of a core. */
   private static final int PAUSE_FACTOR = 2;
 
@@ -216,6 +219,16 @@ final class CatalogWatch {
     }
     QuickVersions versions = probe.quickVersions();
     UnreportedDdl ddl = compare(probe, catalog, versions);
+    // The outlines are newer than the versions. They can show a table's rename, and lack the table
+    // that the same transaction made under its name.
+    for (int again = 0; again < MAX_COMPARISONS_AGAIN && !ddl.differing().isEmpty(); again++) {
+      QuickVersions later = probe.quickVersions();
+      if (versions.byId().keySet().containsAll(later.byId().keySet())) {
+        break;
+      }
+      versions = later;
+      ddl = compare(probe, catalog, versions);
+    }
     Optional<Set<Report>> reported = reportsFor(probe, ddl);
     // Without its publications, the replica is to stay as it is at the last LSN that had them.
     List<SchemaChange> changes =
