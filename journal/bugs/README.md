@@ -55,6 +55,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A table that one copy has closed is resynced, and refuses, though another copy has it](table-refuses-though-the-spare-copy-has-it.md) |
 | Stall | [A table that one shard has renamed or resynced refuses while another shard is stalled](renamed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A transaction that has read a note holds up `destroy`](a-reader-of-a-note-holds-up-destroy.md) |
+| Stall | [After new queues, a second site waits for as long as the first waits for a closed table](second-site-waits-with-the-first-after-new-queues.md) |
 | Stall | [An open `ALTER TYPE`, or a flood of DDL, holds up all tables](open-alter-type-holds-up-all-tables.md) |
 | Stall | [Any role on the source can hold up capture](any-role-on-the-source-can-hold-up-capture.md) |
 | Stall | [Capture cannot start during an open refresh of the signing secret](capture-cannot-start-during-a-refresh-of-the-secret.md) |
@@ -453,7 +454,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A server that admitted no one stopped apply after some schema changes](a-full-server-stopped-apply-after-some-schema-changes.md) |
 | Stall | [A table that one shard had changed refused while another shard was stalled](changed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A table whose column was widened refused readers for as long as its site waited](widened-table-refuses-at-a-site-that-waits.md) |
-| Stall | [After new queues, a second site waited for as long as the first waited for a closed table](second-site-waits-with-the-first-after-new-queues.md) |
 | Stall | [After the queues were lost, unreported DDL stopped the replica for good](closure-below-a-channel-stopped-the-replica.md) |
 | Stall | [Capture stopped within a minute when the source admitted no new session](capture-stopped-when-the-source-admitted-no-session.md) |
 | Stall | [Each attempt of capture scanned a backlog for DDL again](backlog-was-scanned-again-by-each-attempt.md) |
