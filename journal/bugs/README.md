@@ -8,6 +8,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 |---|---|
 | Lost data | [A second site that was away during a restore is overwritten if the record of the restore is lost](second-site-is-overwritten-if-the-restore-is-forgotten.md) |
 | Lost data | [A superuser can still use sequences and large objects on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
+| Lost data | [A waiting site is promoted without its closed table if the queues were lost during the wait](waiting-site-loses-its-whole-state-with-the-queues.md) |
 | Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
 | Wrong answer | [`verify` exits with 0 though an index that it cannot read in full is damaged](verify-does-not-read-indexes.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |

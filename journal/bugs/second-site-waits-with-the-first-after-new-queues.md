@@ -11,8 +11,7 @@ The second site stayed readable, but got no commit until the table opened: "copy
 and this peer stops on purpose before the commit that closed the table.
 
 **What was tried.** In `fbba29eb` the gate let the waiting site apply without publishing. That ended the stall, but was undone, since it brought a worse bug: after a second lost data directory, `promote --source-lost`
-of that site ended without the closed table. New queues raise `shard.collected` above the published LSN, and the promotion then cannot go back there. By the code, one lost directory does the same to any waiting site that
-has applied beyond its last whole LSN; that was not tried. Mend that first.
+of that site ended without the closed table. New queues raise `shard.collected` above the published LSN, and the promotion then cannot go back there. [That bug](waiting-site-loses-its-whole-state-with-the-queues.md) has to be mended first.
 
 **How to avoid it.** Let the table open, or turn the first site's wait off.
 
