@@ -16,18 +16,18 @@ public enum VersionedFormat {
    * A message between nodes. In every version, the first byte is the version and the last four are
    * a checksum.
    */
-  MESSAGE(4, 4, 4),
+  MESSAGE(5, 5, 5),
   /** A frame in a queue. Like a message, it starts with its version and ends with a checksum. */
-  FRAME(4, 4, 4),
+  FRAME(5, 5, 5),
   /**
    * The values in ZooKeeper, and the functions on the source with the logical messages that they
    * write.
    */
-  STATE(4, 4, 4),
+  STATE(5, 5, 5),
   /** Tidemark's tables and functions on a copy or a head. */
-  LAYOUT(4, 4, 4),
+  LAYOUT(5, 5, 5),
   /** A node's data directory. */
-  FOLDER(4, 4, 4);
+  FOLDER(5, 5, 5);
 
   private final int oldest;
   private final int written;

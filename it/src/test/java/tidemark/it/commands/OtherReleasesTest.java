@@ -52,7 +52,7 @@ class OtherReleasesTest {
   @Test
   void whatWasWrittenBeforeTheFirstReleaseIsRefused() {
     assertThat(VersionedFormat.values())
-        .allSatisfy(format -> assertThat(format.refusal("it", 3)).isPresent());
+        .allSatisfy(format -> assertThat(format.refusal("it", 4)).isPresent());
   }
 
   @SideBySide
