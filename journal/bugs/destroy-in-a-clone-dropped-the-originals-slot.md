@@ -11,4 +11,6 @@ Fixed. Stop.
 **Fix.** Whatever lists, drops, judges or frees a slot also asks for its database (`SourceObjects.SLOT`, `list-objects.sql`). A reader of the physical WAL counts for the database that has the slot.
 The remaining look-ups by name are made in sessions that have checked the source's identity, which includes the database's OID.
 
+**Cost.** None for the original. `destroy` in a clone no longer touches the slot.
+
 **Test.** `DestroyTest.inACloneOfTheSourceItLeavesTheSlotOfTheOriginal`

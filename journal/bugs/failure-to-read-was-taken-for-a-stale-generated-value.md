@@ -10,4 +10,6 @@ Fixed. Lost data.
 
 **Fix.** Only a row that differs counts. An error is a failure to read, with the source's message, also if the expression raised it.
 
+**Cost.** An expression that raises an error on the source is reported as a failure to read, and the resync is tried again.
+
 **Test.** `LastWholeRowsTest.aFailureToReadIsNotTakenForAStaleGeneratedValueAndResyncWaitsForNeither`

@@ -10,4 +10,6 @@ Fixed. Lost data.
 
 **Fix.** It is listed as a row of kind `MOVE`, with the old key. That and the `INSERT` have the same number in the new column `move`.
 
+**Cost.** The list has one more column, and one more row for each update of a key.
+
 **Test.** `LastWholeRowsTest.theListSaysWhichRowHasTheToastedValuesOfOneWithANewKey`

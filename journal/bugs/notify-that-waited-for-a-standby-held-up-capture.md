@@ -10,4 +10,6 @@ Fixed. Stall.
 
 **Fix.** It leaves out those two. A strong lock on a relation, a temporary one too, [still counts](ddl-that-waits-for-a-standby-holds-up-capture.md).
 
+**Cost.** None known. Nothing was measured: the query runs only for a commit that has been held for a second.
+
 **Test.** `AbsentStandbyTest.aWaitingCommitWithALockThatIsNotDdlsHoldsUpNoOther`

@@ -10,4 +10,6 @@ Fixed. Harm to the source.
 
 **Fix.** `schemas_on` resolves the path with Tidemark's own schema put first, and leaves that out of the answer.
 
+**Cost.** None known. Nothing was measured.
+
 **Test.** `SessionSettingsTest.anIndexIsDroppedConcurrentlyUnderAnySearchPath`

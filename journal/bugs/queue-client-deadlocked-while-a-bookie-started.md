@@ -13,4 +13,6 @@ The hung process left no thread dump, and over 100 more restarts did not hang. I
 
 **Fix.** `BookieConnections` closes such a connection without waiting. The same loop then ran five times to its end, with 30,000 connections each.
 
+**Cost.** One more [patch to BookKeeper's internals](../../docs/library-patches.md#b16), to be checked at each upgrade of it.
+
 **Test.** `BookieConnectionsTest.aFailedStartOfTlsDoesNotWaitForTheSocketsThread`

@@ -10,4 +10,6 @@ Fixed. Status.
 
 **Fix.** The list is gone. The command fails with the reason for any cause that needs an operator, as a planned promotion does.
 
+**Cost.** None. The command now exits with an error where it used to wait.
+
 **Test.** `LastWholeRowsTest.aFailureToReadIsNotTakenForAStaleGeneratedValueAndResyncWaitsForNeither`
