@@ -13,6 +13,6 @@ The later commits had no time limit, and the signal's hook needed the monitor th
 **Fix.** To give the source back, a new session takes over the promotion's lock and ends the old one, outside the monitor. That settles any commit in doubt. Only then does it read the state, and undo.
 The guards commit locally, since the next commit waits for the standby to have them too. Once the source is stopped, no commit waits for more than 30 s.
 
-**Cost.** A standby that is silent for 30 s while the source is stopped makes the promotion fail. After `kill -9` the waiting commit remains: the next `promote` names its process, which has to be ended.
+**Cost.** A standby that is silent for 30 s while the source is stopped makes the promotion fail. After `kill -9` the waiting commit remains: the next `promote` names its process, which has to be ended. [That commit is no longer the stop](killed-promotion-stopped-the-source-later.md).
 
 **Test.** `AbsentStandbyTest.oneThatLosesItAtTheStopGivesTheSourceBack`

@@ -125,6 +125,34 @@ class AbsentStandbyTest {
   }
 
   @SideBySide
+  @Test
+  void oneThatIsKilledWhileItWaitsChangesNothingWhenTheStandbyReturns() {
+    String settings = "SELECT setconfig FROM pg_db_role_setting";
+    try (Postgres server = start()) {
+      Database source = withoutItsStandby(server);
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.catchUp();
+        ChildProcess promote = replication.cluster().command("promote", "--yes");
+        acknowledgeUntil(source, () -> promote.log().contains("If this command is killed"));
+        promote.kill();
+        List<String> afterTheKill = source.rows(settings);
+
+        setStandbys(source, "");
+        eventually(() -> assertThat(source.rows(WAITING)).isEmpty());
+        eventually(
+            () ->
+                assertThat(
+                        source.rows(
+                            "SELECT pid FROM pg_stat_activity WHERE application_name ^@ 'tidemark promote'"))
+                    .isEmpty());
+
+        assertThat(source.rows(settings)).isEqualTo(afterTheKill);
+        finish(replication.cluster().command("promote", "--yes"), 0);
+      }
+    }
+  }
+
+  @SideBySide
   @ParameterizedTest
   @ValueSource(strings = {"NOTIFY news", "SELECT lo_unlink(4711)"})
   void aWaitingCommitWithALockThatIsNotDdlsHoldsUpNoOther(String statement) {

@@ -281,8 +281,11 @@ final class OldSource implements AutoCloseable {
         "If this command is killed, run it again. Or, to give up before the replica takes writes, run on the source: "
             + undo());
     listener.say("After that, " + stop.get().removal() + " removes the stop's idle guards.");
+    // A commit that waited for a standby would outlive a kill, unseen, and stop the source later.
+    // The next endOfWal waits for the standby to have this one.
     alter(
-        stop.get().recording()
+        "SET LOCAL synchronous_commit = local; "
+            + stop.get().recording()
             + change(now, SourceAccess.stopped(role))
             + SourceStop.marking(source.uri().database(), true));
   }
