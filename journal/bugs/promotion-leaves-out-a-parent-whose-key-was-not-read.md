@@ -5,7 +5,7 @@ Open. Wrong answer.
 **Found by.** Developers or testers of this round's fixes; which of them was not recorded.
 
 **How it showed.** A table is created whose partition key has an expression, or a type, an operator class or a collation that is not the usual one, and the source is lost before the definitions are read again. The promoted database denies it and the tables above it with 42P01, and has their partitions as plain tables.
-So it does for a new partition of a table whose key has a user's type, and if a table that has partitions is attached to another. The report lists the parents. A partition of such a table that was attached again keeps its old bound if its rows fit. It also lists a table that was dropped in those moments as "not replicated".
+So it does for a new partition of a table whose key has a user's type, and if a table that has partitions is attached to another. The report lists the parents. A partition of such a table that was attached again keeps its old bound if its rows fit, and [is listed](promotion-kept-an-old-bound-without-saying-so.md).
 
 **Cause.** Such a key is only in the definitions, and so is a bound whose printing could take a lock or be outdated by a rename.
 

@@ -229,6 +229,122 @@ class LastRevokeTest {
     }
   }
 
+  /** The new column is no number, so the sequence's last value cannot be looked for in it. */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ADD amount int, ADD holder text, ADD id text"})
+  void soDoTheOtherDefinitionsThoughNewColumnsTakeTheOldNames(String additions)
+      throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA
+                + """
+                ; CREATE TABLE accounts (id serial PRIMARY KEY, amount int DEFAULT 7 CHECK (amount > 0), holder text) PARTITION BY HASH (id);
+                CREATE TABLE whole PARTITION OF accounts FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+                ALTER TABLE whole ADD CHECK (amount < 100); ALTER TABLE accounts OWNER TO pg_monitor; ALTER TABLE whole OWNER TO pg_monitor;
+                CREATE TABLE entries (account int REFERENCES accounts (id), twice int GENERATED ALWAYS AS (2 * account) STORED);
+                ALTER TABLE entries OWNER TO pg_monitor;
+                CREATE POLICY own ON accounts USING (holder = current_user); ALTER TABLE accounts ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY known ON entries USING (account IN (SELECT id FROM accounts WHERE amount > 1));
+                GRANT SELECT (holder) ON accounts TO pg_signal_backend; CREATE VIEW amounts AS SELECT amount FROM accounts;
+                CREATE TRIGGER same BEFORE UPDATE OF amount ON whole FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+                INSERT INTO accounts DEFAULT VALUES
+                """)) {
+      Database replica = replication.replica();
+      promoteAfterUnread(
+          replication,
+          """
+          ALTER TABLE accounts RENAME id TO number; ALTER TABLE accounts RENAME amount TO "Old amount";
+          ALTER TABLE accounts RENAME holder TO owner; ALTER TABLE entries RENAME account TO debited;
+          """
+              + (additions.isEmpty()
+                  ? ""
+                  : "ALTER TABLE entries ADD account int; ALTER TABLE accounts " + additions));
+
+      assertThat(promote(replication.cluster(), "--source-lost", "--accept-old-grants").leftOut())
+          .isEmpty();
+      String definitions =
+          """
+          SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype IN ('c', 'f') AND connamespace = 'public'::regnamespace
+          UNION ALL SELECT qual FROM pg_policies WHERE schemaname = 'public'
+          UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgname = 'same'
+          UNION ALL SELECT concat_ws(' ', attname, attacl, pg_get_expr(adbin, adrelid))
+            FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = 'accounts'::regclass
+          UNION ALL SELECT pg_get_viewdef('amounts')
+          """;
+      assertThat(replica.rows(definitions))
+          .containsExactlyInAnyOrderElementsOf(replication.source().rows(definitions));
+      assertThat(replica.value("INSERT INTO entries (debited) VALUES (1) RETURNING twice"))
+          .isEqualTo("2");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aDroppedColumnPassesNothingToItsNamesake() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA + "; CREATE TABLE seats (place serial CHECK (place > 0), tier serial)")) {
+      promoteAfterUnread(replication, "ALTER TABLE seats DROP place, DROP tier, ADD place int");
+
+      assertThat(refusal(replication.replica(), "INSERT INTO seats VALUES (0)")).isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aNewPartitionWithARenamedColumnGetsEachIndexOnce() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA
+                + "; CREATE TABLE days (day int, id int, ref int, PRIMARY KEY (day, id), UNIQUE (day, ref)) PARTITION BY LIST (day)")) {
+      promoteAfterUnread(
+          replication,
+          "ALTER TABLE days RENAME day TO booked; CREATE TABLE monday PARTITION OF days FOR VALUES IN (1)");
+
+      assertThat(
+              replication
+                  .replica()
+                  .rows(
+                      "SELECT substring(indexdef FROM 'UNIQUE .* btree (.*)') FROM pg_indexes WHERE tablename = 'monday'"))
+          .containsExactlyInAnyOrder("(booked, id)", "(booked, ref)");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aDroppedTableIsNotSaidToBeUnreplicated() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      PromotionReport report = promoteAfterUnread(replication, "DROP TABLE again");
+
+      assertThat(whatIsLeftOut(report)).doesNotContain("table public.again");
+      assertThat(report.notes()).anyMatch(note -> note.matches(".* dropped.*: public.again\\."));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anOldBoundThatCannotBeReplacedIsListed() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA
+                + """
+                ; CREATE TYPE stage AS ENUM ('open', 'held', 'done'); CREATE TABLE orders (stage stage) PARTITION BY LIST (stage);
+                CREATE TABLE pending PARTITION OF orders FOR VALUES IN ('open'); CREATE TABLE untouched PARTITION OF orders FOR VALUES IN ('done');
+                INSERT INTO orders VALUES ('open'), ('done')
+                """)) {
+      PromotionReport report =
+          promoteAfterUnread(
+              replication,
+              "ALTER TABLE orders DETACH PARTITION pending; ALTER TABLE orders ATTACH PARTITION pending FOR VALUES IN ('open', 'held')");
+
+      assertThat(whatIsLeftOut(report))
+          .filteredOn(what -> what.contains("bound"))
+          .containsExactly("the last bound of public.pending");
+      assertThat(replication.replica().rows("TABLE orders")).containsExactly("open", "done");
+    }
+  }
+
   @SideBySide
   @Test
   void aTableThatWasNotReadHasItsUniqueIndexes() throws SQLException {

@@ -57,7 +57,15 @@ public final class DefinitionReader {
       """;
 
   private static final List<String> LISTS =
-      List.of("authors", "names", "relations", "indexes", "constraints", "sequences", "statements");
+      List.of(
+          "authors",
+          "names",
+          "relations",
+          "placements",
+          "indexes",
+          "constraints",
+          "sequences",
+          "statements");
 
   /** One look at the catalogs, which were in this state at {@code lsn} or later. */
   private record CatalogState(

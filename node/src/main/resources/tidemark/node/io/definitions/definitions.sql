@@ -621,6 +621,15 @@ SELECT json_build_object(
           ORDER BY attnum) AS columns
       FROM col GROUP BY oid) listed USING (oid)
     WHERE relkind IN ('r', 'p') ORDER BY oid),
+  'placements', ARRAY(
+    SELECT json_build_object(
+      'owner', oid::int4,
+      -- As in parents-version.sql.
+      'parents_version', (
+        SELECT coalesce(sum(xmin::text::int8), 0) FROM pg_inherits WHERE inhrelid = rel.oid AND NOT inhdetachpending),
+      'published', oid IN (
+        SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname ~ '^tidemark_'))
+    FROM rel WHERE relkind IN ('r', 'p') ORDER BY oid),
   'indexes', ARRAY(
     SELECT json_build_object(
       'owner', r.oid::int4, 'table', r.name, 'name', quote_ident(x.relname),

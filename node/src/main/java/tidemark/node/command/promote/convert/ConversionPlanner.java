@@ -29,6 +29,15 @@ import tidemark.node.io.replica.layout.SafeDrop;
  */
 public final class ConversionPlanner {
   private static final int VIRTUAL_COLUMNS_SINCE = 18;
+  private static final Set<Stage> NAME_NO_COLUMN =
+      Set.of(
+          Stage.FOUNDATION,
+          Stage.FUNCTION,
+          Stage.OWNER,
+          Stage.LATE_OWNER,
+          Stage.REVOCATION,
+          Stage.SECURITY_DEFINER,
+          Stage.REFRESH);
 
   private final Session session;
   private final PromotedRole role;
@@ -42,6 +51,7 @@ public final class ConversionPlanner {
   private final SharedSchemas sharedSchemas;
   private final GrantReach reach;
   private final StandIns standIns;
+  private final FormerColumnNames formerNames;
 
   public ConversionPlanner(
       Session session,
@@ -63,6 +73,7 @@ public final class ConversionPlanner {
             : new LocalTables(session, tableShards);
     sharedSchemas = new SharedSchemas(session, promotedTables);
     standIns = new StandIns(session, promotedTables, steps);
+    formerNames = new FormerColumnNames(promotedTables);
     reach = new GrantReach(promotedTables);
     proofs = RowProofs.on(session, promotedTables);
     tables = new TableSteps(promotedTables, tableConversion, rights, proofs, steps);
@@ -201,7 +212,11 @@ public final class ConversionPlanner {
       } else {
         ConversionPhase phase =
             stage == Stage.REFRESH ? ConversionPhase.REFRESH : ConversionPhase.CONVERT;
-        relate(steps.add(phase, statement.subject(), withTheRightRole(statement)), statement);
+        String sql = withTheRightRole(statement);
+        if (!NAME_NO_COLUMN.contains(stage)) {
+          sql = formerNames.around(sql, statement.owner(), statement.sql());
+        }
+        relate(steps.add(phase, statement.subject(), sql), statement);
       }
     }
   }
@@ -315,7 +330,10 @@ public final class ConversionPlanner {
   /** A partition may have the constraint already, from its parent. */
   private ConversionStep addConstraint(ConversionPhase phase, Constraint constraint, String sql) {
     return steps
-        .add(phase, constraint.subject(), sql)
+        .add(
+            phase,
+            constraint.subject(),
+            formerNames.around(sql, constraint.owner(), constraint.definition()))
         .of(constraint.owner())
         .uses(constraint.definition())
         .onFailure(OnFailure.ACCEPT_DUPLICATE);
@@ -360,6 +378,9 @@ public final class ConversionPlanner {
   private void reportWhatCannotBe() {
     promotedTables.omissions().forEach(steps::leaveOut);
     promotedTables.emptied().ifPresent(steps::note);
+    noteAny(
+        "These tables were dropped, or ceased to be replicated, after the definitions were read: %s.",
+        promotedTables.dropped().map(Relation::name));
     noteAny(
         "These domains have a check in the place of NOT NULL: %s.",
         promotedTables.all(Constraint.class).stream()

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
+import tidemark.node.command.promote.convert.PromotedTables.Age;
 import tidemark.node.io.definitions.DefinitionReading;
 
 /**
@@ -31,7 +32,7 @@ public record DefinitionChoice(
   /** For definitions that were read from a source which had stopped writing. */
   public static DefinitionChoice exact(Catalog catalog, String body) {
     return new DefinitionChoice(
-        new PromotedTables(catalog, Definitions.parse(body)),
+        new PromotedTables(catalog, Definitions.parse(body), Age.EXACT),
         Certainty.EXACT,
         true,
         Optional.empty());
@@ -48,7 +49,7 @@ public record DefinitionChoice(
       List<DefinitionReading> readings, Lsn finalLsn, Catalog catalog, Lsn catalogSince) {
     DefinitionChoice best =
         new DefinitionChoice(
-            new PromotedTables(catalog, new Definitions(List.of())),
+            new PromotedTables(catalog, new Definitions(List.of()), Age.UNPROVEN),
             Certainty.UNKNOWN,
             true,
             Optional.of(
@@ -66,8 +67,12 @@ public record DefinitionChoice(
       } else if (!bodies.add(reading.body())) {
         continue;
       }
+      Age age =
+          reading.snapshot().missesAny(catalog.source().droppers())
+              ? Age.BEFORE_A_DROP
+              : Age.UNPROVEN;
       PromotedTables promotedTables =
-          new PromotedTables(catalog, Definitions.parse(reading.body()));
+          new PromotedTables(catalog, Definitions.parse(reading.body()), age);
       if (promotedTables.mismatches().size() <= fewest) {
         fewest = promotedTables.mismatches().size();
         boolean sameTables =

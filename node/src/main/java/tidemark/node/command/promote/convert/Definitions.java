@@ -86,6 +86,14 @@ public record Definitions(List<Item> items) {
     }
   }
 
+  /**
+   * What ties a table to the catalog.
+   *
+   * @param parentsVersion as in the catalog
+   * @param published whether it is in a publication of Tidemark's
+   */
+  record Placement(int owner, long parentsVersion, boolean published) implements Item {}
+
   /** A column; {@code generated} is its expression. */
   record Column(
       int number, String name, String type, boolean notNull, String generated, boolean virtual) {
@@ -269,6 +277,7 @@ public record Definitions(List<Item> items) {
       List<Author> authors,
       List<Name> names,
       List<Relation> relations,
+      List<Placement> placements,
       List<Index> indexes,
       List<Constraint> constraints,
       List<Sequence> sequences,
@@ -282,6 +291,7 @@ public record Definitions(List<Item> items) {
                 body.authors(),
                 body.names(),
                 body.relations(),
+                body.placements(),
                 body.indexes(),
                 body.constraints(),
                 body.sequences(),

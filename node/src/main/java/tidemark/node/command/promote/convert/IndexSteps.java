@@ -91,7 +91,8 @@ final class IndexSteps {
       boolean builds = indexes.stream().anyMatch(index -> isLate(index.qualifiedName()));
       for (Existing index : extraIndexes.getOrDefault(relation.owner(), List.of())) {
         if (promotedTables.isNewTable(relation.owner())
-            && indexes.stream().noneMatch(each -> each.method().equals(index.method()))) {
+            && indexes.stream()
+                .noneMatch(each -> comparable(each.method()).equals(comparable(index.method())))) {
           continue; // The source has it, though the definitions do not.
         }
         // Readers use the old index until its replacement exists.
@@ -166,11 +167,11 @@ final class IndexSteps {
   private static boolean matches(Existing existing, Index index) {
     return !index.exclusion()
         && existing.unique() == index.unique()
-        && withoutOptions(existing.method()).equals(withoutOptions(index.method()));
+        && comparable(existing.method()).equals(comparable(index.method()));
   }
 
-  private static String withoutOptions(String method) {
-    return method.replaceFirst(" WITH \\([^()]*\\)$", "");
+  private static String comparable(String method) {
+    return SqlText.withoutNeedlessQuotes(method).replaceFirst(" WITH \\([^()]*\\)$", "");
   }
 
   private void build(Index index, ConversionPhase phase) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -19,6 +20,7 @@ import tidemark.node.command.promote.convert.Definitions.Author;
 import tidemark.node.command.promote.convert.Definitions.Index;
 import tidemark.node.command.promote.convert.Definitions.Item;
 import tidemark.node.command.promote.convert.Definitions.Name;
+import tidemark.node.command.promote.convert.Definitions.Placement;
 import tidemark.node.command.promote.convert.Definitions.Portability;
 import tidemark.node.command.promote.convert.Definitions.Relation;
 import tidemark.node.command.promote.convert.Definitions.Stage;
@@ -38,8 +40,15 @@ final class NewPartitions {
   private final List<Item> items;
   private final Map<Integer, Relation> relations = new HashMap<>();
   private final Set<Integer> added = new HashSet<>();
+  private final Set<Integer> oldBounds = new TreeSet<>();
 
-  NewPartitions(Catalog catalog, Definitions read) {
+  /** For each table of a reading that is not exact, which attachment its bound is from. */
+  private final Map<Integer, Long> attachments = new HashMap<>();
+
+  NewPartitions(Catalog catalog, Definitions read, boolean exact) {
+    if (!exact) {
+      read.all(Placement.class).forEach(it -> attachments.put(it.owner(), it.parentsVersion()));
+    }
     this.read = read;
     tracked = catalog.source().relations();
     items = new ArrayList<>(read.items());
@@ -67,13 +76,24 @@ final class NewPartitions {
     return added;
   }
 
+  /** The partitions that were attached again with a bound that the catalog lacks. */
+  Set<Integer> oldBounds() {
+    return oldBounds;
+  }
+
   /** For one that was attached again to the same parent. It and what is below it are scanned. */
   private void updateBound(Relation known) {
     TrackedRelation now = tracked.get(known.owner());
-    if (now != null
-        && now.parents().equals(known.parents())
-        && !now.bound().isEmpty()
-        && !now.bound().equals(known.bound())) {
+    if (now == null || known.bound().isEmpty() || !now.parents().equals(known.parents())) {
+      return;
+    }
+    long attachment = now.storage().parentsVersion();
+    if (now.bound().isEmpty()
+        && attachments.getOrDefault(known.owner(), attachment) != attachment) {
+      oldBounds.add(known.owner());
+    }
+    String bound = now.bound().isEmpty() ? known.bound() : now.bound();
+    if (oldBounds.contains(known.owner()) || !bound.equals(known.bound())) {
       items.remove(known);
       add(
           new Relation(
@@ -84,7 +104,7 @@ final class NewPartitions {
               known.partitionKey(),
               known.isPartitioned() ? Portability.NONE : known.keyPortability(),
               known.parents(),
-              now.bound()));
+              bound));
     }
   }
 

@@ -23,8 +23,10 @@ import tidemark.node.command.promote.convert.Definitions.Column;
 import tidemark.node.command.promote.convert.Definitions.Index;
 import tidemark.node.command.promote.convert.Definitions.Item;
 import tidemark.node.command.promote.convert.Definitions.Name;
+import tidemark.node.command.promote.convert.Definitions.Placement;
 import tidemark.node.command.promote.convert.Definitions.Portability;
 import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.command.promote.convert.Definitions.Sequence;
 import tidemark.node.command.promote.convert.Definitions.Stage;
 import tidemark.node.command.promote.convert.Definitions.Statement;
 
@@ -33,6 +35,17 @@ import tidemark.node.command.promote.convert.Definitions.Statement;
  * unlogged ones, which a crash of the source would have emptied as well.
  */
 public final class PromotedTables {
+  /** How the reading of the definitions stands to the catalog. */
+  enum Age {
+    EXACT,
+    UNPROVEN,
+    /** It has not seen a transaction that removed a relation from the catalog. */
+    BEFORE_A_DROP
+  }
+
+  private final Age age;
+  private final Map<Integer, Relation> read;
+  private final Set<Integer> oldBounds;
   private final Catalog catalog;
   private final Definitions definitions;
   private final Map<Integer, Table> tables = new HashMap<>();
@@ -45,14 +58,16 @@ public final class PromotedTables {
   private final Set<Integer> newTables;
   private final List<String> unenforced = new ArrayList<>();
 
-  public PromotedTables(Catalog catalog, Definitions reading) {
+  PromotedTables(Catalog catalog, Definitions reading, Age age) {
     this.catalog = catalog;
-    NewPartitions completed = new NewPartitions(catalog, reading);
+    this.age = age;
+    NewPartitions completed = new NewPartitions(catalog, reading, age == Age.EXACT);
+    oldBounds = completed.oldBounds();
     Definitions definitions = completed.definitions();
     newPartitions = completed.added();
     newPartitions.forEach(id -> mismatches.add(catalog.nameOf(id)));
     definitions.all(Relation.class).forEach(relation -> leftOut.put(relation.owner(), relation));
-    Map<Integer, Relation> read = Map.copyOf(leftOut);
+    read = Map.copyOf(leftOut);
     catalog.parents().forEach(parent -> members.put(parent.id(), Set.copyOf(parent.members())));
     for (ParentTable parent : catalog.parents()) {
       if (catalog.table(parent.id()).isPresent()) {
@@ -110,14 +125,16 @@ public final class PromotedTables {
     Set<List<Object>> made =
         known.all(Index.class).stream()
             .filter(Index::unique)
-            .map(index -> List.<Object>of(index.owner(), index.method()))
+            .map(
+                index ->
+                    List.<Object>of(index.owner(), SqlText.withoutNeedlessQuotes(index.method())))
             .collect(Collectors.toSet());
     for (int id : newTables) {
       Table table = tables.get(id);
       TrackedRelation now = catalog.source().relations().get(id);
       for (String index : now == null ? List.<String>of() : now.uniqueIndexes()) {
         String method = index.replaceFirst("^DEFERRABLE ", "");
-        if (made.contains(List.of(id, method))) {
+        if (made.contains(List.of(id, SqlText.withoutNeedlessQuotes(method)))) {
           continue;
         } else if (!method.equals(index) || !SqlText.qualifiedNames(method).isEmpty()) {
           unenforced.add("the uniqueness of %s in %s".formatted(method, table.qualifiedName()));
@@ -152,7 +169,8 @@ public final class PromotedTables {
             .orElse(
                 new Relation(
                     id, name, false, List.of(), "", Portability.ANY_SERVER, List.of(), ""));
-    List<Column> merged = columns.stream().map(column -> merge(column, defined)).toList();
+    ColumnRenames renames = ColumnRenames.between(defined.columns(), columns);
+    List<Column> merged = columns.stream().map(column -> merge(column, defined, renames)).toList();
     List<Integer> parents = defined.parents().stream().filter(each -> !hasLeft(id, each)).toList();
     boolean sameName = bare(defined.name()).equals(bare(name));
     if (!sameName
@@ -167,7 +185,7 @@ public final class PromotedTables {
             sameName ? defined.name() : name,
             false,
             merged,
-            ColumnRenames.between(defined.columns(), merged).applyTo(defined.partitionKey()),
+            renames.applyTo(defined.partitionKey()),
             defined.keyPortability(),
             parents,
             defined.bound()));
@@ -175,7 +193,7 @@ public final class PromotedTables {
   }
 
   /** Columns are matched by number, which outlasts a rename. */
-  private static Column merge(Column column, Relation defined) {
+  private static Column merge(Column column, Relation defined, ColumnRenames renames) {
     return defined.columns().stream()
         .filter(each -> each.number() == column.number())
         .findAny()
@@ -186,7 +204,9 @@ public final class PromotedTables {
                     column.name(),
                     column.type(),
                     each.notNull(),
-                    column.generated().isEmpty() ? each.generated() : column.generated(),
+                    column.generated().isEmpty()
+                        ? renames.applyTo(each.generated())
+                        : column.generated(),
                     each.virtual()))
         .orElse(column);
   }
@@ -240,17 +260,65 @@ public final class PromotedTables {
   /** What the source has and no promotion makes, each with the reason. */
   public Map<String, String> omissions() {
     Map<String, String> omissions = new LinkedHashMap<>();
-    // A table may have been dropped and made again since the definitions were read.
-    Set<String> names =
-        kept.values().stream().map(each -> bare(each.name())).collect(Collectors.toSet());
-    leftOut.values().stream()
-        .filter(each -> !catalog.isClosed(each.owner()) && !names.contains(bare(each.name())))
-        .forEach(table -> omissions.put("table " + table.name(), "the table was not replicated"));
+    Set<Relation> dropped = dropped().collect(Collectors.toSet());
+    String why =
+        "the table was not replicated" + (age == Age.BEFORE_A_DROP ? ", or has been dropped" : "");
+    absent()
+        .filter(table -> !dropped.contains(table))
+        .forEach(table -> omissions.put("table " + table.name(), why));
+    oldBounds.stream()
+        .flatMap(id -> relation(id).stream())
+        .forEach(
+            partition ->
+                omissions.put(
+                    "the last bound of " + partition.name(),
+                    "the partition was attached again, and that bound was not read. The promotion goes by another: "
+                        + partition.bound()));
     all(Statement.class).stream()
         .filter(statement -> statement.stage() == Stage.UNSUPPORTED)
         .forEach(each -> omissions.put(each.subject(), "promotion does not make such objects"));
     unenforced.forEach(each -> omissions.put(each, "its definition had not been read"));
     return omissions;
+  }
+
+  /** A table may have been dropped and made again since the definitions were read. */
+  private Stream<Relation> absent() {
+    Set<String> names =
+        kept.values().stream().map(each -> bare(each.name())).collect(Collectors.toSet());
+    return leftOut.values().stream()
+        .filter(each -> !catalog.isClosed(each.owner()) && !names.contains(bare(each.name())));
+  }
+
+  /** The tables that were replicated when the definitions were read, and have gone since. */
+  Stream<Relation> dropped() {
+    Set<Integer> published =
+        definitions.all(Placement.class).stream()
+            .filter(Placement::published)
+            .map(Placement::owner)
+            .collect(Collectors.toSet());
+    return absent()
+        .filter(each -> age == Age.BEFORE_A_DROP && published.contains(each.owner()))
+        .filter(each -> !catalog.source().relations().containsKey(each.owner()));
+  }
+
+  List<Column> columnsAsRead(int table) {
+    return read.containsKey(table) ? read.get(table).columns() : List.of();
+  }
+
+  /** The columns that use the sequence, as they are at the final LSN. */
+  public List<Sequence.Use> usesOf(Sequence sequence) {
+    List<Sequence.Use> uses = new ArrayList<>();
+    for (Sequence.Use use : sequence.uses()) {
+      for (Column then : columnsAsRead(use.table())) {
+        if (then.name().equals(use.column())) {
+          relation(use.table()).stream()
+              .flatMap(table -> table.columns().stream())
+              .filter(now -> now.number() == then.number())
+              .forEach(now -> uses.add(new Sequence.Use(use.table(), now.name(), now.type())));
+        }
+      }
+    }
+    return uses;
   }
 
   /** A sentence that names the tables which come without their rows, if there are any. */

@@ -78,6 +78,11 @@ final class SqlText {
                         : names.getOrDefault(token.group(), token.group())));
   }
 
+  /** For comparing texts, one of which quotes all names. It may not be valid SQL. */
+  static String withoutNeedlessQuotes(String sql) {
+    return replaceNames(sql, name -> name.replaceFirst("^\"([a-z_][a-z0-9_]*)\"$", "$1"));
+  }
+
   /** Quotes each part of a name that is one of these words. */
   static String quote(String sql, Set<String> words) {
     return replaceNames(

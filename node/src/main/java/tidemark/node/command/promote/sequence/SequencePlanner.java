@@ -64,7 +64,7 @@ public final class SequencePlanner {
   private long estimate(Sequence sequence, ConversionSteps steps) throws SQLException {
     Optional<SequenceReading.Value> reading = recorded.of(sequence.owner());
     List<Long> found = new ArrayList<>();
-    for (Sequence.Use use : sequence.uses()) {
+    for (Sequence.Use use : promotedTables.usesOf(sequence)) {
       boolean number = use.type().matches("smallint|integer|bigint|numeric(\\(.*\\))?");
       for (Table table : promotedTables.rowsOf(use.table())) {
         for (Session shard : shards) {

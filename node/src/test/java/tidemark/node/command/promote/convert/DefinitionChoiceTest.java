@@ -87,7 +87,7 @@ class DefinitionChoiceTest {
   private static DefinitionReading reading(long lsn, long until, String table) {
     String body =
         """
-        {"server": {"locale": ""}, "authors": [], "names": [], "indexes": [], "constraints": [], "sequences": [], "statements": [],
+        {"server": {"locale": ""}, "authors": [], "names": [], "placements": [], "indexes": [], "constraints": [], "sequences": [], "statements": [],
          "relations": [{"owner": 1, "name": "public.%s", "columns": [], "partition_key": "", "parents": [], "bound": ""}]}
         """;
     return new DefinitionReading(
