@@ -41,6 +41,28 @@ class UsersOwnDataTest {
       """;
 
   @Test
+  void aPromotedDatabaseCanBeTheNextSource() {
+    Promotions.onOneServer(
+        SCHEMA,
+        first -> {
+          Promotions.promote(first.cluster());
+
+          try (Replication next = Replication.between(first.replica(), Servers.newDatabase())) {
+            next.source().execute("INSERT INTO plain VALUES (1)");
+            next.catchUp();
+
+            assertThat(next.replica().rows("TABLE plain")).containsExactly("1");
+            assertThat(
+                    next.replica()
+                        .rows(
+                            "SELECT viewname FROM pg_views WHERE schemaname = 'tidemark_unsupported'"))
+                .isEmpty();
+            next.awaitOpen();
+          }
+        });
+  }
+
+  @Test
   void aPromotionDropsNothingOfTheirs() throws SQLException {
     Database source = Servers.newDatabase();
     source.execute(SCHEMA);

@@ -4,4 +4,7 @@
    AND (
      SELECT true FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'
      LIMIT 1) IS NULL
+   -- What a promotion has left in a database that is now a source.
+   AND NOT (c.relname IN ('promotion', 'promotion_step', 'ddl_depth') AND c.relnamespace::regnamespace::text = 'tidemark'
+     AND (SELECT true FROM pg_proc WHERE proname = 'run_as' AND pronamespace = c.relnamespace LIMIT 1) IS NOT NULL)
    AND {is_selected})
