@@ -123,13 +123,13 @@ def stop_adds_a_trigger_to_a_bare_partition(rig):
     assert source == promoted, f"source {source}, promoted {promoted}"
 
 
-@expected_to_fail("promotion-leaves-out-a-parent-whose-key-was-not-read", fails_with=r"has the bound FOR VALUES IN \('open'\)")
+@expected_to_fail("promotion-leaves-out-a-parent-whose-key-was-not-read", fails_with=r"has the bound FOR VALUES IN \('\(open\)'\)")
 @case()
 def promotion_keeps_an_old_bound_of_a_users_type(rig):
-    """A partition is attached again with a wider bound of an enum just before the source is lost."""
-    rig.follow("""CREATE TYPE stage AS ENUM ('open', 'held'); CREATE TABLE orders (stage stage) PARTITION BY LIST (stage);
-        CREATE TABLE pending PARTITION OF orders FOR VALUES IN ('open'); INSERT INTO orders VALUES ('open')""")
-    lose_source_after(rig, "ALTER TABLE orders DETACH PARTITION pending; ALTER TABLE orders ATTACH PARTITION pending FOR VALUES IN ('open', 'held')",
+    """A partition is attached again with a wider bound of a composite type just before the source is lost."""
+    rig.follow("""CREATE TYPE stage AS (name text); CREATE TABLE orders (stage stage) PARTITION BY LIST (stage);
+        CREATE TABLE pending PARTITION OF orders FOR VALUES IN ('(open)'); INSERT INTO orders VALUES ('(open)')""")
+    lose_source_after(rig, "ALTER TABLE orders DETACH PARTITION pending; ALTER TABLE orders ATTACH PARTITION pending FOR VALUES IN ('(open)', '(held)')",
                       "tidemark.definitions", "pending")
     (bound,), = rig.replica.sql("SELECT pg_get_expr(relpartbound, oid) FROM pg_class WHERE oid = 'pending'::regclass")
-    assert bound == "FOR VALUES IN ('open', 'held')", f"the partition has the bound {bound}"
+    assert bound == "FOR VALUES IN ('(open)', '(held)')", f"the partition has the bound {bound}"

@@ -55,11 +55,16 @@ final class CatalogUpdater {
       if (ddl.isFromTrigger() && !renamed.isEmpty()) {
         noteOwnTransaction(draft.renamers);
       }
-      if (types.update()) {
+      boolean typesChanged = types.update();
+      if (typesChanged) {
         noteOwnTransaction(draft.typeChangers);
       }
       ddl.dropped().forEach(this::remove);
       ddl.relations().forEach(this::update);
+      if (typesChanged || types.areOutdated()) {
+        // A label may have been renamed.
+        draft.tracked.replaceAll((id, tracked) -> tracked.withoutBoundOfUsersType());
+      }
       types.closeUsersOfBrokenTypes(accepted);
       closeIfRenamesWereMissed();
       resolveNameClashes();

@@ -55,6 +55,16 @@ public record SourceSchemaState(
       String bound,
       String partitionKey,
       List<String> uniqueIndexes) {
+    /** Precedes a bound that has a user's type, and so holds only until a type is changed. */
+    public static final String OF_USERS_TYPE = "~";
+
+    public TrackedRelation withoutBoundOfUsersType() {
+      return bound.startsWith(OF_USERS_TYPE)
+          ? new TrackedRelation(
+              schemaId, parents, storage, changedBy, "", partitionKey, uniqueIndexes)
+          : this;
+    }
+
     public TrackedRelation alsoChangedBy(long transaction) {
       List<Long> all = Stream.concat(changedBy.stream(), Stream.of(transaction)).toList();
       return new TrackedRelation(

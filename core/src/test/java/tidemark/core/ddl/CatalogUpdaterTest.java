@@ -17,6 +17,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.SourceSchemaState;
 import tidemark.core.schema.SourceSchemaState.Storage;
 import tidemark.core.schema.TypeOid;
 import tidemark.core.schema.UserType;
@@ -52,6 +53,40 @@ class CatalogUpdaterTest {
     assertThat(catalog.isClosed(LEAF)).isFalse();
     apply(Origin.TRIGGER, snapshot, new Relation(LEAF).storage(2, 2).flag(Flag.OWN_COLUMNS));
     assertThat(catalog.isClosed(LEAF)).isTrue();
+  }
+
+  @Test
+  void aBoundOfAUsersTypeIsForgottenIfALabelMayHaveBeenRenamed() {
+    String labels = SourceSchemaState.TrackedRelation.OF_USERS_TYPE + "FOR VALUES IN ('a')";
+    start(new Relation(ROOT).partitioned());
+    apply(
+        Origin.TRIGGER,
+        now(),
+        new Relation(LEAF).under(ROOT).bound(labels),
+        new Relation(MIDDLE).under(ROOT).bound("DEFAULT"));
+    assertThat(catalog.source().relations().get(LEAF).bound()).isEqualTo(labels);
+    TransactionSnapshot beforeTheRename = now();
+
+    catalog =
+        new SchemaChange.Ddl(
+                Origin.TRIGGER,
+                "ALTER TYPE",
+                now(),
+                null,
+                null,
+                List.of(MOOD),
+                null,
+                null,
+                null,
+                null,
+                null)
+            .applyTo(catalog)
+            .catalog();
+    assertThat(catalog.source().relations().get(LEAF).bound()).isEmpty();
+
+    apply(Origin.TRIGGER, beforeTheRename, new Relation(4).under(ROOT).bound(labels));
+    assertThat(catalog.source().relations().get(4).bound()).isEmpty();
+    assertThat(catalog.source().relations().get(MIDDLE).bound()).isEqualTo("DEFAULT");
   }
 
   @Test
@@ -386,12 +421,18 @@ class CatalogUpdaterTest {
     private final List<Flag> flags = new ArrayList<>();
     private Kind kind = Kind.TABLE;
     private String name;
+    private String bound = "";
     private int valueType = TypeOid.INT4;
     private Storage storage = new Storage(1, 1, 7, 0, 0);
 
     Relation(int id) {
       this.id = id;
       name = "t" + id;
+    }
+
+    Relation bound(String text) {
+      bound = text;
+      return this;
     }
 
     Relation partitioned() {
@@ -449,7 +490,7 @@ class CatalogUpdaterTest {
           key,
           List.of(),
           0,
-          "",
+          bound,
           "");
     }
 

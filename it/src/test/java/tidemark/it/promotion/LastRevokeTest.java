@@ -28,6 +28,9 @@ class LastRevokeTest {
       CREATE VIEW shown AS TABLE cards; GRANT SELECT ON cards, shown TO pg_monitor
       """;
 
+  private static final String BOUNDS =
+      "SELECT relname, pg_get_expr(relpartbound, oid) FROM pg_class WHERE relispartition ORDER BY 1";
+
   private static final String READ = "SET ROLE pg_monitor; TABLE cards";
 
   @SideBySide
@@ -329,19 +332,69 @@ class LastRevokeTest {
         Replication.of(
             SCHEMA
                 + """
-                ; CREATE TYPE stage AS ENUM ('open', 'held', 'done'); CREATE TABLE orders (stage stage) PARTITION BY LIST (stage);
-                CREATE TABLE pending PARTITION OF orders FOR VALUES IN ('open'); CREATE TABLE untouched PARTITION OF orders FOR VALUES IN ('done');
-                INSERT INTO orders VALUES ('open'), ('done')
+                ; CREATE TYPE stage AS (name text); CREATE TABLE orders (stage stage) PARTITION BY LIST (stage);
+                CREATE TABLE pending PARTITION OF orders FOR VALUES IN ('(open)'); CREATE TABLE untouched PARTITION OF orders FOR VALUES IN ('(done)');
+                INSERT INTO orders VALUES ('(open)'), ('(done)')
                 """)) {
       PromotionReport report =
           promoteAfterUnread(
               replication,
-              "ALTER TABLE orders DETACH PARTITION pending; ALTER TABLE orders ATTACH PARTITION pending FOR VALUES IN ('open', 'held')");
+              "ALTER TABLE orders DETACH PARTITION pending; ALTER TABLE orders ATTACH PARTITION pending FOR VALUES IN ('(open)', '(held)')");
 
       assertThat(whatIsLeftOut(report))
           .filteredOn(what -> what.contains("bound"))
           .containsExactly("the last bound of public.pending");
-      assertThat(replication.replica().rows("TABLE orders")).containsExactly("open", "done");
+      assertThat(replication.replica().rows("TABLE orders")).containsExactly("(open)", "(done)");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(strings = {"TYPE stage AS ENUM ('open', 'held', 'done')", "DOMAIN stage AS text"})
+  void boundsOfEnumsAndDomainsComeWithTheSchemaChange(String type) throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA
+                + """
+                ; CREATE %s; CREATE TABLE orders (stage stage) PARTITION BY LIST (stage);
+                CREATE TABLE pending PARTITION OF orders FOR VALUES IN ('open')
+                """
+                    .formatted(type))) {
+      PromotionReport report =
+          promoteAfterUnread(
+              replication,
+              """
+              ALTER TABLE orders DETACH PARTITION pending; ALTER TABLE orders ATTACH PARTITION pending FOR VALUES IN ('open', 'held');
+              CREATE TABLE finished PARTITION OF orders FOR VALUES IN ('done'); INSERT INTO orders VALUES ('held'), ('done')
+              """);
+
+      assertThat(replication.replica().rows(BOUNDS)).isEqualTo(replication.source().rows(BOUNDS));
+      assertThat(replication.replica().rows("TABLE orders"))
+          .containsExactlyInAnyOrder("held", "done");
+      assertThat(whatIsLeftOut(report)).noneMatch(what -> what.contains("bound"));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aBoundIsNotTakenFromBeforeItsLabelWasRenamed() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA
+                + "; CREATE TYPE stage AS ENUM ('open', 'held'); CREATE TABLE orders (stage stage) PARTITION BY LIST (stage)")) {
+      replication.catchUp();
+      replication
+          .source()
+          .execute(
+              "CREATE TABLE pending PARTITION OF orders FOR VALUES IN ('open')",
+              "ALTER TYPE stage RENAME VALUE 'open' TO 'new'; ALTER TYPE stage RENAME VALUE 'held' TO 'open'");
+      replication.catchUp();
+      replication.awaitOpen();
+
+      promote(replication.cluster());
+
+      assertThat(replication.replica().rows(BOUNDS))
+          .containsExactly("pending|FOR VALUES IN ('new')");
     }
   }
 

@@ -88,11 +88,15 @@ final class NewPartitions {
       return;
     }
     long attachment = now.storage().parentsVersion();
-    if (now.bound().isEmpty()
-        && attachments.getOrDefault(known.owner(), attachment) != attachment) {
+    boolean attachedAgain = attachments.getOrDefault(known.owner(), attachment) != attachment;
+    if (attachedAgain && now.bound().isEmpty()) {
       oldBounds.add(known.owner());
     }
-    String bound = now.bound().isEmpty() ? known.bound() : now.bound();
+    // Of one attachment, the reading has the later labels.
+    boolean asRead =
+        now.bound().isEmpty()
+            || (!attachedAgain && now.bound().startsWith(TrackedRelation.OF_USERS_TYPE));
+    String bound = asRead ? known.bound() : boundOf(now);
     if (oldBounds.contains(known.owner()) || !bound.equals(known.bound())) {
       items.remove(known);
       add(
@@ -156,7 +160,7 @@ final class NewPartitions {
             key,
             key.isEmpty() ? Portability.ANY_SERVER : Portability.NONE,
             List.of(parent.owner()),
-            now.bound()));
+            boundOf(now)));
     for (Item item : items.stream().filter(it -> it.owner() == parent.owner()).toList()) {
       if (item instanceof Index index) {
         addIndex(table, name, index);
@@ -165,6 +169,10 @@ final class NewPartitions {
       }
     }
     return true;
+  }
+
+  private static String boundOf(TrackedRelation partition) {
+    return partition.bound().replaceFirst("^" + TrackedRelation.OF_USERS_TYPE, "");
   }
 
   private void add(Relation relation) {

@@ -40,12 +40,20 @@ SELECT id,
         CASE WHEN c.relhassubclass THEN 'HAS_CHILDREN' END,
         CASE WHEN c.relreplident = 'f' THEN 'IDENTITY_FULL' END],
       NULL),
-    -- Only of built-in types that print no names: printing another may take a lock, or be outdated by a rename.
+    -- Only of types that print no names: printing another may take a lock, or be outdated by a rename. Enums and simple
+    -- domains come with the mark TrackedRelation.OF_USERS_TYPE.
     'bound', CASE
       WHEN {in_trigger} AND described AND c.relkind IN ('r', 'p') AND length(c.bound::text) < 100000
-          AND c.bound::text !~ ':consttype (\d\d\d\d\d+|24|220[2-6]|22(0[7-9]|1[01])|37(34|35|69|70)|40(89|90|96|97)|419[12]|1008) '
+          AND c.bound::text !~ ':consttype (24|220[2-6]|22(0[7-9]|1[01])|37(34|35|69|70)|40(89|90|96|97)|419[12]|1008) '
           AND current_setting('standard_conforming_strings')::bool
-        THEN pg_get_expr(c.bound, 0) END,
+        THEN CASE
+          WHEN c.bound::text !~ ':consttype \d\d\d\d\d' THEN pg_get_expr(c.bound, 0)
+          WHEN {thorough} AND NOT EXISTS (
+              SELECT FROM regexp_matches(c.bound::text, ':consttype (\d\d\d\d\d+)', 'g') used
+              WHERE (
+                SELECT typtype = 'e' OR typbasetype = ANY ('{16,20,21,23,25,1042,1043,1082,1114,1184,1700,2950}')
+                FROM pg_type WHERE oid = used[1]::oid LIMIT 1) IS NOT TRUE)
+            THEN '~' || pg_get_expr(c.bound, 0) END END,
     -- Only of plain columns that are compared in the usual way of a built-in type, so that it runs nobody's code.
     'partition_key', CASE
       WHEN {in_trigger} AND described AND c.relkind = 'p' THEN (
