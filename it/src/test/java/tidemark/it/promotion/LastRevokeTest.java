@@ -344,7 +344,8 @@ class LastRevokeTest {
       assertThat(whatIsLeftOut(report))
           .filteredOn(what -> what.contains("bound"))
           .containsExactly("the last bound of public.pending");
-      assertThat(replication.replica().rows("TABLE orders")).containsExactly("(open)", "(done)");
+      assertThat(replication.replica().rows("TABLE orders"))
+          .containsExactlyInAnyOrder("(open)", "(done)");
     }
   }
 

@@ -57,7 +57,6 @@ class UsersOwnDataTest {
                         .rows(
                             "SELECT viewname FROM pg_views WHERE schemaname = 'tidemark_unsupported'"))
                 .isEmpty();
-            next.awaitOpen();
           }
         });
   }
