@@ -90,27 +90,6 @@ def role_is_a_superuser_for_one_start(rig):
     assert error not in rig.log(), "the role no longer owns its views"
 
 
-@expected_to_fail("old-zookeeper-lists-ledgers-that-a-bookie-half-removed", fails_with="the replica stands still", race=True)
-@case(Cluster, servers="replica", sites="replica = {replica}",
-      nodes={"one": 'roles = ["queue", "capture", "gate", "apply"]', "keeper": 'roles = ["coordination"]'})
-def old_zookeeper_lists_half_removed_ledgers(rig):
-    """The bookie is killed just after it has removed an entry log, and the only ZooKeeper node returns with an old disk."""
-    rig.follow(seconds=250)
-    rig.load(20)
-    time.sleep(4)
-    rig.kill()
-    keeper, logs = rig.folder / "keeper", sorted((rig.folder / "one/queue/ledgers/current").glob("*.log"))
-    sh("cp", "-a", keeper, f"{keeper}.old")
-    rig.start()
-    if not (logs and eventually(lambda: not logs[0].exists(), 120, 0.01)):
-        return
-    rig.kill()
-    shutil.rmtree(keeper)
-    sh("mv", f"{keeper}.old", keeper)
-    rig.start()
-    assert rig.reaches(rig.replica, 45), f"the replica stands still: {rig.status()['summary']}"
-
-
 def back_up(*servers):
     """Images of the servers' disks, slots included. Returns a function for each that restores it."""
     def one(server):

@@ -1,17 +1,17 @@
-# Capture does not start if an old ZooKeeper lists ledgers that a bookie has half removed
+# Capture did not start if an old ZooKeeper listed ledgers that a bookie had half removed
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** A tester of the fixes to the queues.
 
 **How it showed.** A bookie was killed just after it had removed an entry log, and the only ZooKeeper node returned with an old disk that still listed those ledgers.
-The replica stood still with "no queue node returns entry 0 of ledger N", or with "capture has not yet said where the queues end". Nothing was lost. If the kill comes 15 s later, Tidemark recovers by itself.
+The replica stood still with "no queue node returns entry 0 of ledger N", or with "capture has not yet said where the queues end". Nothing was lost.
 
-**Cause.** Inferred from the symptoms: the bookie's index forgets a ledger only at a later flush, so it points into a file that is gone. The bookie answers with an I/O error,
+**Cause.** The bookie's index forgot a deleted ledger only after the next checkpoint, so it pointed into a file that was gone. The bookie answered with an I/O error,
 and only a denial makes capture replace the queues.
 
-**What was tried.** Nothing was built. An I/O error may pass, and the queues may have the only copy of their frames, so it cannot simply count as a denial.
+**Fix.** The bookie removes deleted ledgers from its index before it removes an entry log ([B17](../../docs/library-patches.md#b17)). If that write fails, as on a full disk, the log still goes, since only that makes room.
 
-**How to avoid it.** Run three coordination nodes. `resync --all` ends the stop.
+**Cost.** The garbage collector makes a synced write that a checkpoint made before.
 
-**Test.** `old_zookeeper_lists_half_removed_ledgers` in [it/known-issues](../../it/known-issues), expected to fail when it meets its race.
+**Test.** `PatchedLedgerStorageTest.theEntriesOfARemovedEntryLogAreDeniedAtOnce`. The case that showed it failed in one of two runs before, and in none of eight afterwards.

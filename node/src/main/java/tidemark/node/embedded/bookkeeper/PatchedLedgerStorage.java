@@ -15,6 +15,8 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.stats.StatsLogger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.node.embedded.WriteFailureLatch;
 
 /**
@@ -27,12 +29,18 @@ import tidemark.node.embedded.WriteFailureLatch;
  * missing, and the next start replays it.
  */
 final class PatchedLedgerStorage extends DbLedgerStorage {
+  private static final Logger LOG = LoggerFactory.getLogger(PatchedLedgerStorage.class);
+
   /** An entry is this header, a checksum of all the rest, and the payload. */
   private static final int HEADER_BYTES = 32;
 
   private static final int PAYLOAD_OFFSET = HEADER_BYTES + Integer.BYTES;
 
   private final WriteFailureLatch failureLatch = new WriteFailureLatch();
+
+  /** Keeps the indexes from being closed under the garbage collector. */
+  private final Object indexUse = new Object();
+
   private volatile LedgerDeletionCheck deletionCheck;
   private volatile boolean replaying = true;
   private volatile boolean closing;
@@ -117,7 +125,9 @@ final class PatchedLedgerStorage extends DbLedgerStorage {
 
   synchronized void close() throws InterruptedException {
     if (!closing) {
-      closing = true;
+      synchronized (indexUse) {
+        closing = true;
+      }
       super.shutdown();
     }
   }
@@ -206,6 +216,28 @@ final class PatchedLedgerStorage extends DbLedgerStorage {
     @Override
     public synchronized void flush() throws IOException {
       failureLatch.guard(super::flush);
+    }
+
+    /**
+     * Unpatched, the index forgets deleted ledgers only after the next checkpoint. After a kill
+     * before that, it would point into a file that is gone, and reads would fail and not be denied.
+     */
+    @Override
+    public boolean removeEntryLog(long id) {
+      synchronized (indexUse) {
+        if (closing) {
+          return false;
+        }
+        try {
+          for (SingleDirectoryDbLedgerStorage each : getLedgerStorageList()) {
+            each.getEntryLocationIndex().removeOffsetFromDeletedLedgers();
+          }
+        } catch (IOException e) {
+          // On a full disk, only the removal makes room.
+          LOG.warn("cannot remove deleted ledgers from the index: {}", e.getMessage());
+        }
+      }
+      return super.removeEntryLog(id);
     }
   }
 }

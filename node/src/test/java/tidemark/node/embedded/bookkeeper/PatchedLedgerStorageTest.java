@@ -58,6 +58,26 @@ class PatchedLedgerStorageTest {
     storage.close();
   }
 
+  /** No checkpoint follows, as after a kill. An old ZooKeeper may then list the ledger again. */
+  @Test
+  void theEntriesOfARemovedEntryLogAreDeniedAtOnce(@TempDir Path folder) throws Exception {
+    PatchedLedgerStorage storage = open(folder);
+    long deleted = LEDGER + 1;
+    storage.setMasterKey(deleted, new byte[0]);
+    storage.addEntry(entry(0).setLong(0, deleted));
+    storage.flush();
+    storage.close();
+    PatchedLedgerStorage reopened = open(folder);
+
+    reopened.deleteLedger(deleted);
+    assertThat(entryLog(reopened).removeEntryLog(0)).isTrue();
+
+    assertThatIOException()
+        .isThrownBy(() -> reopened.getEntry(deleted, 0))
+        .isInstanceOfAny(Bookie.NoEntryException.class, Bookie.NoLedgerException.class);
+    reopened.close();
+  }
+
   @Test
   void aClosedStorageCannotReleaseTheJournalOfTheNext(@TempDir Path folder) throws Exception {
     PatchedLedgerStorage storage = open(folder);
@@ -105,9 +125,7 @@ class PatchedLedgerStorageTest {
   @Test
   void theEntryLogTakesNothingAfterAFailedWrite(@TempDir Path folder) throws Exception {
     PatchedLedgerStorage storage = open(folder);
-    Method getter = SingleDirectoryDbLedgerStorage.class.getDeclaredMethod("getEntryLogger");
-    getter.setAccessible(true);
-    EntryLogger entryLog = (EntryLogger) getter.invoke(storage.getLedgerStorageList().get(0));
+    EntryLogger entryLog = entryLog(storage);
     Files.move(folder.resolve("current"), folder.resolve("away"));
     assertThatIOException().isThrownBy(() -> entryLog.addEntry(LEDGER, entry(0)));
     Files.move(folder.resolve("away"), folder.resolve("current"));
@@ -168,6 +186,12 @@ class PatchedLedgerStorageTest {
     assertThat(ByteBufUtil.getBytes(storage.getEntry(LEDGER, 0)))
         .isEqualTo(ByteBufUtil.getBytes(entry(0)));
     storage.close();
+  }
+
+  private static EntryLogger entryLog(PatchedLedgerStorage storage) throws Exception {
+    Method getter = SingleDirectoryDbLedgerStorage.class.getDeclaredMethod("getEntryLogger");
+    getter.setAccessible(true);
+    return (EntryLogger) getter.invoke(storage.getLedgerStorageList().get(0));
   }
 
   private static ByteBuf checksummedEntry(long id) {
