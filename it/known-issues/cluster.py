@@ -152,14 +152,14 @@ class Cluster(Rig):
         uris = {name: json.dumps(server.uri) for name, server in self.servers.items()}
         self.config.write_text(f'source = "{self.source.uri}"\n{sites.format(**uris)}\n{self.more}\n{nodes}')
 
-    def start(self, *names):
+    def start(self, *names, group=None):
         """Without nodes, it is "tidemark run"."""
         for name in names or self.nodes or ["run"]:
             command = ["node", "--name", name] if self.nodes else ["run"]
             with open(self.folder / f"{name}.tidemark.log", "a") as log:
                 self.processes[name] = subprocess.Popen(
                     ["./tidemark", *command, "--config", self.config, "--listen", f"127.0.0.1:{self.page(name)}"],
-                    stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+                    stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True, group=group)
 
     def page(self, name):
         return 8080 + [*self.nodes, name].index(name) if name else 8080
