@@ -149,24 +149,3 @@ def index_build_waits_for_a_sync_that_is_reading(rig):
     for _ in range(3):
         assert not (error := attempt(connect(rig.source.uri, "SET lock_timeout = '15s'"), "CREATE INDEX CONCURRENTLY ON other (id)")), error
         assert until(lambda: rig.source.sql(reading), 120), "the set-up has failed: no sync was seen"
-
-
-@expected_to_fail("guards-refuse-some-harmless-statements", fails_with="0A000")
-@case(config="channels = 1")
-def only_on_a_child_between_comments_is_refused(rig):
-    """ONLY is on the child, but a comment follows it, and another precedes the parent."""
-    rig.follow("CREATE TABLE ledger (id int PRIMARY KEY); CREATE TABLE past (PRIMARY KEY (id)) INHERITS (ledger)")
-    answer = attempt(rig.replica, "SELECT count(*) FROM ONLY /* child */ past JOIN /* all */ ledger USING (id)")
-    assert answer == [(0,)], answer
-
-
-@expected_to_fail("guards-refuse-some-harmless-statements", fails_with="the promoted database has")
-@case(config="channels = 1")
-def promoted_server_keeps_the_trigger_on_grants(rig):
-    """A user's view on tidemark.progress keeps Tidemark's schema, and with it the event trigger."""
-    rig.follow()
-    rig.replica.sql("CREATE VIEW lag AS TABLE tidemark.progress")
-    code, said = rig.command("promote", "--yes")
-    assert code == 0, said
-    left = rig.replica.sql("SELECT evtname FROM pg_event_trigger")
-    assert not left, f"the promoted database has {left}"

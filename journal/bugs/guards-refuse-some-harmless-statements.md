@@ -1,6 +1,6 @@
 # The guards against a lost REVOKE and against ONLY refuse some harmless statements
 
-Open. Stall.
+Fixed. Stall.
 
 **Found by.** A tester of the fixes for [a lost REVOKE](revoke-during-a-rename-was-lost-on-a-single-server.md) and for `FROM ONLY`.
 
@@ -10,8 +10,11 @@ Open. Stall.
 - `FROM ONLY /* a */ child JOIN /* b */ parent` gets 0A000.
 
 **Cause.** Only a head's promotion drops the trigger by name. The trigger takes any row that is newer than the transaction for one that it wrote. And the search for `ONLY` lets a comment run on to the end of a later one.
-All three came with those fixes, which were kept since a lost `REVOKE` and a wrong answer are worse. No fix has been tried yet.
+All three came with those fixes.
 
-**How to avoid it.** Drop the event trigger after the promotion, repeat the `GRANT`, and put no comment right after `ONLY`.
+**Fix.** Every promotion drops the trigger (`PlaceholderViews.stopRefusingGrants`). The trigger passes over a row whose transaction has committed (`refuse-grant.sql`).
+A comment ends at its first `*/`, unless another begins within it (`only.sql`).
 
-**Test.** `promoted_server_keeps_the_trigger_on_grants` and `only_on_a_child_between_comments_is_refused` in [it/known-issues](../../it/known-issues), expected to fail. The second point has no case.
+**Cost.** None for the first two. A nested comment right after `ONLY` is still taken to end at any later `*/`, so such a query can get 0A000.
+
+**Test.** `UsersOwnDataTest.aPromotionDropsNothingOfTheirs`, `KnownTablesTest.aGrantIsNotRefusedForANewerPlaceholderOfAnotherTable`, `OnlyTest`

@@ -98,6 +98,7 @@ class UsersOwnDataTest {
                 .containsExactlyInAnyOrder("on_closed", "namesake");
             all.assertThat(refusal(replica, "TABLE on_closed")).isEqualTo("42P01");
             all.assertThat(refusal(replica, "TABLE channels")).isEmpty();
+            all.assertThat(replica.rows("SELECT evtname FROM pg_event_trigger")).isEmpty();
             all.assertThat(report.text()).contains("materialized view public.channels");
           });
       replica.execute("DROP MATERIALIZED VIEW channels");

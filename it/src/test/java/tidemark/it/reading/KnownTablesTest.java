@@ -270,6 +270,29 @@ class KnownTablesTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aGrantIsNotRefusedForANewerPlaceholderOfAnotherTable() throws SQLException {
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = replicate(site);
+        Connection holder = replication.replica().connect();
+        Connection user = replication.replica().connect()) {
+      Database replica = replication.replica();
+      replication.catchUp();
+      assertThat(state(user, "BEGIN; CREATE TABLE mine (k int)")).isEmpty();
+      assertThat(state(holder, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")).isEmpty();
+      replication.source().execute("ALTER TABLE t RENAME TO u");
+      eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
+
+      assertThat(state(user, "GRANT SELECT ON mine TO pg_monitor")).isEmpty();
+      for (String columns : List.of("", "(k)")) {
+        String revoke = "SAVEPOINT s; REVOKE SELECT %s ON t FROM pg_monitor".formatted(columns);
+        assertThat(state(user, revoke)).isEqualTo("40001");
+        assertThat(state(user, "ROLLBACK TO s")).isEmpty();
+      }
+    }
+  }
+
   /** Anyone may select from the view that keeps a name. A user's own view makes it stay. */
   @SideBySide
   @Test

@@ -47,6 +47,8 @@ class OnlyTest {
           "SELECT $é$it's$é$ FROM ONLY ledger WHERE note = 'a'",
           "SELECT /* /* */ it's */ FROM /* /* */ */ ONLY ledger WHERE note = 'a'",
           "SELECT -- it's\rFROM ONLY ledger",
+          "SELECT FROM ONLY /* a */ /** b **/ ledger",
+          "SELECT FROM ONLY /*/* a */ b /* c */**/ public /* * /*/ */ */ . /**/ ledger",
           "TABLE ONLY U&\"l\\0065dger\"",
           "DO 'BEGIN PERFORM FROM ONLY \"By Day\"\nWHERE id > 0; END'",
           "DO 'DECLARE n int; BEGIN n := s.max(); END'",
@@ -64,6 +66,7 @@ class OnlyTest {
           "SELECT pg_catalog.count(*) FROM ledger",
           "SELECT FROM ledger, ONLY past, ONLY s.ledger FETCH FIRST ROW ONLY",
           "SELECT s.all_ids() FROM ONLY past",
+          "SELECT FROM ONLY /* child */ past JOIN /* all */ ledger USING (id)",
           "SELECT E'\\n' AS \"it's\", $$only$$ FROM ledger, ONLY s.ledger l",
           "SET ROLE pg_read_all_data; TABLE ledger",
           "SELECT 'FROM ONLY ledger' FROM ledger -- FROM ONLY ledger");

@@ -20,6 +20,7 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 import tidemark.node.io.replica.view.FreedNames;
+import tidemark.node.io.replica.view.PlaceholderViews;
 
 /**
  * A copy's catalogs: the one that its storage has now, and those before it, back to one that is
@@ -265,6 +266,7 @@ public final class CatalogVersions {
       session.execute("DELETE FROM tidemark_data.catalog WHERE " + above);
     }
     new FreedNames(session).releaseAll();
+    new PlaceholderViews(session).stopRefusingGrants();
     new QuarantineTable(session).revertTo(lsn);
     return target.catalog();
   }

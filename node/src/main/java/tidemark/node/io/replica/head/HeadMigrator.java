@@ -196,8 +196,8 @@ final class HeadMigrator {
   void revertTo(Catalog catalog, Lsn lsn) throws SQLException {
     Catalog held = storedUpTo(Lsn.MAX).orElseThrow().held();
     ReducedCatalog made = make(held, ReducedCatalog.of(catalog), lsn);
-    session.execute(
-        "UPDATE tidemark.consistent SET mismatched = '{}'; DROP EVENT TRIGGER IF EXISTS tidemark_placeholders");
+    session.execute("UPDATE tidemark.consistent SET mismatched = '{}'");
+    new PlaceholderViews(session).stopRefusingGrants();
     for (var each : made.reductions().entrySet()) {
       if (!catalog.isClosed(each.getKey())) {
         throw new ProblemException(

@@ -127,6 +127,14 @@ public record PlaceholderViews(Session session) {
         .formatted(Sql.literal(table.schema()), Sql.literal(statements));
   }
 
+  /** For a promotion, once the last placeholder has gone. See {@code refuse-grant.sql}. */
+  public void stopRefusingGrants() throws SQLException {
+    session.execute(
+        "DO "
+            + Sql.literal(
+                IF_POSSIBLE.formatted("'DROP EVENT TRIGGER IF EXISTS tidemark_placeholders'")));
+  }
+
   public void removeFromHead() throws SQLException {
     remove(Sql.load(PlaceholderViews.class, "list-placeholders.sql"));
   }

@@ -10,7 +10,8 @@ CREATE FUNCTION tidemark_data.refuse_only(schema name, parent name, path text) R
 DECLARE
   callers text COLLATE "C";
   gap text := $re$(?:\s|--[^\n\r]*[\n\r]|/\*(?:[^*]|\*+[^*/])*\*+/)*$re$;
-  gap_with_nesting text := $re$(?:\s|--[^\n\r]*[\n\r]|/\*.*\*/)*$re$;
+  -- A comment in which another begins may end at any later end of one.
+  gap_with_nesting text := $re$(?:\s|--[^\n\r]*[\n\r]|/\*(?:[^*]|\*+[^*/])*(?:\*+|/\*.*\*)/)*$re$;
   letter text := $re$(?:[\w$]|[^[:ascii:]])$re$;
   identifier text := format('(?:"((?:[^"]|"")+)"|(%s+))', letter);
   qualifier text := format('(?:(?:%s+|(?:"[^"]*")+)%2$s[.]%2$s)', letter, gap_with_nesting);
