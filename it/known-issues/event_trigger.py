@@ -69,24 +69,3 @@ def table_made_under_explain_is_dropped(rig):
     """All triggers are on."""
     rig.follow()
     ask_between(rig, "EXPLAIN ANALYZE CREATE TABLE made AS SELECT 1 AS id", "TABLE public.made", "DROP TABLE made")
-
-
-@expected_to_fail("table-made-during-a-change-of-selection-leaves-late", fails_with="an excluded table answers", race=True)
-@case(config='channels = 4\nexclude = ["*.none"]')
-def table_made_during_a_change_of_selection_leaves_late(rig):
-    """Transactions that make tables are open while those are excluded. Nothing holds the comparison back, so each is one try."""
-    rig.follow()
-    tables = {f"late{n}": left_open(rig, f"BEGIN; CREATE TABLE late{n} (id int PRIMARY KEY)") for n in range(8)}
-    seen = len(rig.log())
-    rig.config.write_text(rig.config.read_text().replace("*.none", "*.late*"))
-    deadline = time.monotonic() + 120
-    while "the selection of tables is now" not in rig.log()[seen:]:
-        assert time.monotonic() < deadline, "the set-up has failed"
-        time.sleep(0.1)
-    reader = session(rig.replica)
-    for table, writer in tables.items():
-        rig.goes_on()
-        ask(writer, f"INSERT INTO {table} VALUES (1); COMMIT")
-        deadline = time.monotonic() + 3
-        while time.monotonic() < deadline:
-            assert attempt(reader, f"TABLE {table}") != [(1,)], "an excluded table answers with its rows"

@@ -15,6 +15,6 @@ A joining table that was locked was not announced until the lock had gone.
 Joining tables and their parents refuse from that LSN until they have been loaded. Other descriptions from Tidemark's own connection are passed over if they missed some DDL.
 This one never is: it closes a leaving table that is in doubt (`CatalogUpdater.select`). DDL that was judged by the old selection, and commits afterwards, closes its table or the new table's parent.
 
-**Cost.** A table is resynced if a transaction that alters it is open while the selection changes. A table that such a transaction creates [may leave only at the next comparison](table-made-during-a-change-of-selection-leaves-late.md).
+**Cost.** A table is resynced if a transaction that alters it is open while the selection changes. So is [one that such a transaction creates](table-made-during-a-change-of-selection-leaves-late.md).
 
 **Test.** `SelectionChangeTest.allTablesJoinAndLeaveAtOneLsn`, and for the races `CatalogUpdaterTest.aNewSelectionThatMissedADropStillAddsAndRemovesAtOnce` and the two after it.

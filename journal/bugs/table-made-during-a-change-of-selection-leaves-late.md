@@ -1,6 +1,6 @@
 # A table that is made while it is being excluded reaches the replica for a moment
 
-Open. Security.
+Fixed. Security.
 
 **Found by.** A developer, while fixing [a new selection that took effect table by table](a-new-selection-took-effect-table-by-table.md).
 
@@ -9,8 +9,9 @@ of the catalogs, within a second or so. The rows are the source's. A table that 
 
 **Cause.** The trigger judges the table by the selection that is in force at its `CREATE`, and the transaction that changes the selection cannot see the table.
 
-**What was tried.** No fix. The change of the selection could wait for the transactions that have run DDL, but would then not take effect for as long as one of them is open.
+**Fix.** The catalog remembers the last transactions that changed the selection. A new table whose description missed one of them is closed, and its parents with it, so none of its rows is applied.
+So is a table whose change committed first, but was missed by the selection's snapshot (`CatalogUpdater`). The resync opens it if it is still selected, and drops it if not.
 
-**How to avoid it.** Exclude a table before you create it.
+**Cost.** A table that is created while the selection changes is resynced. Until an excluded one is dropped, the replica has its name and columns, and raises 40001. The stored catalog has a new field.
 
-**Test.** `table_made_during_a_change_of_selection_leaves_late` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `CatalogUpdaterTest.aNewTableThatWasJudgedByTheOldSelectionIsClosed` and `aNewSelectionClosesANewTableThatItMissed`, `SelectionChangeTest.aTableThatIsMadeWhileItIsExcludedShowsNoRow`

@@ -47,6 +47,7 @@ final class CatalogDraft {
   final List<Long> droppers;
   final List<Long> renamers;
   final List<Long> definers;
+  final List<Long> selectors;
   final Map<ObjectKind, NameDigest> names;
 
   private final Set<Integer> emptied = new TreeSet<>();
@@ -67,6 +68,7 @@ final class CatalogDraft {
     droppers = new ArrayList<>(before.source().droppers());
     renamers = new ArrayList<>(before.source().renamers());
     definers = new ArrayList<>(before.source().definers());
+    selectors = new ArrayList<>(before.source().selectors());
     names = new TreeMap<>(before.source().names());
     this.before = before;
   }
@@ -195,7 +197,8 @@ final class CatalogDraft {
     parents.sort((a, b) -> Integer.compareUnsigned(a.id(), b.id()));
     emptied.removeIf(id -> !relations.containsKey(id) || partitioned.contains(id));
     SourceSchemaState source =
-        new SourceSchemaState(schemas, tracked, typeChangers, droppers, renamers, definers, names);
+        new SourceSchemaState(
+            schemas, tracked, typeChangers, droppers, renamers, definers, selectors, names);
     return new SchemaChange.Outcome(
         new Catalog(
             tables, parents, List.copyOf(types.values()), closed, before.incompleteSince(), source),

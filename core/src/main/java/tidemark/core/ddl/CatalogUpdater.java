@@ -93,7 +93,12 @@ final class CatalogUpdater {
         draft.remove(id);
       }
     }
+    // Its snapshot may not have had one of these, or not under a name that is excluded.
+    List.copyOf(draft.tracked.keySet()).stream()
+        .filter(this::missedChangeTo)
+        .forEach(id -> draft.requireResync(id, Cause.CONCURRENT_DDL));
     resolveNameClashes();
+    noteOwnTransaction(draft.selectors);
     draft.tracked.replaceAll((id, known) -> known.alsoChangedBy(ddl.snapshot().transaction()));
   }
 
@@ -199,6 +204,8 @@ final class CatalogUpdater {
     accept(state, List.of(ddl.snapshot().transaction()), Optional.empty());
     if (!isNew && ddl.origin() != SchemaChange.Origin.FIRST_SNAPSHOT) {
       draft.requireResync(state.id(), Cause.NOT_COPIED);
+    } else if (ddl.snapshot().missesAny(draft.selectors)) {
+      draft.requireResync(state.id(), Cause.CONCURRENT_DDL); // It may be excluded by now.
     }
     checkUsable(state);
   }

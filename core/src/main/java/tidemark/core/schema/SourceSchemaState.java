@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  *     value can print
  * @param definers the last few transactions that ran any DDL. A promotion trusts the grants in a
  *     reading of the definitions only if that has seen them all.
+ * @param selectors the last few transactions that changed the selection of tables
  * @param names for each kind of object whose names some table prints, those names as last compared
  */
 public record SourceSchemaState(
@@ -26,11 +27,12 @@ public record SourceSchemaState(
     List<Long> droppers,
     List<Long> renamers,
     List<Long> definers,
+    List<Long> selectors,
     Map<ObjectKind, NameDigest> names) {
   /** For a source whose schema never changes. */
   public static final SourceSchemaState NONE =
       new SourceSchemaState(
-          Map.of(), Map.of(), List.of(), List.of(), List.of(), List.of(), Map.of());
+          Map.of(), Map.of(), List.of(), List.of(), List.of(), List.of(), List.of(), Map.of());
 
   /**
    * A hash of the OIDs and names of all objects of one kind, up to and including {@code lastOid}.

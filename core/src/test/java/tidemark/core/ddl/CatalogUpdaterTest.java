@@ -375,6 +375,31 @@ class CatalogUpdaterTest {
     assertThat(catalog.closed()).containsOnlyKeys(ROOT);
   }
 
+  @Test
+  void aNewTableThatWasJudgedByTheOldSelectionIsClosed() {
+    start();
+    TransactionSnapshot early = now();
+    apply(Origin.SELECTION, now());
+    apply(Origin.TRIGGER, now(), new Relation(5).flag(Flag.EMPTY).flag(Flag.CURRENT));
+    assertThat(catalog.closed()).isEmpty();
+
+    apply(Origin.TRIGGER, early, new Relation(4).flag(Flag.EMPTY).flag(Flag.CURRENT));
+
+    assertThat(catalog.closed()).containsOnlyKeys(4);
+  }
+
+  @Test
+  void aNewSelectionClosesANewTableThatItMissed() {
+    start(new Relation(5));
+    TransactionSnapshot early = now();
+    apply(Origin.TRIGGER, now(), new Relation(4).flag(Flag.EMPTY).flag(Flag.CURRENT));
+    assertThat(catalog.closed()).isEmpty();
+
+    apply(Origin.SELECTION, early);
+
+    assertThat(catalog.closed()).containsOnlyKeys(4);
+  }
+
   private static Relation joining() {
     return new Relation(4).under(ROOT).flag(Flag.OUTLINE);
   }

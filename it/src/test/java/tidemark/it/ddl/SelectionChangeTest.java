@@ -48,6 +48,31 @@ class SelectionChangeTest {
     }
   }
 
+  /** Both new tables are closed, and only the one that is still selected opens again. */
+  @Test
+  void aTableThatIsMadeWhileItIsExcludedShowsNoRow() throws SQLException {
+    try (Replication replication = Replication.of("CREATE TABLE stays (k int PRIMARY KEY)")) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      try (OpenTransaction maker =
+          OpenTransaction.on(
+              replication.source(),
+              "BEGIN; CREATE TABLE secret (k int PRIMARY KEY); CREATE TABLE wanted (k int PRIMARY KEY)")) {
+        replication.cluster().set("exclude", "[\"*.secret\"]");
+        eventually(
+            () -> assertThat(replication.run().log()).contains("selection of tables is now"));
+        replication.catchUp();
+        maker.execute("INSERT INTO secret VALUES (1); INSERT INTO wanted VALUES (1); COMMIT");
+        replication.catchUp();
+
+        assertThat(refusal(replica, "TABLE secret")).isIn("40001", "42P01");
+      }
+      eventually(() -> assertThat(refusal(replica, "TABLE secret")).isEqualTo("42P01"));
+      replication.awaitRows(replica, "TABLE wanted", "1");
+      assertThat(replication.run().log()).contains("resyncing table public.wanted");
+    }
+  }
+
   @Test
   void tablesComeAndGoWhileTheOthersStayReadable() {
     Database source = Servers.newDatabase();
