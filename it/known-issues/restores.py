@@ -68,28 +68,6 @@ def reader_of_a_note_holds_up_destroy(rig):
     assert not rig.source.sql("SELECT FROM pg_class WHERE relname = 'read_limit'"), "the set-up has failed"
 
 
-@expected_to_fail("role-that-was-a-superuser-has-lost-its-views", fails_with="no longer owns its views")
-@case(Cluster, **SINGLE)
-def role_is_a_superuser_for_one_start(rig):
-    """The replica's plain role is a superuser for one start. Later, a table is altered."""
-    rig.replica.sql("CREATE ROLE plain LOGIN; ALTER DATABASE bank OWNER TO plain")
-    rig.configure(f'replica = "{rig.replica.uri.replace("postgres@", "plain@")}"')
-    rig.follow(seconds=250)
-    rig.kill()
-    rig.replica.sql("ALTER ROLE plain SUPERUSER")
-    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
-    rig.start()
-    assert eventually(lambda: attempt(rig.replica, "TABLE bystander") == [(1,)], 150), "the set-up has failed"
-    rig.kill()
-    rig.replica.sql("ALTER ROLE plain NOSUPERUSER")
-    rig.source.sql("ALTER TABLE accounts ADD z int")
-    rig.start()
-    error = "must be owner of view"
-    assert eventually(lambda: error in rig.log() or attempt(rig.replica, "SELECT count(z) FROM accounts") == [(0,)], 150), \
-        "the set-up has failed"
-    assert error not in rig.log(), "the role no longer owns its views"
-
-
 def back_up(*servers):
     """Images of the servers' disks, slots included. Returns a function for each that restores it."""
     def one(server):

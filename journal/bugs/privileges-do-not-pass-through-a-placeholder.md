@@ -12,7 +12,10 @@ Open. Security.
 **Cause.** A placeholder is a view of its own, which is dropped, and which does not say what table it stands for.
 
 **What was tried.** [An event trigger](revoke-during-a-rename-was-lost-on-a-single-server.md) refuses those statements, but only a superuser can make one. [The earlier grants are given back](absent-table-lost-its-grants.md) only
-where it has been in force, since a lost `REVOKE` would otherwise be undone. Not tried: to give the placeholder a copy of the table's privileges, and pass on what has changed when it is dropped.
+where it has been in force, since a lost `REVOKE` would otherwise be undone. Weighed and not built: to give the placeholder a copy of the table's privileges, and pass on what has changed when it is dropped.
+That drop is part of publishing, which nothing may hold up or fail, and a `REVOKE` can do both. By then the table's view may have been made anew, with other columns, and only the workers know which view that is.
+
+**Cost.** None, since nothing has changed.
 
 **How to avoid it.** Run `SELECT FROM t LIMIT 1` in the same transaction, before the statement: that fails on a placeholder.
 

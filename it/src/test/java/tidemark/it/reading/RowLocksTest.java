@@ -14,6 +14,8 @@ import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Site;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.ddl.RestoredCopy;
 
 /**
  * A copy whose owners or privileges were lost, as in a restore, opens with no row locks allowed.
@@ -73,6 +75,25 @@ class RowLocksTest {
     }
   }
 
+  /** The schemas are swapped after the repairs have been listed, and before they are made. */
+  @SideBySide
+  @Test
+  void aUsersViewDoesNotGetThatOwner() {
+    try (Replication replication = Replication.of("CREATE SCHEMA a; CREATE TABLE a.t (k int)")) {
+      Database replica = replication.replica();
+      replication.assertSame();
+      replication.run().kill();
+      replica.execute(
+          "ALTER VIEW a.t OWNER TO CURRENT_USER; CREATE SCHEMA b; CREATE VIEW b.t AS SELECT 1");
+      List<String> repairs = replica.rows(Sql.load(RestoredCopy.class, "forbid-row-locks.sql"));
+      replica.execute("ALTER SCHEMA a RENAME TO c; ALTER SCHEMA b RENAME TO a");
+
+      assertThat(repairs).map(repair -> refusal(replica, repair)).containsExactly("40001");
+      assertThat(replica.value("SELECT viewowner FROM pg_views WHERE schemaname = 'a'"))
+          .isNotEqualTo("tidemark_views");
+    }
+  }
+
   /** After "pg_dump --no-privileges", an owner has them all. */
   @SideBySide
   @Test
@@ -103,6 +124,50 @@ class RowLocksTest {
 
       assertThat(refusal(replica, "SELECT * FROM items FOR SHARE")).isEmpty();
       assertThat(finish(replication.cluster().command("check"), 2)).contains("pg_write_all_data");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "running", "resync", "promote"})
+  void aRoleThatIsNoLongerASuperuserTakesItsViewsBack(String next) {
+    try (Replication replication = Replication.withoutSuperuser(TABLES)) {
+      Database replica = replication.replica();
+      String owner = "SELECT DISTINCT viewowner FROM pg_views WHERE schemaname = 'public'";
+      replication.assertSame();
+      String role = replica.value(owner);
+      replication.run().kill();
+      replica.execute("ALTER ROLE " + role + " SUPERUSER");
+      replication.run().restart();
+      eventually(() -> assertThat(replica.rows(owner)).containsExactly("tidemark_views"));
+      replication.assertSameAfter("CREATE TABLE later (k int PRIMARY KEY)");
+      if (!next.equals("running")) {
+        replication.run().kill();
+      }
+      replica.execute("ALTER ROLE " + role + " NOSUPERUSER");
+
+      if (next.equals("promote")) {
+        String uri = replica.uri().replace("postgres@", role + "@");
+        finish(
+            replication.cluster().command("promote", "--source-lost", "--yes", "--replica=" + uri),
+            0);
+        assertThat(refusal(replica, "UPDATE items SET v = 1")).isEmpty();
+        return;
+      } else if (next.equals("resync")) {
+        finish(replication.cluster().command("resync", "--all", "--yes", "--no-wait"), 0);
+      }
+      replication.source().execute("ALTER TABLE items ADD z int; ALTER TABLE later ADD z int");
+      if (!next.equals("running")) {
+        replication.run().restart();
+      }
+      replication.awaitOpen();
+      replication.assertSameAfter("UPDATE items SET z = 1");
+      assertThat(replica.rows(owner)).containsExactly(role);
+      assertRefusesRowLocks(replication, "items", "days", "today", "later");
+
+      replica.execute("CREATE VIEW others AS SELECT 1");
+      String theft = "SET SESSION AUTHORIZATION %s; SELECT tidemark_data.take_view_back('others')";
+      assertThat(refusal(replica, theft.formatted(role))).isEqualTo("42501");
     }
   }
 

@@ -31,6 +31,7 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.view.DemotedRole;
 import tidemark.node.io.replica.view.ReaderSchema;
 
 /**
@@ -110,6 +111,9 @@ final class PromotionPlanner {
   private void rewind(SiteServer copy) throws SQLException {
     Session session = copy.session();
     copy.begin("rolling back the changes above " + lsn, true);
+    if (!new DemotedRole(session).takeViewsBack()) {
+      throw new SQLException("a reader holds a view that Tidemark's role must take back", "55P03");
+    }
     session.execute("BEGIN");
     List<RewindToLsn.Undone> undone = new RewindToLsn(session, lsn).run(copy.isBehindHead());
     session.call("UPDATE tidemark.promotion SET undone = ?", Json.write(undone));

@@ -20,6 +20,7 @@ import tidemark.node.io.replica.ddl.FormerState;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.layout.RowArray;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.view.DemotedRole;
 import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderSchema;
 
@@ -177,6 +178,7 @@ public final class Installation {
     endSessions("application_name ~ '^tidemark (load|apply)' AND pg_has_role(usesysid, 'USAGE')");
     int last = found.map(Stored::attempt).orElse(0);
     Stored begun = new Stored(id, Math.max(least, last + 1), Optional.empty());
+    new DemotedRole(session).takeViewsBack();
     session.execute("BEGIN");
     new FormerState(session).save(copy.place());
     new FreedNames(session).revokeFromPublic();

@@ -413,6 +413,40 @@ BEGIN
   IF NOT tidemark_data.has_views_role() THEN
     RAISE 'the role tidemark_views on the replica is not Tidemark''s; rename or drop it' USING ERRCODE = '42501';
   END IF;
+  -- Our role may cease to be a superuser, and could then not alter its views; see DemotedRole. So it leaves itself one
+  -- function of the bootstrap superuser's (10), who stays one. That function uses nothing outside pg_catalog.
+  IF (SELECT oid FROM pg_roles WHERE rolname = current_user) = 10 OR EXISTS (
+      SELECT FROM pg_proc
+      WHERE (proname, pronamespace, proowner) = ('take_view_back', 'tidemark_data'::regnamespace, 10) AND prosecdef) THEN
+    RETURN;
+  END IF;
+  BEGIN
+    DROP FUNCTION IF EXISTS tidemark_data.take_view_back(regclass); -- A restore can have given it another owner.
+    CREATE FUNCTION tidemark_data.take_view_back(view regclass) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+      SET search_path = pg_catalog, pg_temp AS $body$
+    DECLARE
+      heir oid := (SELECT oid FROM pg_roles WHERE rolname = session_user);
+      owner oid := (SELECT relowner FROM pg_class WHERE oid = view AND relkind = 'v');
+    BEGIN
+      IF owner = heir OR owner IS NULL THEN
+        RETURN;
+      ELSIF (pg_has_role(heir, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark_data'), 'USAGE')
+          AND NOT pg_has_role(heir, 'pg_write_all_data', 'USAGE')
+          AND owner IN (SELECT setrole FROM pg_db_role_setting WHERE 'tidemark.owns_views=on' = ANY (setconfig))) IS NOT TRUE THEN
+        RAISE 'the role % may not take the view %', session_user, view USING ERRCODE = '42501';
+      END IF;
+      EXECUTE format('ALTER VIEW %s OWNER TO SESSION_USER', view);
+      -- The owner of two schemas can have swapped them, so that the name was that of another view.
+      IF NOT EXISTS (SELECT FROM pg_class WHERE oid = view AND relowner = heir AND xmin = pg_current_xact_id()::xid) THEN
+        RAISE 'the view % was changed by another session', view USING ERRCODE = '55P03';
+      END IF;
+    END $body$;
+    EXECUTE format('ALTER FUNCTION tidemark_data.take_view_back OWNER TO %I', pg_get_userbyid(10));
+    REVOKE ALL ON FUNCTION tidemark_data.take_view_back FROM PUBLIC;
+    GRANT EXECUTE ON FUNCTION tidemark_data.take_view_back TO CURRENT_USER;
+  EXCEPTION WHEN duplicate_function OR unique_violation THEN
+    NULL; -- Another session has just made it.
+  END;
 END $$;
 SELECT tidemark_data.make_views_role() WHERE current_setting('is_superuser')::bool;
 

@@ -11,6 +11,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.view.DemotedRole;
 
 /**
  * A copy that has come from a dump. A restore loads all of a table's rows or none, and goes on
@@ -47,6 +48,7 @@ public record RestoredCopy(Session session) {
    * SHARE}, and a restore may have left those out.
    */
   public void forbidRowLocks() throws SQLException {
+    new DemotedRole(session).takeViewsBack();
     session.execute(
         "BEGIN; SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on; SET LOCAL jit = off");
     List<String> repairs = session.texts(Sql.load(RestoredCopy.class, "forbid-row-locks.sql"));

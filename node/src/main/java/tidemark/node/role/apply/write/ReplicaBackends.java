@@ -11,6 +11,7 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.LockHolders;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
+import tidemark.node.io.replica.view.DemotedRole;
 
 /** Looks at, and ends, the replica's server processes. */
 public final class ReplicaBackends {
@@ -19,12 +20,14 @@ public final class ReplicaBackends {
 
   private final Session session;
   private final SchemaChangeBarriers barriers;
+  private boolean ownsViews;
 
   public ReplicaBackends(Scope scope, Replica replica, SchemaChangeBarriers barriers)
       throws SQLException, CopyNotBuiltException {
     this.barriers = barriers;
     session = replica.openForKeys(scope, "watch");
     session.execute("RESET enable_seqscan; RESET enable_hashjoin");
+    ownsViews = new DemotedRole(session).takeViewsBack();
   }
 
   public Installation installation() {
@@ -70,8 +73,13 @@ public final class ReplicaBackends {
         .orElse(TimedLsn.ZERO);
   }
 
-  /** Fails if the server has restarted, which may have taken back the latest commits. */
+  /**
+   * Fails if the server has restarted, which may have taken back the latest commits, or if our role
+   * has been demoted.
+   */
   public void ping() throws SQLException {
-    session.ping();
+    DemotedRole role = new DemotedRole(session);
+    role.requireNewerSession();
+    ownsViews = ownsViews || role.takeViewsBack();
   }
 }
