@@ -51,3 +51,32 @@ def users_operator_class_tells_numbers_apart(rig):
         assert len(re.findall("closed public.rates .* duplicate key", rig.log())) < 2, "the table is closed again by its resync"
         assert time.monotonic() < deadline, "the set-up has failed"
         time.sleep(0.1)
+
+
+@expected_to_fail("a-head-can-still-lose-an-implicit-cast", fails_with=r"source \[\(1,\)\], replica \[\(0,\)\]")
+@case(shards=2)
+def restored_view_loses_its_cast(rig):
+    """A restore makes the view with the built-in cast, which postgres_fdw leaves out."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY, total numeric); INSERT INTO a VALUES (1, 1)")
+    for server in (rig.source, rig.replica):
+        server.sql("CREATE DOMAIN cents AS numeric(12, 2); CREATE VIEW thirds AS SELECT id FROM a WHERE (total / 3)::cents = 0.33")
+    assert rig.replica.sql("TABLE thirds"), "the set-up has failed: the view is wrong before the restore"
+    dump = rig.folder / "dump"
+    subprocess.run(["env", "PGOPTIONS=-c tidemark.allow_partial_dump=on", f"{PGBIN}/pg_dump", "-f", dump, rig.replica.uri], check=True)
+    rig.kill()
+    for command in (("psql", rig.copies[0], "-c", "DROP DATABASE postgres (FORCE)", "-c", "CREATE DATABASE postgres"),
+                    ("psql", rig.replica.uri, "-f", dump)):
+        subprocess.run([*command, "-v", "ON_ERROR_STOP=1"], check=True, capture_output=True)
+    rig.start()
+    assert rig.caught_up(120), "the set-up has failed: the head does not open"
+    rig.same("SELECT count(*) FROM thirds")
+
+
+@expected_to_fail("a-head-can-still-lose-an-implicit-cast", fails_with=r"source \[\(1,\)\], replica \[\(0,\)\]")
+@case(shards=2)
+def cidr_column_loses_its_cast(rig):
+    """The shard is sent set_masklen(net, 8), and takes the function for cidr."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY, net cidr); INSERT INTO a VALUES (1, '10.1.0.0/16')")
+    for server in (rig.source, rig.replica):
+        server.sql("CREATE FUNCTION widened(x inet) RETURNS inet IMMUTABLE RETURN set_masklen(x, 8)")
+    rig.same("SELECT count(*) FROM a WHERE widened(net) = '10.1.0.0/8'")

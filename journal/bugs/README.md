@@ -12,6 +12,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
 | Wrong answer | [`verify` exits with 0 though an index that it cannot read in full is damaged](verify-does-not-read-indexes.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
+| Wrong answer | [A head can still lose an implicit cast in a restored view, or of a `cidr` column](a-head-can-still-lose-an-implicit-cast.md) |
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
 | Wrong answer | [A promotion misses a `setval` of the source's last second](promotion-misses-a-setval-of-the-last-second.md) |
 | Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
@@ -113,6 +114,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [Two bad disks at once lost acknowledged frames](two-bad-disks-lose-acknowledged-frames.md) |
 | Lost data | [Two bad disks at once lost the frames of a site that lagged far behind](two-bad-disks-lose-frames-behind-a-stalled-site.md) |
 | Lost data | [With `[existing]` servers, a lost frame could not be read from the source again](existing-bookies-could-lose-frames-whose-wal-was-gone.md) |
+| Wrong answer | [`fan_out` swapped day and month for a reader with a German `DateStyle`](fan-out-swapped-day-and-month.md) |
 | Wrong answer | [`FROM ONLY` showed the children's rows](only-showed-the-childrens-rows.md) |
 | Wrong answer | [`FROM ONLY` showed the children's rows after a quote, in a policy, and in some functions](only-was-missed-after-a-quote.md) |
 | Wrong answer | [`ONLY` in a function behind a view showed the children's rows](only-behind-a-view-showed-the-childrens-rows.md) |
@@ -217,6 +219,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [The physical decoder's rows were published before its audit, and most were never audited](physical-decoders-rows-are-published-unaudited.md) |
 | Wrong answer | [The replica showed a commit that still waited for a synchronous standby, though it held up nothing](commit-that-only-waited-for-a-standby-was-shown.md) |
 | Wrong answer | [The shards kept a closed table's last whole rows as of different LSNs](shards-keep-last-whole-rows-of-different-lsns.md) |
+| Wrong answer | [Through a head, a condition lost its implicit casts, and a sort its `COLLATE "default"`](a-head-lost-the-implicit-casts-of-a-condition.md) |
 | Wrong answer | [Through a head, some conditions were computed in the shards' time zone](shards-computed-a-condition-in-their-own-time-zone.md) |
 | Wrong answer | [Two heads answered after a second was added during an outage](two-heads-answered-after-a-second-was-added.md) |
 | Wrong answer | [Unreported DDL was missed if it was undone, or its table altered again, before capture looked](unreported-ddl-was-hidden-by-what-followed.md) |

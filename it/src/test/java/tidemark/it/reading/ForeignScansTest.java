@@ -1,6 +1,7 @@
 package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static tidemark.it.reading.Sharded.snapshotOf;
 
 import java.sql.Connection;
@@ -52,6 +53,24 @@ class ForeignScansTest {
           "timezone(zone, placed AT TIME ZONE INTERVAL '0') < '2026-02-01 00:00Z'",
           "date_trunc('day', placed, zone) < '2026-02-01 20:00Z'",
           "quote_ident(kind) = kind");
+
+  private static final String LOANS =
+      """
+      CREATE TABLE loans (id int PRIMARY KEY, branch varchar(8), code char(8), held int, balance int, amount numeric,
+        owner text COLLATE "und-x-icu", plain text, due date, slack interval, rate float8);
+      INSERT INTO loans SELECT g, 'B' || g % 9, 'B' || g % 9, g % 100, 100, g, o, 'a', date '2026-01-01' + g % 100,
+        g * interval '-1 min', g % 3 / 3::float8
+      FROM generate_series(1, 3000) g, concat(chr(65 + g % 3 + 32 * (g % 2)), g) o
+      """;
+
+  private static final List<String> COERCING =
+      List.of(
+          "SELECT count(*) FROM loans WHERE branch = 'B1'::char(8)",
+          "SELECT count(*) FROM loans WHERE ratio(held, balance) > 0.5",
+          "SELECT count(*) FROM loans WHERE is_retail(code)",
+          "SELECT count(*) FROM loans WHERE (amount / 3000)::cents = 0.33",
+          "SELECT count(*) FROM loans WHERE owner COLLATE \"default\" < plain",
+          "SELECT md5(string_agg(owner, ',')) FROM (SELECT owner FROM loans ORDER BY owner COLLATE \"default\") s");
 
   @SideBySide
   @Test
@@ -115,6 +134,74 @@ class ForeignScansTest {
 
   @SideBySide
   @Test
+  void aCastOrCollationThatWouldNotBePrintedIsNotLost() {
+    try (Sharded sharded = Sharded.of(LOANS)) {
+      sharded.replication().assertSame();
+      Database source = sharded.replication().source();
+      for (Database database : List.of(source, sharded.head())) {
+        database.execute(
+            "CREATE FUNCTION ratio(x numeric, y numeric) RETURNS numeric IMMUTABLE RETURN x / y",
+            "CREATE FUNCTION is_retail(x text) RETURNS bool IMMUTABLE RETURN x LIKE '%1'",
+            "CREATE DOMAIN cents AS numeric(12, 2)");
+      }
+      assertSoftly(
+          softly ->
+              COERCING.forEach(
+                  query ->
+                      softly
+                          .assertThat(sharded.head().rows(query))
+                          .as(query)
+                          .isEqualTo(source.rows(query))));
+
+      // A constant is cast beforehand, so a look-up is still sent.
+      assertThat(
+              sharded
+                  .head()
+                  .rows(
+                      "EXPLAIN VERBOSE SELECT id FROM loans WHERE amount = 7 AND code = 'B1'::varchar"))
+          .anyMatch(line -> line.matches(".*Remote SQL(?=.*amount = 7)(?=.*code = 'B1').*"));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aFanOutReadsConstantsInTheReadersStyles() throws SQLException {
+    try (Sharded sharded = Sharded.of(LOANS)) {
+      sharded.replication().assertSame();
+      // The driver allows no DateStyle but ISO outside a function.
+      sharded
+          .head()
+          .execute(
+              """
+              CREATE FUNCTION fanned(setting text, value text, condition text, OUT total int8) LANGUAGE plpgsql
+              SET DateStyle = ISO AS $$ BEGIN
+                PERFORM set_config(setting, value, true);
+                SELECT sum(n) INTO total FROM tidemark.fan_out('loans',
+                  format('SELECT count(*) FILTER (WHERE %s) FROM shard', condition)) AS (n int8);
+              END $$
+              """);
+      for (List<String> style :
+          List.of(
+              List.of("DateStyle", "German", "due < make_date(2026, 2, 3)"),
+              List.of(
+                  "IntervalStyle",
+                  "sql_standard",
+                  "slack < make_interval(days => -1, hours => -6)"),
+              List.of("extra_float_digits", "0", "rate = 1 / 3::float8"))) {
+        assertThat(
+                sharded.head().rows("SELECT fanned('%s', '%s', '%s')".formatted(style.toArray())))
+            .as(style.toString())
+            .isEqualTo(
+                sharded
+                    .replication()
+                    .source()
+                    .rows("SELECT count(*) FROM loans WHERE " + style.get(2)));
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
   void aPlainRoleReadsAHeadWhoseFunctionsAreNotPublicByDefault() {
     Database source = Servers.newDatabase();
     source.execute(Sharded.ITEMS);
@@ -131,7 +218,7 @@ class ForeignScansTest {
       sharded
           .head()
           .execute(
-              "SET ROLE reader; SELECT tidemark.consistent_lsn(), count(*) FROM items;"
+              "SET ROLE reader; SELECT tidemark.consistent_lsn(), count(*), sum(k * 1.5) FROM items;"
                   + " SELECT * FROM tidemark.fan_out('items', 'SELECT count(*) FROM shard') AS (n int8)");
     }
   }

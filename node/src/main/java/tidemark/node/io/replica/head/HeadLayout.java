@@ -37,6 +37,7 @@ import tidemark.node.io.replica.view.TableView;
  */
 public record HeadLayout(
     Site site, RoutingPlan plan, String replicator, long queues, Duration evictAfter) {
+  static final String UNSENT_COERCIONS = Sql.load(HeadLayout.class, "unsent-coercions.sql");
 
   public String install() {
     String servers =
@@ -70,6 +71,7 @@ public record HeadLayout(
     script.add(ReaderSchema.waiting());
     script.add(ReaderSchema.refusingGrants());
     script.add(ReaderSchema.pinSearchPath());
+    script.add(UNSENT_COERCIONS);
     return String.join(";\n", script);
   }
 

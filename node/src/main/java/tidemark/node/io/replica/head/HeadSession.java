@@ -132,8 +132,9 @@ public final class HeadSession {
     }
     Installation.requireReadable(session, "head");
     new HeadPlan(session, uri, layout.site().shards()).adopt(layout.plan());
-    // At each connection, since a dump does not have the labels.
+    // At each connection, since a dump has neither.
     session.execute(HeadLayout.labelFunctionsThatFollowSettings("STABLE"));
+    session.execute(HeadLayout.UNSENT_COERCIONS);
     lags = session.queryBoolean("SELECT lags FROM tidemark_data.head");
     // Rebuilt queues restart the fencing tokens of leases, as on the shards. A lease must end
     // with that, since its epoch would equal their fence again.

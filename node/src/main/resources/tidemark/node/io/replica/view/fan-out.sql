@@ -27,8 +27,11 @@ BEGIN
      JOIN pg_class remote ON remote.oid = coalesce(inhrelid, versions) AND remote.relkind = 'f'
        AND remote.relnamespace = to_regnamespace('tidemark_data')
      JOIN pg_class portion ON portion.relname = remote.relname
-       AND portion.relnamespace = to_regnamespace('tidemark_portions')),
-    -- Not a head, or a promoted one. The catalogs may be older in our snapshot than the view is, so only its name is used.
+       AND portion.relnamespace = to_regnamespace('tidemark_portions')
+     -- postgres_fdw prints the constants of an aggregate in the reader's styles, and a shard reads them in its own.
+     WHERE current_setting('DateStyle') ^@ 'ISO' AND current_setting('IntervalStyle') <> 'sql_standard'
+       AND current_setting('extra_float_digits')::int > 0),
+    -- Other styles, not a head, or a promoted one. The catalogs may be older in our snapshot than the view is, so only its name is used.
     format(branch, '*', name, query));
 END $$;
 
