@@ -9,9 +9,9 @@ Fixed. Wrong answer.
 **Cause.** A look at the catalogs lists the relations, and then reads the outlines of those that it has doubts about. If the transaction committed in between, the look saw the rename and not the new table,
 which only the next look added.
 
-**Fix.** A look that finds a difference lists the relations again, and starts over if there is a new one. It does so twice at most, so amid a flood of new tables the moment can still come; that is part of
+**Fix.** A look that finds a difference lists the relations again, and starts over if [any has changed](a-name-was-denied-when-an-older-table-took-it.md). It does so twice at most, so amid a flood of DDL the moment can still come; that is part of
 [what the look misses](ddl-that-the-look-at-the-catalogs-misses.md).
 
 **Cost.** One more listing in each look that finds a difference. Not measured.
 
-**Test.** `UnreportedDdlTest.aTransactionWithoutTriggersIsNeverShownInPart`, which meets the race only rarely. It was reproduced by hand with a pause between the two readings; no test forces it.
+**Test.** `DdlAmidALookTest`, whose proxy commits the swap between the two readings.

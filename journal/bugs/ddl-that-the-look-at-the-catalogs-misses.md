@@ -10,7 +10,8 @@ From reading, unreported DDL is also closed late, or not at all:
 - if its trace is gone by the look, as above, or a later report of the same table or of any type covers it, or its type is locked. That needs `event_triggers = off`, single-user mode, a trigger that is
   no longer enabled `ALWAYS`, or a transaction that stays open until the triggers are enabled again. So does a change to a known table in a backlog of over 16 MB, if the source has no slot free;
 - before the queues were made anew, if a channel was in the middle of a large commit when they were lost, or if capture died between recording a closure and queueing it;
-- at the LSNs that are vouched for while a transaction with only such DDL is in the WAL, but not yet visible on the source; or after a commit that [went on while it waited for a standby](commit-that-waited-for-a-standby-held-up-capture.md), if its DDL takes no lock, as that of text search does not.
+- at the LSNs that are vouched for while a transaction with only such DDL is in the WAL, but not yet visible on the source; or after a commit that [went on while it waited for a standby](commit-that-waited-for-a-standby-held-up-capture.md), if its DDL takes no lock, as that of text search does not;
+- if a rename commits amid a look, in such a flood of DDL that the look has [started over twice](a-name-was-denied-between-two-looks.md). The table that takes the name is then missing until the next look.
 
 **Cause.** A look shows the catalogs' present rows, and a row that was deleted or overwritten leaves nothing to see.
 

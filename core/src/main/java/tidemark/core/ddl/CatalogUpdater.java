@@ -174,13 +174,17 @@ final class CatalogUpdater {
     if (!ddl.isFromTrigger() && !ddl.snapshot().missesAny(known.changedBy())) {
       Table table = draft.relations.get(state.id());
       draft.relations.put(state.id(), table.named(schemaOf(state), state.name()));
+      // The transaction that renamed it is unknown, but whoever sees the outline's has seen it.
+      boolean renamed = state.schemaId() != known.schemaId() || !state.name().equals(table.name());
       draft.tracked.put(
           state.id(),
           new TrackedRelation(
               state.schemaId(),
               state.parents(),
               known.storage().withParentsVersion(state.storage().parentsVersion()),
-              known.changedBy(),
+              renamed
+                  ? union(known.changedBy(), List.of(ddl.snapshot().transaction()))
+                  : known.changedBy(),
               "",
               known.partitionKey(),
               known.uniqueIndexes()));

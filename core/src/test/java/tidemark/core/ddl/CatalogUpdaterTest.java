@@ -400,6 +400,19 @@ class CatalogUpdaterTest {
     assertThat(catalog.closed()).containsOnlyKeys(4);
   }
 
+  @Test
+  void anOlderDescriptionDoesNotUndoAnUnreportedRename() {
+    start(new Relation(4).named("spare"));
+    TransactionSnapshot early = now();
+    apply(Origin.COMPARISON, now(), new Relation(4).named("holds").flag(Flag.OUTLINE));
+
+    apply(Origin.COMPARISON, early, new Relation(4).named("spare"));
+    assertThat(catalog.nameOf(4)).isEqualTo("public.holds");
+
+    apply(Origin.COMPARISON, now(), new Relation(4).named("later"));
+    assertThat(catalog.nameOf(4)).isEqualTo("public.later");
+  }
+
   private static Relation joining() {
     return new Relation(4).under(ROOT).flag(Flag.OUTLINE);
   }

@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import tidemark.lab.rig.Scratch;
 
@@ -17,6 +18,7 @@ final class RewritingProxy implements AutoCloseable {
   private final Scratch scratch = Scratch.create("proxy");
   private final ServerSocket listener;
   private final Map<String, String> replacements = new ConcurrentHashMap<>();
+  private volatile BiConsumer<Integer, String> observer = (client, request) -> {};
 
   RewritingProxy(int serverPort) throws IOException {
     listener = new ServerSocket(scratch.reservePorts(), 50, InetAddress.getLoopbackAddress());
@@ -29,6 +31,11 @@ final class RewritingProxy implements AutoCloseable {
 
   void replace(String text, String replacement) {
     replacements.put(text, replacement);
+  }
+
+  /** The observer gets the client's port and each request, which waits until it returns. */
+  void observe(BiConsumer<Integer, String> next) {
+    observer = next;
   }
 
   void stopReplacing(String text) {
@@ -48,14 +55,15 @@ final class RewritingProxy implements AutoCloseable {
   private void connect(Socket client, int serverPort) throws IOException {
     try {
       Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort);
-      inBackground(() -> forward(client, server, this::filter));
+      inBackground(() -> forward(client, server, request -> filter(client, request)));
       inBackground(() -> forward(server, client, UnaryOperator.identity()));
     } catch (IOException serverIsDown) {
       client.close();
     }
   }
 
-  private String filter(String request) {
+  private String filter(Socket client, String request) {
+    observer.accept(client.getPort(), request);
     String rewritten = request;
     for (Map.Entry<String, String> each : replacements.entrySet()) {
       rewritten = rewritten.replace(each.getKey(), each.getValue());

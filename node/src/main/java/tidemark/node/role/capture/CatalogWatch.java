@@ -42,7 +42,7 @@ final class CatalogWatch {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogWatch.class);
   private static final RateLimitedLog WARNINGS = new RateLimitedLog(LOG);
 
-  /** A flood of new tables must not keep a look from ending. */
+  /** A flood of DDL must not keep a look from ending. */
   private static final int MAX_COMPARISONS_AGAIN = 2;
 
   /** The pause is this many times as long as a look, so quick ones take a third of a core. */
@@ -219,11 +219,11 @@ final class CatalogWatch {
     }
     QuickVersions versions = probe.quickVersions();
     UnreportedDdl ddl = compare(probe, catalog, versions);
-    // The outlines are newer than the versions. They can show a table's rename, and lack the table
-    // that the same transaction made under its name.
+    // The outlines are newer than the versions. They can show a table's rename, and lack the table,
+    // new or not, to which the same transaction gave its name.
     for (int again = 0; again < MAX_COMPARISONS_AGAIN && !ddl.differing().isEmpty(); again++) {
       QuickVersions later = probe.quickVersions();
-      if (versions.byId().keySet().containsAll(later.byId().keySet())) {
+      if (later.equals(versions)) {
         break;
       }
       versions = later;
