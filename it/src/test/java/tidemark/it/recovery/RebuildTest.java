@@ -13,12 +13,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -117,6 +119,41 @@ class RebuildTest {
         }
         replication.assertSame();
         assertThat(source.rows("SELECT slot_name FROM pg_replication_slots")).hasSize(1);
+      }
+    }
+  }
+
+  /** A trigger on logins holds the rebuild between its snapshot and its reading of the catalogs. */
+  @SideBySide
+  @Test
+  void aTableIsDroppedJustAfterTheSnapshotWasTaken() throws SQLException {
+    try (Postgres sourceServer = Postgres.start(Postgres.Version.V18, Map.of());
+        Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer)) {
+      Database source = sourceServer.createDatabase("source");
+      source.execute(
+          "CREATE TABLE kept AS SELECT 1 AS k; CREATE TABLE dropped AS SELECT 1 AS k",
+          """
+          CREATE FUNCTION hold() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_advisory_xact_lock_shared(1) WHERE current_setting('application_name') = 'tidemark copy';
+          END $$;
+          CREATE EVENT TRIGGER hold ON login EXECUTE FUNCTION hold();
+          ALTER EVENT TRIGGER hold ENABLE ALWAYS""");
+      // A selection goes by the tables' latest names, and a dropped table has none.
+      LocalCluster.Builder selecting = cluster(source.uri(), site).set("exclude", "[\"other.*\"]");
+      try (Replication replication = replicate(source, site, selecting)) {
+        replication.awaitOpen();
+        try (OpenTransaction holder =
+            OpenTransaction.on(source, "BEGIN; SELECT pg_advisory_xact_lock(1)")) {
+          lose(site.servers());
+          String held = "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+          eventually(() -> assertThat(source.rows(held)).isNotEmpty());
+          source.execute("DROP TABLE dropped");
+          holder.execute("COMMIT");
+        }
+
+        replication.assertSameAfter("INSERT INTO kept VALUES (2)");
+        assertThat(refusal(replication.replica(), "TABLE dropped")).isEqualTo("42P01");
+        assertThat(replication.run().log()).doesNotContain("\tat ");
       }
     }
   }

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -25,6 +27,7 @@ import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
@@ -218,7 +221,7 @@ final class CopyRebuild {
     Basis basis =
         resyncSource.isEmpty()
             ? new Basis(setup.catalog(), snapshot.lsn())
-            : basisAt(snapshot.lsn(), queues, resyncSource.get());
+            : basisAt(snapshot, queues, resyncSource.get());
     Catalog catalog = basis.catalog();
     for (Copy copy : copies) {
       checkReached(scope, copy, "the source", snapshot.lsn());
@@ -236,7 +239,7 @@ final class CopyRebuild {
     Lsn floor = basis.floor();
     if (!built.closed().equals(catalog.closed())) {
       // The other copies must close those tables too, and until then this one shows nothing.
-      floor = resyncSource.orElseThrow().announce(closing(built));
+      floor = resyncSource.orElseThrow().announce(closing(built.closed().keySet()));
     }
     checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
     for (Target target : targets) {
@@ -304,19 +307,26 @@ final class CopyRebuild {
    * Only the WAL tells which tables are closed at the snapshot. Some of their new rows may lie
    * before the cursors, so their resync has to start over. Until the other shards learn that, they
    * may open such a table and wait for its moved rows, which a floor tells the gate are gone.
+   *
+   * <p>A table that the snapshot does not describe is closed too. The selection goes by the latest
+   * names, so it misses a table that was dropped or renamed just after the snapshot was taken.
    */
-  private Basis basisAt(Lsn snapshot, Queues queues, TableResyncSource resyncSource)
+  private Basis basisAt(Source.Snapshot snapshot, Queues queues, TableResyncSource resyncSource)
       throws Exception {
-    queues.keepTo(snapshot);
-    Catalog catalog = schemaHistory.at(snapshot);
-    SchemaChange.Close close = closing(catalog);
-    Lsn floor = close.tables().isEmpty() ? snapshot : resyncSource.announce(close);
+    queues.keepTo(snapshot.lsn());
+    Catalog catalog = schemaHistory.at(snapshot.lsn());
+    Set<Integer> unread = new LinkedHashSet<>(catalog.closed().keySet());
+    catalog.tables().stream()
+        .map(Table::id)
+        .filter(id -> snapshot.catalog().table(id).isEmpty())
+        .forEach(unread::add);
+    SchemaChange.Close close = closing(unread);
+    Lsn floor = unread.isEmpty() ? snapshot.lsn() : resyncSource.announce(close);
     return new Basis(close.applyTo(catalog).catalog(), floor);
   }
 
-  private static SchemaChange.Close closing(Catalog catalog) {
-    return new SchemaChange.Close(
-        List.copyOf(catalog.closed().keySet()), ClosureReason.Cause.NOT_COPIED, "");
+  private static SchemaChange.Close closing(Set<Integer> tables) {
+    return new SchemaChange.Close(List.copyOf(tables), ClosureReason.Cause.NOT_COPIED, "");
   }
 
   private static void check(Source.Snapshot snapshot, Start start) {
