@@ -216,4 +216,34 @@ class BacklogTest {
       replication.assertSameAfter(WRITES);
     }
   }
+
+  /** A new walsender takes a snapshot to open the catalogs, and keeps it for that transaction. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void anIndexBuildEndsAWalsenderThatWaitsForCapture(Pairing pairing) {
+    try (Postgres server = Postgres.start(pairing.from, Map.of());
+        Postgres replica = Postgres.start();
+        Replication replication =
+            Replication.between(
+                create(server),
+                replica.createDatabase("replica"),
+                usual -> usual.set("queue.cap", "16MB"))) {
+      Database source = replication.source();
+      replication.catchUp();
+      replication.run().kill();
+      replica.stop();
+      source.execute("INSERT INTO t (v) SELECT repeat('x', 150000) FROM generate_series(1, 600)");
+      replication.run().restart();
+      String stuck =
+          "SELECT pid FROM pg_stat_activity WHERE wait_event = 'WalSenderWriteData' AND backend_xmin IS NOT NULL";
+      eventually(() -> assertThat(replication.run().log()).contains("capture is throttled"));
+      eventually(() -> assertThat(source.rows(stuck)).isNotEmpty());
+
+      source.execute("SET statement_timeout = '60s'", "CREATE INDEX CONCURRENTLY ON n (v)");
+
+      replica.restart();
+      replication.assertSameAfter(WRITES);
+    }
+  }
 }
