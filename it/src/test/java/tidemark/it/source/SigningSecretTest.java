@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.Tools;
 import tidemark.lab.rig.ChildProcess;
@@ -154,6 +155,35 @@ class SigningSecretTest {
           AND (mode <> 'SIReadLock' OR current_setting('server_version_num')::int < 160000)
         """;
     assertThat(session.texts(locks, VIEW)).isEmpty();
+  }
+
+  /** The restore makes the view anew, and refreshes it while the slot is still there. */
+  @Test
+  void aDumpCanBeRestoredOverTheSourceInOneTransaction() {
+    try (Postgres server = Servers.small(Postgres.Version.V15);
+        Postgres replica = Servers.small(Postgres.Version.DEFAULT);
+        Scratch scratch = Scratch.create("dump")) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)");
+      try (Replication replication =
+          Replication.between(source, replica.createDatabase("replica"))) {
+        replication.assertSame();
+        String file = scratch.folder().resolve("source.dump").toString();
+        run(scratch, "pg_dump", "--format=custom", "--file", file, source.uri());
+        replication.assertSameAfter("INSERT INTO t VALUES (2)");
+
+        run(scratch, "pg_restore", "--clean", "--single-transaction", "-d", source.uri(), file);
+
+        assertThat(source.rows("TABLE t")).containsExactly("1");
+        replication.assertStoppedBecause("tidemark resync --all");
+      }
+    }
+  }
+
+  private static void run(Scratch scratch, String tool, String... arguments) {
+    List<String> command = new ArrayList<>(List.of(Tools.require(tool).toString()));
+    command.addAll(List.of(arguments));
+    finish(ChildProcess.start(scratch, tool, command), 0);
   }
 
   private static String dump(Database source, String user) {

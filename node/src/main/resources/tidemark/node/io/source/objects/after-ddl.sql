@@ -32,7 +32,9 @@ BEGIN
   END IF;
   IF tg_tag = 'REFRESH MATERIALIZED VIEW' THEN
     IF to_regclass('{name}.signing_secret') IN ({exclusive_locks}) THEN
-      IF {name}.secret() IS NULL AND {is_installed} THEN
+      -- Only WITH NO DATA empties it. A restore refreshes a new view, which never had the secret.
+      IF {name}.secret() IS NULL AND {is_installed}
+          AND EXISTS (SELECT FROM pg_class WHERE oid = to_regclass('{name}.signing_secret') AND NOT relispopulated) THEN
         RAISE 'materialized view {name}.signing_secret must not be emptied' USING ERRCODE = '55000',
           DETAIL = 'Tidemark signs its reports of schema changes with it, and would have to copy all tables again.',
           HINT = 'Leave out the materialized views of schemas whose names begin with tidemark_.';
