@@ -122,6 +122,29 @@ class ObservedHealthTest {
 
   @SideBySide
   @Test
+  void aTableIsNamedThatRefusesOnAHeadWhereTheGateCannotPublish() throws Exception {
+    try (Site site = twoShards();
+        Replication replication = replicate(site)) {
+      URI page = awaitAllWell(replication);
+
+      try (ReplicaLock unused =
+          new ReplicaLock(replication.replica(), "LOCK tidemark.consistent IN SHARE MODE")) {
+        replication.source().execute("UPDATE items SET v = 1");
+        eventually(() -> assertThat(status(page).sites().get(0).readable()).isFalse());
+        replication.source().execute("ALTER TABLE holds RENAME TO former_holds");
+
+        eventually(
+            () -> assertThat(refusal(replication.replica(), "TABLE holds")).isEqualTo("40001"));
+        eventually(() -> assertThat(status(page).closed()).isNotNull());
+        assertThat(status(page).closed().names()).containsExactly("public.holds");
+        assertThat(replication.replica().rows("TABLE items")).hasSize(100);
+      }
+      awaitAllWell(replication);
+    }
+  }
+
+  @SideBySide
+  @Test
   void aNewGateNamesATableThatRefusesInItsFirstStatusWithAnLsn() {
     try (Site site = twoShards();
         Replication replication = replicate(site)) {

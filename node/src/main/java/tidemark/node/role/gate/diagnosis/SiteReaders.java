@@ -23,13 +23,17 @@ final class SiteReaders {
     probes.forEach(probe -> probe.start(term));
   }
 
-  /** Has the server probed that is open now, and no other. */
-  void follow(ClusterSnapshot.Site site, boolean late) {
+  /**
+   * Has the server probed that is open now, and no other. One that the gate has lost can still
+   * answer readers, and is probed for as long as it does.
+   */
+  void follow(ClusterSnapshot.Site site, boolean late, long nowNanos) {
     Interest interest = late ? Interest.DELAYS_TOO : Interest.ANSWERS;
     List<String> read = site.read().stream().map(copy -> copy.spec().name()).toList();
     for (ReaderProbe probe : probes) {
       probe.setCopiesRead(read);
-      boolean serves = site.open() && !site.promoted() && probe.equals(serving(site));
+      boolean answers = site.open() || probe.answers().problem(nowNanos).isEmpty();
+      boolean serves = answers && !site.promoted() && probe.equals(serving(site));
       probe.setInterest(serves ? interest : Interest.NONE);
     }
   }

@@ -98,7 +98,7 @@ public final class StatusBuilder {
     long now = upstream.nowNanos();
     for (ClusterSnapshot.Site site : cluster.sites()) {
       lag(site).look(now, site.consistent(), upstream.end());
-      readers(site).follow(site, lagMillis(site, upstream) >= LATE_MILLIS);
+      readers(site).follow(site, lagMillis(site, upstream) >= LATE_MILLIS, now);
       delays
           .get(site.spec().name())
           .observe(
