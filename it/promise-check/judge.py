@@ -399,7 +399,7 @@ class Judge:
             restarted = {name for line in lines if line["fault"] in RESTARTS for name in line["group"]}
             hindering = [line for line in lines if line not in island and (line["group"] != ["source"] or restarted & set(layout.gates))]
             begin = max([up["end"]] + [line["end"] + 6 * bool(line["fault"] in RESTARTS and set(line["group"]) & {*layout.gates, "rn"}) for line in hindering])
-            if answer < begin and begin > up["end"] + 1:
+            if begin == math.inf or answer < begin and begin > up["end"] + 1:  # A fault that has not ended starts no clock.
                 continue
             what = "while its site was cut off" if island else "after a restart of nodes too" if restarted & set(layout.gates) else \
                 "after other faults" if len(hindering) > 1 else "with no other fault"
