@@ -347,6 +347,31 @@ class StoppedSourceTest {
 
   @SideBySide
   @Test
+  void afterADrillOnTheFirstSiteARestartedRunFeedsTheOther() {
+    Database source = Servers.newDatabase();
+    source.execute("CREATE TABLE postings (id uuid PRIMARY KEY)");
+    Database spare = Servers.newDatabase();
+    try (Replication replication =
+        Replication.between(
+            source,
+            Servers.newDatabase(),
+            cluster -> cluster.set("sites.spare.replica", spare.uri()))) {
+      replication.catchUp();
+      eventually(() -> assertThat(refusal(spare, "TABLE postings")).isEmpty());
+      promote(replication.cluster(), "--source-lost", "--site=replica");
+
+      replication.run().kill();
+      source.execute("INSERT INTO postings VALUES (gen_random_uuid())");
+      replication.run().restart();
+
+      String count = "SELECT count(*) FROM postings";
+      replication.awaitRows(spare, count, source.value(count));
+      assertThat(replication.replica().value(count)).isNotEqualTo(source.value(count));
+    }
+  }
+
+  @SideBySide
+  @Test
   void norDoesALostOneUnlessTheOperatorGivesUpTheFirstSite() {
     try (Postgres server = Site.smallServer()) {
       Database source = server.createDatabase("source");

@@ -33,6 +33,7 @@ public final class Preflight {
   public record Warnings(List<Problem> outages, List<Problem> unfitTables) {}
 
   private final Config config;
+  private final Copy first;
   private final Source source;
   private final Database replica;
   private final List<Problem> problems = new ArrayList<>();
@@ -40,11 +41,13 @@ public final class Preflight {
   private final List<Problem> unfitTables = new ArrayList<>();
   private Optional<String> sourceEncoding = Optional.empty();
   private boolean slotLost;
+  private boolean promoted;
 
-  private Preflight(Config config) {
+  private Preflight(Config config, Copy first) {
     this.config = config;
+    this.first = first;
     source = Source.of(config);
-    replica = new Database(label(config.copies().get(0)), config.replica());
+    replica = new Database(label(first), first.uri());
   }
 
   /**
@@ -60,6 +63,31 @@ public final class Preflight {
       throw preflight.refusal();
     }
     return new Warnings(preflight.outages, preflight.unfitTables);
+  }
+
+  /**
+   * For a start with queues: fails as {@link #check} does, and returns the outages. A site that has
+   * been promoted stops it only if there is no other to feed.
+   */
+  public static List<Problem> checkResuming(Config config) {
+    List<Problem> promotedSites = new ArrayList<>();
+    for (Site site : config.sites()) {
+      Copy first =
+          config.copies().stream()
+              .filter(copy -> copy.site().equals(site.name()))
+              .findFirst()
+              .orElseThrow();
+      Preflight preflight = of(config, first);
+      if (preflight.promoted) {
+        promotedSites.addAll(preflight.problems);
+      } else if (preflight.problems.isEmpty()) {
+        return Stream.concat(promotedSites.stream(), preflight.outages.stream()).toList();
+      } else {
+        preflight.problems.addAll(0, promotedSites);
+        throw preflight.refusal();
+      }
+    }
+    throw new ConfigException(promotedSites);
   }
 
   /**
@@ -79,7 +107,11 @@ public final class Preflight {
   }
 
   private static Preflight of(Config config) {
-    Preflight preflight = new Preflight(config);
+    return of(config, config.copies().get(0));
+  }
+
+  private static Preflight of(Config config, Copy first) {
+    Preflight preflight = new Preflight(config, first);
     try (Scope scope = new Scope()) {
       preflight.checkAll(scope);
     }
@@ -134,9 +166,10 @@ public final class Preflight {
     }
     try {
       Session session = replica.open(scope, "check");
-      Optional<Problem> promoted = PromotedCheck.problem(session, replica.uri());
-      if (promoted.isPresent()) {
-        problems.add(promoted.get());
+      Optional<Problem> promotion = PromotedCheck.problem(session, replica.uri());
+      if (promotion.isPresent()) {
+        promoted = true;
+        problems.add(promotion.get());
         return;
       }
       Installation installation = new Installation(session);
@@ -152,7 +185,7 @@ public final class Preflight {
       // A table that the replica cannot create does not stop a start: only "check" refuses that.
       checkSource(scope, stored.isPresent());
       List<Problem> onReplica = problemsOf(installation);
-      onReplica.forEach(found -> problems.add(about(config.copies().get(0), found)));
+      onReplica.forEach(found -> problems.add(about(first, found)));
       ClusterBootstrap.firstCopies(config).stream()
           .skip(1)
           .forEach(copy -> checkShard(scope, copy));

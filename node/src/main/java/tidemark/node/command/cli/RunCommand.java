@@ -77,8 +77,7 @@ final class RunCommand implements Callable<Integer> {
       if (resuming) {
         checkIsOurs(dataDir, given);
         // A database that is down is waited for: there may be a replica to serve meanwhile.
-        Preflight.check(given, true)
-            .outages()
+        Preflight.checkResuming(given)
             .forEach(outage -> LoggerFactory.getLogger(getClass()).warn("{}", outage));
       }
       Config config = folder.assignPorts(scope, given);
