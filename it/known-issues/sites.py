@@ -140,21 +140,18 @@ def second_site_waits_with_the_first(rig):
     assert eventually(lambda: far_has(2), 20), "the second site stands still"
 
 
-@expected_to_fail("waiting-site-loses-its-whole-state-with-the-queues", fails_with="the promoted database", race=True)
+@expected_to_fail("waiting-site-is-filled-anew-without-a-whole-state", fails_with="the promoted database")
 @case(Cluster, servers="replica", nodes={}, sites='replica = {replica}\non-closed-table = "wait"')
-def waiting_site_loses_its_whole_state_with_the_queues(rig):
-    """The site waits for t, and applies because the new rows of u have arrived. Then the data directory is lost, and the source."""
-    rig.follow("CREATE TABLE t AS SELECT generate_series(1, 100) id; CREATE TABLE u AS TABLE t", seconds=250)
-    rig.source.sql("ALTER TABLE t ADD _tm_unfit int")
-    rig.source.sql("ALTER TABLE u ALTER id TYPE bigint USING id * random()")
-    end = rig.end()
-    released = "SELECT min(confirmed_flush_lsn - '0/0') FROM pg_replication_slots WHERE NOT temporary"
-    assert eventually(lambda: rig.source.sql(released)[0][0] >= end, 150), "the set-up has failed"
-    rig.kill()
-    shutil.rmtree(rig.folder / "tidemark-data")
-    rig.start()
-    assert eventually(lambda: rig.replica.sql("SELECT collected FROM tidemark_data.shard")[0][0] >= end, 150), "the set-up has failed"
-    assert eventually(lambda: rig.log().count("following the source's WAL") >= 2, 150), "the set-up has failed"
+def waiting_site_is_filled_anew_without_a_whole_state(rig):
+    """All tables are copied again, and one turns out to be unreadable. Then the source is lost."""
+    one = "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1 / %d'"
+    rig.follow(f"CREATE TABLE t AS SELECT generate_series(1, 100) id; {one % 1}; CREATE INDEX ON t ((id + one()))", seconds=250)
+    rig.source.sql(one % 0)
+    with subprocess.Popen(["./tidemark", "resync", "--all", "--yes", "--config", rig.config],
+                          stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as resync:
+        filled = eventually(lambda: rig.log().count("following the source's WAL") >= 2, 250)
+        resync.kill()  # It would wait for the table.
+    assert filled, "the set-up has failed"
     rig.source.stop()
     code, said = rig.command("promote", "--yes", "--source-lost", timeout=250)
     assert code == 0, said

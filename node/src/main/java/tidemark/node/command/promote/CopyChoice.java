@@ -18,10 +18,13 @@ import tidemark.node.io.replica.ddl.LastWholeRows;
 /**
  * One copy of each shard, and the LSN at which they would be promoted. A table that is closed on a
  * copy lacks published rows there, so whole tables count for more than an LSN that no reader has
- * seen.
+ * seen. If the site waits for closed tables, the state in which none was closed counts for most.
  */
 record CopyChoice(TimedLsn resolved, List<SiteServer> shards) {
-  private record Candidate(CopyChoice choice, int closedTables) {}
+  private record Candidate(CopyChoice choice, boolean lacksWholeState, int closedTables) {
+    static final Comparator<Candidate> BEST_FIRST =
+        Comparator.comparing(Candidate::lacksWholeState).thenComparing(Candidate::closedTables);
+  }
 
   /**
    * The choice with the fewest closed tables that reaches {@code needed}, and of those the
@@ -49,7 +52,7 @@ record CopyChoice(TimedLsn resolved, List<SiteServer> shards) {
     for (TimedLsn candidate : candidates) {
       Optional<Candidate> choice = at(candidate, copies, furthest);
       if (choice.isPresent()
-          && (best.isEmpty() || choice.get().closedTables() < best.get().closedTables())) {
+          && (best.isEmpty() || Candidate.BEST_FIRST.compare(choice.get(), best.get()) < 0)) {
         best = choice;
       }
       if (best.filter(found -> found.closedTables() == 0).isPresent()) {
@@ -65,6 +68,7 @@ record CopyChoice(TimedLsn resolved, List<SiteServer> shards) {
       throws SQLException {
     List<SiteServer> shards = new ArrayList<>();
     Set<String> closed = new HashSet<>();
+    Set<SiteServer> lacking = lackingWholeState(copies, end);
     for (SiteServer ahead : furthest) {
       Map<SiteServer, Set<String>> able = new LinkedHashMap<>();
       Map<SiteServer, Long> withoutRows = new HashMap<>();
@@ -79,7 +83,8 @@ record CopyChoice(TimedLsn resolved, List<SiteServer> shards) {
       Optional<SiteServer> chosen =
           able.keySet().stream()
               .min(
-                  Comparator.comparing((SiteServer copy) -> able.get(copy).size())
+                  Comparator.comparing((SiteServer copy) -> lacking.contains(copy))
+                      .thenComparing(copy -> able.get(copy).size())
                       .thenComparing(withoutRows::get)
                       .thenComparing(copy -> !copy.equals(ahead)));
       if (chosen.isEmpty()) {
@@ -88,7 +93,28 @@ record CopyChoice(TimedLsn resolved, List<SiteServer> shards) {
       shards.add(chosen.get());
       closed.addAll(able.get(chosen.get()));
     }
-    return Optional.of(new Candidate(new CopyChoice(end, shards), closed.size()));
+    return Optional.of(
+        new Candidate(
+            new CopyChoice(end, shards),
+            shards.stream().anyMatch(lacking::contains),
+            closed.size()));
+  }
+
+  /**
+   * At a site that waits, the copies that cannot go back from this LSN to the last at which no
+   * table was closed, as when they were built since.
+   */
+  static Set<SiteServer> lackingWholeState(Map<SiteServer, CopyContents> copies, TimedLsn end)
+      throws SQLException {
+    Set<SiteServer> lacking = new HashSet<>();
+    if (copies.values().stream().anyMatch(CopyContents::waits)) {
+      for (Map.Entry<SiteServer, CopyContents> copy : copies.entrySet()) {
+        if (!copy.getKey().lastWhole(end).lsn().covers(copy.getValue().collected())) {
+          lacking.add(copy.getKey());
+        }
+      }
+    }
+    return lacking;
   }
 
   /** The LSN moves without commits too, so a copy can be behind its peer and lack nothing. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import tidemark.core.Problem;
@@ -151,16 +152,19 @@ final class ReachableServers {
 
   /**
    * The progress of the copies that are below the gate, and have fewer closed tables than that
-   * state.
+   * state, or can go back to a whole one.
    */
   List<CopyContents> behindWithMoreTables(Best best, Lsn gate) throws SQLException {
     List<CopyContents> behind = new ArrayList<>();
-    for (Map.Entry<SiteServer, CopyContents> copy : contents().entrySet()) {
+    Map<SiteServer, CopyContents> copies = contents();
+    Set<SiteServer> lacking = CopyChoice.lackingWholeState(copies, best.resolved());
+    for (Map.Entry<SiteServer, CopyContents> copy : copies.entrySet()) {
       Lsn own = copy.getValue().resolved().lsn();
       SiteServer chosen = best.shards().get(copy.getKey().shard().number());
       if (!own.covers(gate)
           && !copy.getKey().equals(chosen)
-          && copy.getKey().closed(own).size() < chosen.closed(best.resolved().lsn()).size()) {
+          && (copy.getKey().closed(own).size() < chosen.closed(best.resolved().lsn()).size()
+              || (lacking.contains(chosen) && !lacking.contains(copy.getKey())))) {
         behind.add(copy.getValue());
       }
     }

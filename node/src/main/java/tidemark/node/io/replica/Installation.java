@@ -256,7 +256,8 @@ public final class Installation {
 
   /**
    * Records the setup, and points every channel at the start of its queue. After an initial sync
-   * this creates the first consistent state; later, the channels keep their positions.
+   * this creates the first consistent state; later, the channels keep their positions, and the copy
+   * its states from before that start: a site that waits may still publish one.
    */
   public void attach(Stored expected, String setup, long queues, List<Integer> channels, Lsn start)
       throws SQLException {
@@ -265,8 +266,9 @@ public final class Installation {
         setup,
         queues,
         """
+        UPDATE tidemark_data.shard SET collected = greatest(collected, %1$d) WHERE NOT EXISTS (SELECT FROM tidemark.consistent);
         INSERT INTO tidemark.consistent SELECT %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark.consistent);
-        UPDATE tidemark_data.shard SET collected = greatest(collected, %1$d), fence = 0;
+        UPDATE tidemark_data.shard SET fence = 0;
         UPDATE tidemark.consistent SET gate_term = 0;
         INSERT INTO tidemark_data.channel (channel, commits, applied_lsn, applied_micros, ordinal, resolved_lsn, resolved_micros)
           SELECT unnest(ARRAY%2$s), 0, %1$d, 0, 0, %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark_data.channel);

@@ -42,6 +42,7 @@ import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
+import tidemark.node.bootstrap.setup.WholeStateCheck;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.SyncProgress;
 import tidemark.node.io.cluster.ZooKeeperSession;
@@ -146,6 +147,7 @@ final class CopyRebuild {
     PeerSnapshot snapshot =
         new PeerSnapshot(scope, new Replica(config, peer, setup.id(), setup.queues()));
     checkReached(scope, copy, "copy " + peer.name(), snapshot.applied());
+    checkStaysWhole(scope, List.of(copy), snapshot.readableCatalog());
     LOG.info("building copy {} from {}", copy.name(), peer.name());
     Target target = begin(scope, copy, false);
     CopyLoader loader = new CopyLoader(scope, copy, target.attempt().attempt());
@@ -197,6 +199,8 @@ final class CopyRebuild {
     for (Copy copy : copies) {
       checkReplaceable(scope, copy);
     }
+    // Before the snapshot too, since each one has the closed tables' resync start over.
+    checkStaysWhole(scope, copies, schemaHistory.at(Lsn.MAX));
     LOG.info("building {} from the source", copies.stream().map(Copy::name).toList());
     Source source = Source.of(config);
     Optional<TableResyncSource> resyncSource = source.tableResyncSource(scope, setup.slot());
@@ -226,6 +230,7 @@ final class CopyRebuild {
     for (Copy copy : copies) {
       checkReached(scope, copy, "the source", snapshot.lsn());
     }
+    checkStaysWhole(scope, copies, catalog);
     List<Target> targets = new ArrayList<>();
     Map<Shard, CopyLoader> loaders = new LinkedHashMap<>();
     for (Copy copy : copies) {
@@ -366,6 +371,27 @@ final class CopyRebuild {
       }
       new KeptSiteCheck(config, StoredAdmissions.read(zooKeeper), setup.id())
           .check(scope, copy, target);
+    }
+  }
+
+  /** See {@link WholeStateCheck}. {@code coming} is the catalog that the copies would get. */
+  private void checkStaysWhole(Scope parent, List<Copy> copies, Catalog coming)
+      throws IOException, SQLException {
+    Site site = config.site(copies.get(0).site());
+    if (!site.waitsForClosedTables() || coming.closed().isEmpty()) {
+      return;
+    }
+    try (Scope scope = parent.own(new Scope())) {
+      for (Copy copy : copies) {
+        // Shards of the present queues may wait for each other, and so hold up the resync.
+        if ((site.shards() == 1
+                || hasEarlierQueues(Installation.open(scope, copy.uri(), "check").stored()))
+            && new WholeStateCheck(site, setup.id()).forbidsEmptying(scope, copy)) {
+          throw new IOException(
+              "the copy has its site's last state in which no table is closed, and is left as it is until %s can be read again, or the site no longer waits"
+                  .formatted(coming.closuresByName().keySet()));
+        }
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.PageRanges;
 import tidemark.node.base.postgres.RestrictedTableReader;
@@ -108,6 +109,12 @@ final class PeerSnapshot {
   /** The catalog that the peer's storage has. */
   CatalogVersions.Entry catalogVersion() {
     return catalogVersion;
+  }
+
+  /** With the tables closed that the peer has failed on. */
+  Catalog readableCatalog() {
+    return QuarantinedRelation.closeIn(
+        catalogVersion.source(), new Lsn(Lsn.MAX.bits() - 1), quarantined);
   }
 
   ReducedCatalog catalog() {
