@@ -117,29 +117,6 @@ def skipped_moved_row_closes_its_table_while_a_third_shard_is_down(rig):
     assert not closed, "a table that nobody has altered is closed"
 
 
-@expected_to_fail("second-site-waits-with-the-first-after-new-queues", fails_with="the second site stands still")
-@case(Cluster, servers="replica far", nodes={},
-      sites='sites.main.replica = {replica}\nsites.main.on-closed-table = "wait"\nsites.second.replica = {far}')
-def second_site_waits_with_the_first(rig):
-    """Only the first site waits for a closed table. Then the node returns with an empty data directory."""
-    def far_has(rows):
-        return attempt(rig.far, "SELECT count(*) FROM bystander") == [(rows,)]
-
-    rig.follow("CREATE TABLE t AS SELECT generate_series(1, 100) id", seconds=250)
-    rig.kill()
-    rig.source.sql("ALTER TABLE t ALTER id TYPE bigint USING id * random()")
-    rig.callback(left_open(rig, "BEGIN; LOCK t").close)  # Keeps the table closed.
-    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
-    rig.start()
-    assert eventually(lambda: far_has(1), 150), "the set-up has failed"
-    rig.kill()
-    shutil.rmtree(rig.folder / "tidemark-data")
-    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
-    rig.start()
-    assert eventually(lambda: far_has(2) or "which the copy has published" in rig.log(), 150), "the set-up has failed"
-    assert eventually(lambda: far_has(2), 20), "the second site stands still"
-
-
 @expected_to_fail("waiting-site-is-filled-anew-without-a-whole-state", fails_with="the promoted database")
 @case(Cluster, servers="replica", nodes={}, sites='replica = {replica}\non-closed-table = "wait"')
 def waiting_site_is_filled_anew_without_a_whole_state(rig):

@@ -115,6 +115,8 @@ final class CopyBuilder {
       step.add(new RebuildAction.CaptureState(copy.name(), awaitCapture(waiting.lsn(), step)));
     } else if (event instanceof RebuildEvent.Hangs) {
       abandonIfInTheWay(step);
+    } else if (event instanceof RebuildEvent.PeerIsBehind) {
+      peer.ifPresent(behind -> liftHoldOn(behind, step));
     } else {
       busy = false;
       answered(event, step);
@@ -129,6 +131,15 @@ final class CopyBuilder {
     }
     return peer.filter(it -> it.isBeingRebuilt() && it.site().equals(copy.site()))
         .map(it -> "the peer " + it.name() + " is being rebuilt itself");
+  }
+
+  /** A peer that has stopped short of a table's closing would never catch up by itself. */
+  private void liftHoldOn(CopyState behind, Step step) {
+    Optional<TimedLsn> held = cluster.watermarks().heldAt(cluster.site(behind.site()).spec());
+    if (held.filter(behind.consistent()::covers).isPresent()) {
+      cluster.watermarks().liftHold();
+      step.applyLimitsChanged();
+    }
   }
 
   private void abandonIfInTheWay(Step step) {

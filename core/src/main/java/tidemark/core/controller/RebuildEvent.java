@@ -37,6 +37,9 @@ public sealed interface RebuildEvent extends Event {
    */
   record Hangs(String copy) implements RebuildEvent {}
 
+  /** The peer has yet to apply what the copy has published. {@link Failed} follows. */
+  record PeerIsBehind(String copy) implements RebuildEvent {}
+
   record Finished(String copy) implements RebuildEvent {}
 
   /** A rebuild from a peer was ended because it held up a schema change there. */

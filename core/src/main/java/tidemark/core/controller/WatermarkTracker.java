@@ -34,6 +34,9 @@ final class WatermarkTracker {
   /** Only a PostgreSQL source closes tables, and it has one capture. */
   private TimedLsn holdBefore = TimedLsn.ZERO;
 
+  /** See {@link #liftHold}. */
+  private Lsn holdLifted = Lsn.ZERO;
+
   WatermarkTracker(int channels, int captures) {
     this.captures = captures;
     gate = new Gate(channels);
@@ -89,9 +92,16 @@ final class WatermarkTracker {
 
   /** Where a site that waits for closed tables stops applying, if it does. */
   Optional<TimedLsn> heldAt(ClusterSpec.Site site) {
-    return site.waitsForClosedTables() && !holdBefore.equals(TimedLsn.ZERO)
+    return site.waitsForClosedTables()
+            && !holdBefore.equals(TimedLsn.ZERO)
+            && !holdBefore.lsn().equals(holdLifted)
         ? Optional.of(holdBefore.justBefore())
         : Optional.empty();
+  }
+
+  /** The sites that wait apply the present closing after all. They still do not publish it. */
+  void liftHold() {
+    holdLifted = holdBefore.lsn();
   }
 
   /**

@@ -245,6 +245,43 @@ class NewQueuesTest {
     }
   }
 
+  /** The second site is built again from the first, which has stopped short of the closing. */
+  @SideBySide
+  @Test
+  void aSecondSiteGoesOnThoughItsPeerWaitsForAClosedTable() {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE, "CREATE TABLE unfit (k int PRIMARY KEY)");
+    try (Postgres server = Site.smallServer();
+        Site other = Site.start("other", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication =
+            Replication.between(
+                source,
+                server.createDatabase("replica"),
+                it ->
+                    it.site(other)
+                        .set("on-closed-table", "wait")
+                        .set("sites.other.on-closed-table", "continue"))) {
+      Database far = other.servers().get(0).database();
+      replication.catchUp();
+      awaitCount(replication, far, "0");
+      source.execute("ALTER TABLE unfit ADD _tm_unfit int", ROWS.formatted(1, 10));
+      awaitCount(replication, far, "10");
+
+      replication.run().kill();
+      dataDirectory(replication).erase();
+      source.execute(ROWS.formatted(11, 20));
+      replication.run().restart();
+
+      awaitCount(replication, far, "20");
+      awaitCount(replication, replication.replica(), "0");
+      source.execute("ALTER TABLE unfit DROP _tm_unfit");
+      awaitCount(replication, replication.replica(), "20");
+      replication.awaitOpen();
+      replication.assertSame();
+      eventually(() -> assertThat(refusal(far, "TABLE unfit")).isEmpty());
+    }
+  }
+
   /** Both sites are down, so only the queues have the resync's rows. */
   @SideBySide
   @Test

@@ -86,6 +86,15 @@ final class CopyRebuild {
     void keepTo(Lsn lsn) throws Exception;
   }
 
+  /** The copy has published more than it could be filled with. */
+  static final class OriginIsBehindException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    OriginIsBehindException(String message) {
+      super(message);
+    }
+  }
+
   private record Target(
       Copy copy, Installation installation, Installation.Stored attempt, Admissions admissions) {}
 
@@ -415,7 +424,7 @@ final class CopyRebuild {
       Lsn published =
           hasEarlierQueues(target.stored()) ? target.consistent().orElse(Lsn.ZERO) : Lsn.ZERO;
       if (!reached.covers(EarlyClosures.resumable(published))) {
-        throw new IOException(
+        throw new OriginIsBehindException(
             "%s has yet to reach %s, which the copy has published".formatted(origin, published));
       }
     }

@@ -83,9 +83,14 @@ public final class RebuildRunner {
       Copy peer = term.config().copy(fromPeer.peer());
       watch(scope, List.of(copy, peer));
       supervise(scope, List.of(copy));
-      if (!rebuild.fromPeer(
-          scope, copy, peer, progress.track(scope, List.of(copy.name()), "a peer"))) {
-        return new RebuildEvent.GaveWay(copy.name());
+      try {
+        if (!rebuild.fromPeer(
+            scope, copy, peer, progress.track(scope, List.of(copy.name()), "a peer"))) {
+          return new RebuildEvent.GaveWay(copy.name());
+        }
+      } catch (CopyRebuild.OriginIsBehindException e) {
+        controller.post(new RebuildEvent.PeerIsBehind(copy.name()));
+        throw e;
       }
     } else {
       List<String> names = ((RebuildAction.FromSource) action).copies();
