@@ -349,6 +349,31 @@ class NewQueuesTest {
 
   @SideBySide
   @Test
+  void anOldDataDirectoryBringsBackNoPauseThatTheReplicaHasPassed() {
+    try (Postgres server = Site.smallServer();
+        Replication replication = start(Servers.newDatabase(), server)) {
+      finish(replication.cluster().command("pause"), 0);
+      replication.run().kill();
+      dataDirectory(replication).keepImage();
+      replication.run().restart();
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().path("state").asText())
+                  .isEqualTo("paused"));
+      finish(replication.cluster().command("resume"), 0);
+      replication.assertSameAfter(ROWS.formatted(1, 10));
+
+      replication.run().kill();
+      dataDirectory(replication).restoreImage();
+      replication.source().execute(ROWS.formatted(11, 20));
+      replication.run().restart();
+
+      awaitCount(replication, replication.replica(), "20");
+    }
+  }
+
+  @SideBySide
+  @Test
   void aPauseOutlastsTheDataDirectory() {
     try (Postgres server = Site.smallServer();
         Replication replication = start(Servers.newDatabase(), server)) {

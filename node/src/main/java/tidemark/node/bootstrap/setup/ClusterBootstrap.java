@@ -138,7 +138,7 @@ public final class ClusterBootstrap {
         LOG.info(
             "the source has a note of a pause at {}, which stays in force",
             paused.get().at().lsn());
-        StoredPause.write(zooKeeper, leadership, paused);
+        StoredPause.write(zooKeeper, leadership, paused.get(), true);
       }
     }
   }
@@ -299,6 +299,10 @@ public final class ClusterBootstrap {
       ZooKeeperSession zooKeeper,
       Leadership leadership)
       throws Exception {
+    if (StoredPause.isPassed(zooKeeper, installation.consistent().orElse(Lsn.ZERO))) {
+      LOG.warn("the queues' data has a pause that the replica has passed, so that has ended");
+      StoredPause.end(zooKeeper, leadership);
+    }
     boolean paused = StoredPause.read(zooKeeper).isPresent();
     for (int polls = 0; installation.isBeingFed(); polls++) {
       if (polls == FEEDING_POLLS) {

@@ -1,6 +1,7 @@
 package tidemark.node.bootstrap.setup;
 
 import java.util.Optional;
+import tidemark.core.capture.EarlyClosures;
 import tidemark.core.controller.Pause;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -11,18 +12,34 @@ import tidemark.node.io.cluster.ZooKeeperSession;
  * The operator's pause in ZooKeeper. It is written as JSON, so {@code hold} is null for none.
  *
  * @param latest the LSN of the latest pause, which may have ended
+ * @param coversPublished whether nothing above {@code hold} had been published when it was stored
  */
-public record StoredPause(Pause hold, Lsn latest) {
+public record StoredPause(Pause hold, Lsn latest, boolean coversPublished) {
   private static final String PATH = "/pause";
 
   public static Optional<Pause> read(ZooKeeperSession zooKeeper) throws Exception {
     return zooKeeper.read(PATH, StoredPause.class).map(StoredPause::hold);
   }
 
-  public static void write(ZooKeeperSession zooKeeper, Leadership leadership, Optional<Pause> pause)
+  public static void write(
+      ZooKeeperSession zooKeeper, Leadership leadership, Pause pause, boolean coversPublished)
       throws Exception {
-    Lsn latest = latest(zooKeeper).max(pause.map(it -> it.at().lsn()).orElse(Lsn.ZERO));
-    leadership.write(PATH, new StoredPause(pause.orElse(null), latest));
+    leadership.write(
+        PATH, new StoredPause(pause, latest(zooKeeper).max(pause.at().lsn()), coversPublished));
+  }
+
+  public static void end(ZooKeeperSession zooKeeper, Leadership leadership) throws Exception {
+    leadership.write(PATH, new StoredPause(null, latest(zooKeeper), false));
+  }
+
+  /** Whether a copy has gone on since, so that the pause has come back with an old disk. */
+  static boolean isPassed(ZooKeeperSession zooKeeper, Lsn published) throws Exception {
+    return zooKeeper
+        .read(PATH, StoredPause.class)
+        .filter(StoredPause::coversPublished)
+        .map(StoredPause::hold)
+        .filter(pause -> !pause.at().lsn().covers(EarlyClosures.resumable(published)))
+        .isPresent();
   }
 
   /** The pause that the source has a note of, if ZooKeeper is new or from before it. */

@@ -63,7 +63,7 @@ public final class PauseRequests {
     if (!(outcome instanceof Action.StorePause store)) {
       return Message.PauseAnswer.refused("The gate cannot learn where the queues end.");
     }
-    StoredPause.write(term.zooKeeper(), term.leadership(), Optional.of(store.pause()));
+    StoredPause.write(term.zooKeeper(), term.leadership(), store.pause(), store.coversPublished());
     LOG.info("paused at {}", store.pause().at());
     if (store.coversPublished()) {
       covering = store.pause().at().lsn();
@@ -85,7 +85,7 @@ public final class PauseRequests {
       return Message.PauseAnswer.refused(
           "The source has to note the end of the pause, and does not answer. If it is gone for good, \"tidemark promote --source-lost\" ends the pause.");
     }
-    StoredPause.write(term.zooKeeper(), term.leadership(), Optional.empty());
+    StoredPause.end(term.zooKeeper(), term.leadership());
     term.controller().post(new Event.Resumed());
     unnoted.raise();
     ended.ifPresent(lsn -> LOG.info("resumed from {}", lsn));
@@ -141,7 +141,7 @@ public final class PauseRequests {
     if (forgotten.isPresent()) {
       LOG.info("the source has a note of a pause at {}, which stays in force", noted.get());
       term.controller().post(new Event.PauseRestored(forgotten.get()));
-      StoredPause.write(term.zooKeeper(), term.leadership(), forgotten);
+      StoredPause.write(term.zooKeeper(), term.leadership(), forgotten.get(), true);
     }
   }
 
