@@ -117,25 +117,6 @@ def skipped_moved_row_closes_its_table_while_a_third_shard_is_down(rig):
     assert not closed, "a table that nobody has altered is closed"
 
 
-@expected_to_fail("waiting-site-is-filled-anew-without-a-whole-state", fails_with="the promoted database")
-@case(Cluster, servers="replica", nodes={}, sites='replica = {replica}\non-closed-table = "wait"')
-def waiting_site_is_filled_anew_without_a_whole_state(rig):
-    """All tables are copied again, and one turns out to be unreadable. Then the source is lost."""
-    one = "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1 / %d'"
-    rig.follow(f"CREATE TABLE t AS SELECT generate_series(1, 100) id; {one % 1}; CREATE INDEX ON t ((id + one()))", seconds=250)
-    rig.source.sql(one % 0)
-    with subprocess.Popen(["./tidemark", "resync", "--all", "--yes", "--config", rig.config],
-                          stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as resync:
-        filled = eventually(lambda: rig.log().count("following the source's WAL") >= 2, 250)
-        resync.kill()  # It would wait for the table.
-    assert filled, "the set-up has failed"
-    rig.source.stop()
-    code, said = rig.command("promote", "--yes", "--source-lost", timeout=250)
-    assert code == 0, said
-    answer = attempt(rig.replica, "SELECT count(*) FROM t")
-    assert answer == [(100,)], f"the promoted database says {answer}"
-
-
 @expected_to_fail("read-hangs-on-a-frozen-copy", fails_with="the read still hangs")
 @case(Cluster, **TWO_COPIES)
 def read_hangs_on_a_frozen_copy(rig):

@@ -1,17 +1,19 @@
-# A waiting site that is filled anew can end without a state in which every table is whole
+# A waiting site that was filled anew gave up its only state in which every table was whole
 
-Open. Lost data.
+Fixed. Lost data.
 
 **Found by.** A developer, while fixing [waiting-site-loses-its-whole-state-with-the-queues](waiting-site-loses-its-whole-state-with-the-queues.md).
 
-**How it showed.** During `resync --all`, one table turns out to be unreadable, and is closed. The source is lost before it opens. `promote --source-lost` ends at the new state without that table,
-and says so. The table's last whole rows are in `tidemark_retired_tables`. From reading, the same holds if a table is altered while it is copied, or if one of several shards is rebuilt for want of frames during a wait.
+**How it showed.** `resync --all` left a table closed, so the site published nothing of the new state. Then the source was lost. `promote --source-lost` ended at the new state without that table, and said so.
 
-**Cause.** The copy is emptied before it is known that the new state has a closed table, and its former state is dropped once the new one is complete.
+**Cause.** A single server dropped its former state as soon as the new one was complete. Shards kept theirs, but a promotion used it only if they had no other.
 
-**What was tried.** A copy is [no longer emptied if a table is known to be closed](rebuild-took-a-waiting-sites-whole-state.md). That cannot cover what shows only during the sync.
-Nor can one of several shards be left behind its queues: the others may wait for it, and hold up the resync that it waits for.
+**Fix.** The former state records whether it is a whole state of a waiting site. While the new one has no such LSN, it is neither dropped nor replaced by a further sync, and a promotion goes back to it (`FormerState.isOnlyWholeState`).
+It does not if that could be below what readers have seen: if it is below the head's LSN, or if a single server had restarted and not yet been opened again.
 
-**How to avoid it.** Keep a second site that waits, or export the tables with `COPY (TABLE t) TO` before `resync --all`.
+To refuse the resync was tried first. It held up the other sites after a lost slot, and missed a table that closes only during the sync.
 
-**Test.** `waiting_site_is_filled_anew_without_a_whole_state` in [it/known-issues](../../it/known-issues), expected to fail.
+**Cost.** A new column. The copy needs room for both states until the table opens. The promotion needs `--replica` meanwhile, and a planned one is refused.
+To promote the new state without the table, [give the former one up](../../docs/promotion.md#a-replica-that-is-being-filled-anew).
+
+**Test.** `WaitingSiteTest.aServerKeepsItThroughResyncsThatLeaveATableClosed`, `shardsKeepItThroughResyncsThatLeaveATableClosed` and `theFormerStateIsDroppedOnceTheTableHasOpened`.

@@ -10,6 +10,7 @@ import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.LocalCluster;
@@ -61,21 +62,65 @@ class WaitingSiteTest {
 
   @SideBySide
   @Test
-  void aResyncOfAllIsRefusedWhileItWouldLeaveATableClosed() {
+  void aServerKeepsItThroughResyncsThatLeaveATableClosed() {
+    keepsItThroughResyncs(Site.Layout.ONE_SERVER);
+  }
+
+  @SideBySide
+  @Test
+  void shardsKeepItThroughResyncsThatLeaveATableClosed() {
+    keepsItThroughResyncs(TWO_SHARDS);
+  }
+
+  private static void keepsItThroughResyncs(Site.Layout layout) {
+    try (Postgres sourceServer = Site.smallServer();
+        Site site = Site.start(layout, Site::smallServer);
+        Replication replication = waiting(sourceServer, site)) {
+      applyBeyondAClosing(replication, site);
+      resyncAll(replication, site);
+      replication
+          .source()
+          .execute(
+              TICK,
+              "ALTER TABLE rates ALTER id TYPE int USING id + 100",
+              "ALTER TABLE ticks RENAME TO tocks");
+      awaitApplied(replication, site);
+      resyncAll(replication, site);
+      sourceServer.halt();
+
+      assertThat(finish(replication.cluster().command("promote", "--source-lost", "--yes"), 1))
+          .contains("being filled anew", "--replica");
+      promote(replication.cluster(), "--source-lost", "--replica=" + readers(site).uri());
+      assertThat(readers(site).value(STATE)).isEqualTo(WHOLE);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theFormerStateIsDroppedOnceTheTableHasOpened() {
     try (Postgres sourceServer = Site.smallServer();
         Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
         Replication replication = waiting(sourceServer, site)) {
       replication.awaitRows(readers(site), STATE, WHOLE);
       replication.source().execute(CLOSE, TICK);
-
-      assertThat(finish(replication.cluster().command("resync", "--all", "--yes"), 1))
-          .contains("public.holds", "in which no table is closed");
-      replication.awaitRows(readers(site), STATE, WHOLE);
+      resyncAll(replication, site);
 
       replication.source().execute("ALTER TABLE holds DROP _tm_unfit");
-      finish(replication.cluster().command("resync", "--all", "--yes"), 0);
       replication.awaitRows(readers(site), STATE, "100|55|1");
+      replication.awaitRows(readers(site), "SELECT count(*) FROM tidemark_data.former", "0");
     }
+  }
+
+  /** The command itself would wait for the closed table. */
+  private static void resyncAll(Replication replication, Site site) {
+    Database first = site.copies().get(0).database();
+    String filled = "SELECT queues <> %s FROM tidemark_data.setup".formatted(first.value(QUEUES));
+    ChildProcess resync = replication.cluster().command("resync", "--all", "--yes");
+    replication.awaitRows(first, filled + " WHERE setup IS NOT NULL", "t");
+    for (Site.Server copy : site.copies()) {
+      replication.awaitRows(copy.database(), "SELECT gate_term > 0 FROM tidemark.consistent", "t");
+    }
+    resync.kill();
   }
 
   /** The first copy is the one that a promotion takes if nothing speaks against it. */

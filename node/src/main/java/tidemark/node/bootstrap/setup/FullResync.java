@@ -150,17 +150,8 @@ public final class FullResync {
         source.tableResyncSource(
             scope, request.previous().get().slot()); // Refuses another database.
       }
-      Source.Inspection found = source.inspect(scope, true);
-      List<Problem> problems = new ArrayList<>(found.problems());
+      List<Problem> problems = new ArrayList<>(source.inspect(scope, true).problems());
       request.previous().ifPresent(setup -> problems.addAll(setup.conflictsWith(config)));
-      if (!found.unfitTables().isEmpty() && mustKeepWholeState(scope, request)) {
-        problems.addAll(found.unfitTables());
-        problems.add(
-            new Problem(
-                "the site waits for closed tables, and a resync would replace its last state in which no table is closed",
-                "It could publish nothing of the new one.",
-                "Mend or exclude those tables first, or set on-closed-table = \"continue\"."));
-      }
       if (!problems.isEmpty()) {
         throw new ProblemException(problems);
       }
@@ -170,17 +161,6 @@ public final class FullResync {
       throw e.asRetryable();
     } catch (IOException | SQLException e) {
       throw new ProblemException(List.of(source.cannotUse(e)));
-    }
-  }
-
-  /** The other sites are asked when they are rebuilt. */
-  private boolean mustKeepWholeState(Scope scope, FullResyncRequest request) {
-    try {
-      return request.previous().isPresent()
-          && new WholeStateCheck(config.sites().get(0), request.previous().get().id())
-              .forbidsEmptying(scope, config.copies().get(0));
-    } catch (SQLException e) {
-      throw new ProblemException(List.of(Database.replica(config.replica()).cannotUse(e)));
     }
   }
 

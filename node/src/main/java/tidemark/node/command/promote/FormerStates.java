@@ -27,6 +27,9 @@ final class FormerStates {
   private final Map<SiteServer, FormerState.Range> present = new LinkedHashMap<>();
   private final Set<SiteServer> resyncing = new HashSet<>();
 
+  /** The copies of a waiting site whose shard has no state without a closed table but theirs. */
+  private final Set<SiteServer> onlyWhole = new HashSet<>();
+
   /** As the servers are now. No promotion may have been decided. */
   FormerStates(ReachableServers reachable) throws SQLException {
     this.reachable = reachable;
@@ -45,6 +48,32 @@ final class FormerStates {
         }
       }
     }
+    findOnlyWhole();
+  }
+
+  /** A present state with a closed table is still better than none. */
+  private void findOnlyWhole() throws SQLException {
+    for (SiteServer copy : former.keySet()) {
+      if (new FormerState(copy.session()).isOnlyWholeState() && !hasWholeState(copy.shard())) {
+        onlyWhole.add(copy);
+      }
+    }
+    try {
+      if (!onlyWhole.isEmpty()) {
+        lsn();
+      }
+    } catch (ProblemException cannotGoBack) {
+      onlyWhole.clear();
+    }
+  }
+
+  private boolean hasWholeState(Shard shard) throws SQLException {
+    for (SiteServer copy : present.keySet()) {
+      if (copy.shard().equals(shard) && new FormerState(copy.session()).isPresentStateWhole()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -56,7 +85,9 @@ final class FormerStates {
   }
 
   private boolean isNeeded(SiteServer copy) {
-    return !hasState(copy.shard()) || (resyncing.contains(copy) && !present.containsKey(copy));
+    return !hasState(copy.shard())
+        || onlyWhole.contains(copy)
+        || (resyncing.contains(copy) && !present.containsKey(copy));
   }
 
   private boolean hasState(Shard shard) {

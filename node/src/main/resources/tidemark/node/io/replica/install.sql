@@ -40,9 +40,9 @@ CREATE TABLE tidemark_data.spared (
   relation int4 NOT NULL, lsn int8, storage regclass, onward bool, PRIMARY KEY (storage, lsn, onward));
 
 -- What the copy held before it was last emptied, until its new state is published (see FormerState). At most one row.
--- It can give any LSN from "lowest" to "resolved".
+-- It can give any LSN from "lowest" to "resolved". If "whole", its site waited, and no table is closed at one of those.
 CREATE TABLE tidemark_data.former (setup text NOT NULL, lowest int8 NOT NULL, resolved int8 NOT NULL,
-  collected int8 NOT NULL, examined int8 NOT NULL);
+  collected int8 NOT NULL, examined int8 NOT NULL, whole bool NOT NULL DEFAULT false);
 
 -- The rows that Tidemark's own tables had then, as text.
 CREATE TABLE tidemark_data.former_row (relation text NOT NULL, body text NOT NULL);

@@ -297,8 +297,9 @@ public final class CatalogVersions {
         "lsn BETWEEN (SELECT examined FROM tidemark_data.shard) AND %d AND EXISTS (SELECT FROM tidemark_data.last_whole UNION ALL SELECT FROM tidemark_data.stage WHERE channel = -1)"
             .formatted(retired.bits());
     if (!session.queryBoolean(
-        "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE %s OR %s OR %s) OR %s OR EXISTS (SELECT FROM tidemark_data.shard WHERE sweep_is_due)"
-            .formatted(due, replaced, mayHaveOpened, FormerState.isReplacedAt(retired)))) {
+            "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE %s OR %s OR %s) OR EXISTS (SELECT FROM tidemark_data.shard WHERE sweep_is_due)"
+                .formatted(due, replaced, mayHaveOpened))
+        && !new FormerState(session).isReplacedAt(retired)) {
       return;
     }
     String forget =
@@ -320,7 +321,7 @@ public final class CatalogVersions {
       }
       new LastWholeRows(session).update(retired);
       FormerState former = new FormerState(session);
-      if (session.queryBoolean("SELECT " + FormerState.isReplacedAt(retired))) {
+      if (former.isReplacedAt(retired)) {
         former.forget();
       }
       RetiredObjects.Remaining left =

@@ -1,10 +1,12 @@
 package tidemark.node.io.replica.ddl;
 
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.UserType;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -12,7 +14,7 @@ import tidemark.node.base.postgres.Sql;
 /**
  * The whole state that a copy held when it began to be filled anew, by {@code resync --all} or a
  * rebuild. It is kept until the new state is published, so that a promotion has something to use if
- * the source is lost meanwhile.
+ * the source is lost meanwhile. At a site that waits, that takes until no table is closed.
  *
  * <p>Tidemark's own tables are copied, as far as a promotion reads them. The storage and its types
  * are recorded by OID: the sync moves them out of its way, and no sweep drops them. All methods run
@@ -45,6 +47,23 @@ public record FormerState(Session session) {
       FROM tidemark_data.setup, tidemark_data.shard, tidemark.consistent, tidemark_data.full_resync
       """;
 
+  private static final String PRESENT_RANGE =
+      """
+      SELECT CASE WHEN place ~ '^shard ' THEN collected ELSE greatest(collected, lsn) END,
+        greatest(lsn, durable_lsn, (SELECT min(resolved_lsn) FROM tidemark_data.channel))
+      FROM tidemark_data.setup, tidemark_data.shard, tidemark.consistent WHERE setup IS NOT NULL
+      """;
+
+  /**
+   * A server that refuses readers may be on an old disk, far below what they have seen. For a
+   * shard, its head tells that.
+   */
+  private static final String IS_WAITED_AT =
+      """
+      SELECT waits AND (place ~ '^shard ' OR EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in)))
+      FROM tidemark_data.setup, tidemark.consistent
+      """;
+
   /** The state can give any LSN from {@code lowest} to {@code resolved}. */
   public record Range(Lsn lowest, Lsn resolved) {}
 
@@ -60,10 +79,13 @@ public record FormerState(Session session) {
       forget();
       session.execute("DELETE FROM tidemark_data.last_whole");
       return;
-    } else if (!session.queryBoolean(HOLDS_A_STATE)) {
+    } else if (!session.queryBoolean(HOLDS_A_STATE) || isOnlyWholeState()) {
       return;
     }
     session.execute(Sql.load(FormerState.class, "save-former-state.sql"));
+    if (session.queryBoolean(IS_WAITED_AT) && isPresentStateWhole()) {
+      session.execute("UPDATE tidemark_data.former SET whole = true");
+    }
     for (String table : BOOKKEEPING) {
       // A regclass would be saved as its name, which the sync gives to other storage.
       String row = table.endsWith(".last_whole") ? "(relation, lsn, storage::oid)" : "t";
@@ -96,9 +118,11 @@ public record FormerState(Session session) {
 
   /** Empty if none is kept. */
   public Optional<Range> range() throws SQLException {
-    return session.first(
-        "SELECT lowest, resolved FROM tidemark_data.former",
-        row -> new Range(new Lsn(row.getLong(1)), new Lsn(row.getLong(2))));
+    return session.first("SELECT lowest, resolved FROM tidemark_data.former", FormerState::rangeIn);
+  }
+
+  private static Range rangeIn(ResultSet row) throws SQLException {
+    return new Range(new Lsn(row.getLong(1)), new Lsn(row.getLong(2)));
   }
 
   /** The OIDs of all that must not be swept: its objects, and the {@link LastWholeRows}. */
@@ -110,10 +134,32 @@ public record FormerState(Session session) {
     return kept;
   }
 
-  /** An SQL condition: the copy keeps one, though its new state is published at this LSN. */
-  static String isReplacedAt(Lsn published) {
-    return "EXISTS (SELECT FROM tidemark_data.former, tidemark_data.shard s WHERE s.collected <= %d)"
-        .formatted(published.bits());
+  /** Whether the copy keeps one, though its new state is published at this LSN. */
+  boolean isReplacedAt(Lsn published) throws SQLException {
+    return session.queryBoolean(
+            "SELECT EXISTS (SELECT FROM tidemark_data.former, tidemark_data.shard s WHERE s.collected <= ?)",
+            published.bits())
+        && !isOnlyWholeState();
+  }
+
+  /**
+   * Whether the site waits for closed tables, and this is the copy's only state without one. Until
+   * a gate has published on the copy, the site is taken to wait as it did.
+   */
+  public boolean isOnlyWholeState() throws SQLException {
+    return session.queryBoolean(
+            "SELECT EXISTS (SELECT FROM tidemark_data.former, tidemark.consistent WHERE whole AND (waits OR gate_term = 0))")
+        && !isPresentStateWhole();
+  }
+
+  /** Whether the copy's present rows can give an LSN at which no table is closed. */
+  public boolean isPresentStateWhole() throws SQLException {
+    Optional<Range> present = session.first(PRESENT_RANGE, FormerState::rangeIn);
+    return present.isPresent()
+        && new CatalogVersions(session)
+            .lastWhole(new TimedLsn(present.get().resolved(), 0))
+            .lsn()
+            .covers(present.get().lowest());
   }
 
   /** Leaves its objects to the sweep. */

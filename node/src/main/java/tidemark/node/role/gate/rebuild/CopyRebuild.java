@@ -42,7 +42,6 @@ import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
-import tidemark.node.bootstrap.setup.WholeStateCheck;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.SyncProgress;
 import tidemark.node.io.cluster.ZooKeeperSession;

@@ -1,4 +1,4 @@
-package tidemark.node.bootstrap.setup;
+package tidemark.node.role.gate.rebuild;
 
 import java.sql.SQLException;
 import java.time.Duration;
@@ -22,14 +22,11 @@ import tidemark.node.io.replica.ddl.CatalogVersions;
  * closed. So a copy that has the site's published state is left as it is until they have opened. A
  * promotion then still finds every table.
  */
-public record WholeStateCheck(Site site, String replicator) {
+record WholeStateCheck(Site site, String replicator) {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** To be asked before the copy is emptied for a state that has closed tables. */
-  public boolean forbidsEmptying(Scope parent, Copy copy) throws SQLException {
-    if (!site.waitsForClosedTables()) {
-      return false;
-    }
+  boolean forbidsEmptying(Scope parent, Copy copy) throws SQLException {
     try (Scope scope = parent.own(new Scope())) {
       Optional<Lsn> published = published(scope);
       return isWholeAt(scope, copy, published) && otherShardsMayBeWholeAt(scope, copy, published);
