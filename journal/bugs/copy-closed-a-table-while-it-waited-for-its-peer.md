@@ -16,5 +16,6 @@ One copy's peer took 68 s to fill, as any large shard would. The other's peer wa
 which the gate's session `tidemark rebuild` there shows. The minute runs on during a rebuild, so tries that all fail do not prolong the wait. [Without such a peer the table is still closed](skipped-moved-row-closes-its-table-if-no-rebuild-begins.md).
 
 **Cost.** One more connection to each peer from a copy that has waited for such a row for ten seconds.
+The wait for a peer that is past the commit has no limit of its own. If that peer follows, the site goes on with it. If it cannot, the wait ends with the shard's rebuild from the source, and so needs the source.
 
 **Test.** `OneMachineTest.aCopyThatLacksAMovedRowClosesNoTableWhileItsPeerIsRebuilt`, `AwaitedRowTest.aSkippedRowClosesNoTableWhileItsShardHasAnotherWayOn`. The simulation's workers ask their peers too.

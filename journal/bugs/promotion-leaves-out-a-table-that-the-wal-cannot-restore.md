@@ -15,6 +15,13 @@ logical decoding does not give the new values, so they never left the source, an
 The list [begins at the last whole rows](a-rejected-tables-changes-were-missing-from-its-list.md). It lacks the rows that capture could not carry, and what came during an earlier resync whose rows the copy rejected too.
 Tables that need an operator keep 4 GB of changes together; beyond that the largest loses its list, and is left out.
 
+**Why no promotion can mend it.** Take two sources that differ only in what `USING random()` drew. Until a resync reads the table, both send the same bytes, so nothing on the replica can give its rows at or above the rewrite.
+The final LSN would have to lie below the rewrite. A site that has published more would then take back commits of all other tables, which readers have seen.
+
+To let the operator choose that was looked into: the state is not there. With a table closed and 1,000 rows of another updated, their old versions were gone ten seconds after the update was published, on an overloaded machine.
+To keep them and not to publish is `on-closed-table = "wait"`. Such a site now keeps that state [through new queues](waiting-site-loses-its-whole-state-with-the-queues.md), [a rebuild](rebuild-took-a-waiting-sites-whole-state.md)
+and [a resync of all tables](waiting-site-is-filled-anew-without-a-whole-state.md).
+
 **How to avoid it.** Promote a site with `on-closed-table = "wait"`, which ends at an LSN at which every table is whole.
 
 **Test.** `promotion_leaves_out_a_rewritten_table` in [it/known-issues](../../it/known-issues), expected to fail.

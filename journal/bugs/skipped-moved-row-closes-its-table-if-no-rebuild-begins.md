@@ -10,6 +10,7 @@ After a minute the waiting shard closes the table, which nobody has altered. Its
 **Cause.** The value is on no copy, so the shard can only wait for a rebuild or go on without the table. It cannot tell whether a rebuild will ever begin.
 
 **What was tried.** It now waits for as long as another copy of its shard is being rebuilt, or is past that commit. Waiting without a limit would keep all tables of the site closed in place of one, so the minute stays.
+To wait just while a third shard is away was weighed too, and not built: on its return all shards would be filled anew, and the site would refuse every table for that long, with no state to promote.
 
 **How to avoid it.** Bring back one copy of every shard. The table opens by itself after its resync.
 
