@@ -337,6 +337,9 @@ final class SiteState {
     }
     // Copies can disagree on whether a table was open in between, so one answer is not enough.
     TimedLsn whole = lastWhole(applied);
+    if (!applied.covers(whole)) {
+      return TimedLsn.ZERO; // No copy has reported a catalog for so early an LSN.
+    }
     TimedLsn before = catalogs.at(whole.lsn()).catalog().lastWhole(whole);
     return before.covers(whole) ? whole : publishable(before);
   }

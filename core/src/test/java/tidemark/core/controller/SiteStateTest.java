@@ -61,6 +61,17 @@ class SiteStateTest {
     assertThat(site.publishable(at(700)).lsn()).isEqualTo(new Lsn(199));
   }
 
+  /** New queues begin with such a catalog, and the head can be ready before any copy. */
+  @Test
+  void aSiteThatWaitsPublishesNoMoreThanItHasApplied() {
+    SiteState site = site(new ClusterSpec.Site("main", 1, Specs.sharded(1, 1, 1).copies(), true));
+    site.catalogs().add(closed(200, 0));
+
+    assertThat(site.publishable(at(0)).lsn()).isEqualTo(Lsn.ZERO);
+    assertThat(site.publishable(at(100)).lsn()).isEqualTo(Lsn.ZERO);
+    assertThat(site.publishable(at(199)).lsn()).isEqualTo(new Lsn(199));
+  }
+
   @Test
   void aRowIsBelowTheFloorOnlyIfNoCopyOfTheOtherShardCanStillHandItOver() {
     ClusterSpec.Site spec = Specs.sharded(1, 2, 2);
