@@ -117,22 +117,15 @@ def lsn_goes_back_when_everything_is_restored(rig):
     assert after >= seen, f"the consistent LSN has gone back from {seen:X} to {before:X}, and is {after:X} after the resync"
 
 
-@expected_to_fail("second-site-is-overwritten-if-the-restore-is-forgotten", fails_with="has lost the only copy of row 1")
+@expected_to_fail("second-site-is-overwritten-if-the-node-is-restored-with-its-memory", fails_with="has lost the only copy of row 1")
 @case(Cluster, servers="replica far", sites="replica = {replica}\nsites.second.replica = {far}", nodes={})
-def second_site_is_overwritten_if_the_restore_is_forgotten(rig):
-    """The main site is restored while the second is away. Before that returns, the data directory is lost and the first copy restored again."""
-    def start_without_the_directory(row):
-        shutil.rmtree(rig.folder / "tidemark-data")
-        restore_replica()
-        rig.start()
-        assert rig.reaches(rig.replica, 200), f"the set-up has failed: {rig.log()[-3000:]}"
-        replicate(rig, row, rig.replica)  # No snapshot has this row, so capture has accepted the source.
-
+def second_site_is_overwritten_if_one_attempt_reads_both_histories(rig):
+    """The main site is restored while the second is away. Its cursors get the new history's attempt, as if capture had gone on from memory."""
     def rows():
         return attempt(rig.far, "TABLE bystander ORDER BY id")
 
     def is_kept():
-        return "holds WAL that the source has lost" in rig.log()
+        return "WAL that the source has lost" in rig.log()
 
     rig.follow("", 200)
     rig.kill()
@@ -144,11 +137,17 @@ def second_site_is_overwritten_if_the_restore_is_forgotten(rig):
     lost = rig.end()
 
     restore_source()
+    restore_replica()
     advance_wal(rig, lost)
-    start_without_the_directory(2)
+    shutil.rmtree(rig.folder / "tidemark-data")
+    rig.start()
+    assert rig.reaches(rig.replica, 200), f"the set-up has failed: {rig.log()[-3000:]}"
+    replicate(rig, 2, rig.replica)  # No snapshot has this row, so capture has accepted the source.
     rig.kill()
-    start_without_the_directory(3)
 
     rig.far.start()
-    assert eventually(lambda: rows() == [(2,), (3,)] or is_kept(), 200), f"the set-up has failed: {rows()} {rig.log()[-3000:]}"
+    (noted,), = rig.source.sql("SELECT last_value FROM pg_sequences WHERE sequencename = 'attempt'")
+    rig.far.sql(f"SET tidemark.own_session = on; UPDATE tidemark_data.channel SET attempt = {noted}")
+    rig.start()
+    assert eventually(lambda: rows() == [(2,)] or is_kept(), 200), f"the set-up has failed: {rows()} {rig.log()[-3000:]}"
     assert is_kept(), "the second site has lost the only copy of row 1"

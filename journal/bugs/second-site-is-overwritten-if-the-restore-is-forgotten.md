@@ -1,6 +1,6 @@
-# A second site that was away during a restore is overwritten if the record of the restore is lost
+# A second site that was away during a restore was overwritten if the record of the restore was lost
 
-Open. Lost data.
+Fixed. Lost data.
 
 **Found by.** A developer, while fixing [second-site-was-overwritten-from-a-restored-one](second-site-was-overwritten-from-a-restored-one.md).
 
@@ -8,18 +8,23 @@ Open. Lost data.
 first replica restored again. The second site was then rebuilt from the first, and that commit was gone.
 One restore was enough if the node came back with an empty directory and a clock that was an hour behind.
 
-**Cause.** A returning copy is judged by the first record (`Admissions`) after the last capture attempt that fed it. That record was only in ZooKeeper and on the first copy. The next one has the source's notes
-as the new history has raised them, and those cover the lost commit.
-Once ZooKeeper has gone back, attempts are ordered by the node's clock alone. If that was set back, the record counts as earlier than the copy's attempt, and is passed over.
+**Cause.** A returning copy was overwritten unless a record (`Admissions`) with a higher attempt number said that it had lost commits. So a missing record, or a number from a wrong clock, counted as "nothing lost".
+There was also no record if the source seemed not to have restarted, a copy that had taken no frame was not judged, and apply's records were up to half a second old.
 
-By the code, the check has more gaps. They have not been shown:
-- A source that is restored with its memory has no new run, so no record is made.
-- A copy that has taken no frame since it was built names no attempt, and is not judged.
-- Apply learns of a record up to half a second late.
+**Fix.** A copy is fed or emptied only if the records vouch for it.
+- Every capture attempt is listed, before its first frame. One that accepts the source records the source's limits, whether or not the server has restarted. A copy is judged by the lowest limits after its attempt.
+- An attempt that is not listed may be of a lost history, whatever its number. The first copy's duplicate fills gaps, but not with a history that has gone another way.
+- The source notes the last attempt that accepted it. If the list lacks that one, records were lost, and no earlier attempt can be judged. An attempt with a lower number gives way to one with a higher.
+- A copy that is filled, or joined to new queues, is stamped with an attempt, which counts until it has taken a frame.
+- Apply reads the records when it starts, and uses older ones only if ZooKeeper does not answer within half a second.
 
-**What was tried.** The fix above, whose duplicate on the first copy outlasts the loss of either place, but not of both. Nothing further was built, and a fix is possible. The source could keep the records too, since they
-describe its own history; or each of its runs could get a random name that the cursors carry, which needs no clock. To refuse every copy that no record vouches for would stop the rebuild after any lost data directory.
+A copy that nothing vouches for "may hold WAL that the source has lost", and waits for an operator. After a lost data directory the duplicate vouches as before.
+To keep the whole list on the source would have taken DDL there at every failover of capture.
 
-**How to avoid it.** After a restore of the source, take a site that is away out of the configuration before you start Tidemark. Save what only it has before you put it back.
+**What it does not cover.** [A node that is restored with its memory](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md).
 
-**Test.** `second_site_is_overwritten_if_the_restore_is_forgotten` in [it/known-issues](../../it/known-issues), expected to fail. The clock was set back once by hand, with libfaketime, and has no case.
+**Cost.** If ZooKeeper's data and the first copy are both lost, a copy that has taken no frame of the last attempt waits for an operator, although there may have been no restore. So does one that has missed 1,000 attempts.
+With an old ZooKeeper, apply waits for the first copy's duplicate. Each start or takeover of capture writes two more records to ZooKeeper and one more note on the source; not measured. A sequence on the source, and a column in the copies' format.
+
+**Test.** In `RestoredMainSiteTest`: `theSecondSiteKeepsItThoughTheRestoreIsForgotten`, `theSecondSiteKeepsItThoughTheClockWasSetBack`, `aSecondSiteThatHasTakenNoFrameSinceItWasBuiltKeepsIt`, `replicationGoesOnAfterALostDirectoryThoughTheClockWasSetBack`.
+They change the attempts' numbers, and no real clock. `AdmissionsTest`. No test shows that apply's records are fresh.

@@ -18,7 +18,7 @@ Apply makes the second check too. The test showed why: restored queues fitted th
 
 The records are in ZooKeeper, and on the first copy. Only `resync --all` ends them.
 
-**What it does not cover.** These gaps are [an open bug](second-site-is-overwritten-if-the-restore-is-forgotten.md). The records are lost if ZooKeeper's data and the first copy both go back or are lost again while the other copy is still away. Attempts are ordered by the nodes' clocks once ZooKeeper
+**What it does not cover.** These gaps were [another bug](second-site-is-overwritten-if-the-restore-is-forgotten.md). The records are lost if ZooKeeper's data and the first copy both go back or are lost again while the other copy is still away. Attempts are ordered by the nodes' clocks once ZooKeeper
 has gone back. A source that is restored with its memory has no new run. A copy is not judged before it has taken a frame, and apply learns of a record up to half a second late.
 
 **Cost.** Such a copy stays as it is until an operator acts, and is closed if it has restarted. A table and a column in the copies' format, and a record in ZooKeeper, which each apply node reads twice a second.

@@ -1,17 +1,24 @@
 package tidemark.core.capture;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 
 /**
- * What the source knew of Tidemark's reading, each time that capture accepted a new run of its
- * server. A copy that was away then was no witness against a restore, and by its return the WAL in
- * question may be gone. This still tells whether it holds what the source has lost.
+ * The capture attempts of the source's present history, and what the source knew of Tidemark's
+ * reading when each accepted it. A copy that was away then was no witness against a restore, and by
+ * its return the WAL in question may be gone. This still tells whether it holds what the source has
+ * lost.
+ *
+ * <p>No clock is trusted. An attempt that is not listed may be one of a history that was lost,
+ * whatever its number. The source notes the last attempt that accepted it, which tells when the
+ * list has lost entries.
  *
  * @param list by capture attempt
  */
@@ -27,57 +34,167 @@ public record Admissions(List<Admission> list) {
    * @param commits the same for the commits alone, which is more exact
    */
   public record Limits(Lsn read, Lsn commits) {
-    /** Whatever they read may be overwritten. */
-    public static final Limits NONE = new Limits(Lsn.MAX, Lsn.MAX);
-  }
+    private static final Limits UNLIMITED = new Limits(Lsn.MAX, Lsn.MAX);
 
-  public record Admission(long attempt, Limits limits) {}
-
-  public Admissions with(long attempt, Limits limits) {
-    return with(new Admissions(List.of(new Admission(attempt, limits))));
-  }
-
-  /** An attempt's first admission counts, and one without limits ends all earlier ones. */
-  public Admissions with(Admissions others) {
-    TreeMap<Long, Admission> all = new TreeMap<>();
-    Stream.concat(list.stream(), others.list.stream())
-        .forEach(each -> all.putIfAbsent(each.attempt(), each));
-    all.values().stream()
-        .filter(each -> each.limits().equals(Limits.NONE))
-        .max(Comparator.comparingLong(Admission::attempt))
-        .ifPresent(last -> all.headMap(last.attempt()).clear());
-    while (all.size() > MOST) {
-      // The older limits are the lower ones, so a copy of that age is kept rather than overwritten.
-      Limits oldest = all.pollFirstEntry().getValue().limits();
-      all.put(all.firstKey(), new Admission(all.firstKey(), oldest));
+    private Limits min(Limits other) {
+      return new Limits(read.min(other.read), commits.min(other.commits));
     }
-    return new Admissions(List.copyOf(all.values()));
+  }
+
+  public enum Kind {
+    /** It has not accepted the source, but cursors may name it. */
+    BEGUN,
+    /** Only the source remembers it. Any restore may lie before it. */
+    FORGOTTEN,
+    /** It accepted the same run of the source's server as the last one. */
+    CONTINUED,
+    /** It accepted another run, or the source for new queues. */
+    RESTARTED,
+    /** An operator has given up whatever came before. */
+    RESYNCED
+  }
+
+  /** Stands for the attempts from {@code since} on. That is one, unless the list was full. */
+  public record Admission(long since, long attempt, Kind kind, Limits limits) {
+    private boolean hasAccepted() {
+      return kind != Kind.BEGUN && kind != Kind.FORGOTTEN;
+    }
+
+    /** Of two entries for one attempt, the first that has accepted the source counts. */
+    private Admission or(Admission other) {
+      Admission better = hasAccepted() || kind.compareTo(other.kind) >= 0 ? this : other;
+      return new Admission(Math.min(since, other.since), attempt, better.kind, better.limits);
+    }
+
+    /** Judges both's copies as strictly as either did. */
+    private Admission foldInto(Admission next) {
+      if (kind == Kind.BEGUN && next.kind == Kind.BEGUN) {
+        return new Admission(since, next.attempt, Kind.BEGUN, limits);
+      }
+      boolean isGap = kind == Kind.FORGOTTEN || next.kind == Kind.FORGOTTEN;
+      Limits lowest = isGap ? new Limits(Lsn.ZERO, Lsn.ZERO) : limits.min(next.limits);
+      return new Admission(since, next.attempt, Kind.RESTARTED, lowest);
+    }
+  }
+
+  /** Zero if there is none. A new attempt must have a higher number. */
+  public long last() {
+    return list.isEmpty() ? 0 : list.get(list.size() - 1).attempt();
+  }
+
+  /** The last attempt that has accepted the source, or else the last of all. */
+  public long lastAccepted() {
+    return list.stream()
+        .filter(Admission::hasAccepted)
+        .mapToLong(Admission::attempt)
+        .max()
+        .orElse(last());
+  }
+
+  public Admissions begun(long attempt) {
+    return with(attempt, Kind.BEGUN, Limits.UNLIMITED);
+  }
+
+  /** The source has noted this attempt as the last that accepted it; zero if none has. */
+  public Admissions noted(long attempt) {
+    return attempt == 0 ? this : with(attempt, Kind.FORGOTTEN, Limits.UNLIMITED);
+  }
+
+  public Admissions accepted(long attempt, Limits limits, boolean hasRestarted) {
+    return with(attempt, hasRestarted ? Kind.RESTARTED : Kind.CONTINUED, limits);
+  }
+
+  public Admissions resynced(long attempt) {
+    return with(
+        new Admissions(List.of(new Admission(0, attempt, Kind.RESYNCED, Limits.UNLIMITED))));
+  }
+
+  private Admissions with(long attempt, Kind kind, Limits limits) {
+    return with(new Admissions(List.of(new Admission(attempt, attempt, kind, limits))));
+  }
+
+  /**
+   * Takes from a duplicate what this list has lost. If the two have gone separate ways, the
+   * duplicate's way is a history that the source has lost.
+   */
+  public Admissions completedBy(Admissions duplicate) {
+    List<Long> ours =
+        list.stream().filter(it -> it.kind() != Kind.BEGUN).map(Admission::attempt).toList();
+    if (ours.isEmpty() || duplicate.lists(ours.get(ours.size() - 1))) {
+      return with(duplicate);
+    }
+    long shared = ours.stream().filter(duplicate::lists).reduce(0L, Math::max);
+    return with(
+        new Admissions(
+            duplicate.list.stream()
+                .takeWhile(it -> it.attempt() <= shared || (shared > 0 && it.kind() == Kind.BEGUN))
+                .toList()));
+  }
+
+  private boolean lists(long attempt) {
+    return list.stream().anyMatch(it -> it.since() <= attempt && attempt <= it.attempt());
+  }
+
+  private Admissions with(Admissions others) {
+    TreeMap<Long, Admission> byAttempt = new TreeMap<>();
+    Stream.concat(list.stream(), others.list.stream())
+        .forEach(each -> byAttempt.merge(each.attempt(), each, Admission::or));
+    byAttempt.values().stream()
+        .filter(each -> each.kind() == Kind.RESYNCED)
+        .max(Comparator.comparingLong(Admission::attempt))
+        .ifPresent(last -> byAttempt.headMap(last.attempt()).clear());
+    List<Admission> all = new ArrayList<>(byAttempt.values());
+    while (all.size() > MOST) {
+      // A long outage adds only attempts that have read nothing. It must not cost the others'
+      // place.
+      int first =
+          IntStream.range(0, all.size() - 1)
+              .filter(i -> all.get(i).kind() == Kind.BEGUN && all.get(i + 1).kind() == Kind.BEGUN)
+              .findFirst()
+              .orElse(all.get(0).kind() == Kind.RESYNCED ? 1 : 0);
+      Admission folded = all.remove(first);
+      all.set(first, folded.foldInto(all.get(first)));
+    }
+    return new Admissions(List.copyOf(all));
   }
 
   /**
    * Whether the source may have been restored since a copy was last fed.
    *
-   * @param attempt the last whose frames any of its channels has taken; zero if none has taken any
+   * @param attempt the last that has fed any of its channels
    */
-  public boolean hasAnyAfter(long attempt) {
-    return list.stream()
-        .skip(attempt == 0 ? 1 : 0) // That of the first start.
-        .anyMatch(each -> each.attempt() > attempt && !each.limits().equals(Limits.NONE));
+  public boolean hasRestartAfter(long attempt) {
+    return after(attempt)
+        .anyMatch(it -> it.kind() == Kind.RESTARTED || it.kind() == Kind.FORGOTTEN);
   }
 
   /**
-   * The LSN above which a channel of a copy has applied what the source has lost, if it has. Each
-   * is judged alone: one that has lost nothing may go on with the frames of later attempts.
+   * Whether {@link #lostAbove} would know of any restore since this attempt. Nothing is listed for
+   * a source that cannot be restored.
+   */
+  public boolean canJudge(long attempt) {
+    return list.isEmpty()
+        || (lists(attempt) && after(attempt).noneMatch(it -> it.kind() == Kind.FORGOTTEN));
+  }
+
+  /**
+   * The LSN above which a channel of a copy has applied what the source has lost, if that is known.
+   * Each is judged alone: one that has lost nothing may go on with the frames of later attempts.
    *
-   * @param attempt the last whose frames the channel has taken; zero if it has taken none
+   * @param attempt the last that has fed the channel
    * @param applied its last commit or, without a time, the snapshot that it was filled from
    */
   public Optional<Lsn> lostAbove(long attempt, TimedLsn applied) {
     boolean isOfTheSource = applied.micros() != 0 && !EarlyClosures.isCommit(applied.lsn());
-    return list.stream()
-        .filter(each -> attempt != 0 && each.attempt() > attempt)
-        .findFirst()
+    return after(attempt)
         .map(each -> isOfTheSource ? each.limits().commits() : each.limits().read())
+        .reduce(Lsn::min)
         .filter(limit -> !limit.covers(EarlyClosures.resumable(applied.lsn())));
+  }
+
+  private Stream<Admission> after(long attempt) {
+    return list.stream().anyMatch(it -> it.kind() == Kind.RESYNCED && it.attempt() > attempt)
+        ? Stream.empty()
+        : list.stream().filter(each -> each.attempt() > attempt);
   }
 }

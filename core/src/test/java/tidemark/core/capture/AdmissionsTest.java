@@ -3,6 +3,7 @@ package tidemark.core.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -11,9 +12,11 @@ class AdmissionsTest {
   /** Attempt 10 began at the first start, 20 after a restore to 800, and 30 after a restart. */
   private static final Admissions RESTORED =
       Admissions.NONE
-          .with(10, limits(8, 8))
-          .with(20, limits(880, 800))
-          .with(30, limits(8000, 8000));
+          .accepted(10, limits(8, 8), false)
+          .noted(10)
+          .accepted(20, limits(880, 800), true)
+          .noted(20)
+          .accepted(30, limits(8000, 8000), true);
 
   @Test
   void aChannelIsJudgedByTheFirstAdmissionThatItMissed() {
@@ -22,7 +25,6 @@ class AdmissionsTest {
     assertThat(lostAbove(RESTORED, 15, 800)).isEmpty();
     assertThat(lostAbove(RESTORED, 20, 4000)).isEmpty();
     assertThat(lostAbove(RESTORED, 30, 9000)).isEmpty();
-    assertThat(lostAbove(RESTORED, 0, 4000)).isEmpty();
   }
 
   @Test
@@ -35,32 +37,77 @@ class AdmissionsTest {
 
   @Test
   void anAttemptThatIsAdmittedAgainKeepsItsFirstLimits() {
-    assertThat(RESTORED.with(20, limits(8000, 8000))).isEqualTo(RESTORED);
+    assertThat(RESTORED.noted(20).accepted(20, limits(8000, 8000), true)).isEqualTo(RESTORED);
   }
 
   @Test
   void anOldDuplicateDoesNotUndoTheOperatorsResync() {
-    Admissions resynced = RESTORED.with(40, Admissions.Limits.NONE).with(RESTORED);
+    Admissions resynced = RESTORED.resynced(40).completedBy(RESTORED);
     assertThat(lostAbove(resynced, 15, 808)).isEmpty();
+    assertThat(resynced.noted(50).canJudge(15)).isTrue();
+    assertThat(resynced.canJudge(45)).isFalse();
   }
 
   @Test
   void onlyAnAdmissionThatACopyMissedCanBeARestore() {
-    assertThat(RESTORED.hasAnyAfter(20)).isTrue();
-    assertThat(RESTORED.hasAnyAfter(0)).isTrue();
-    assertThat(RESTORED.hasAnyAfter(30)).isFalse();
-    assertThat(Admissions.NONE.with(10, limits(8, 8)).hasAnyAfter(0)).isFalse();
-    assertThat(RESTORED.with(40, Admissions.Limits.NONE).hasAnyAfter(20)).isFalse();
+    assertThat(RESTORED.hasRestartAfter(20)).isTrue();
+    assertThat(RESTORED.hasRestartAfter(0)).isTrue();
+    assertThat(RESTORED.hasRestartAfter(30)).isFalse();
+    assertThat(Admissions.NONE.accepted(10, limits(8, 8), false).hasRestartAfter(0)).isFalse();
+    assertThat(RESTORED.resynced(40).hasRestartAfter(20)).isFalse();
   }
 
   @Test
   void theBoundForgetsNoRestore() {
     Admissions many = RESTORED;
     for (int restart = 0; restart < Admissions.MOST; restart++) {
-      many = many.with(100 + restart, limits(8000, 8000));
+      many = many.accepted(100 + restart, limits(8000, 8000), true);
     }
     assertThat(many.list()).hasSize(Admissions.MOST);
     assertThat(lostAbove(many, 15, 808)).isPresent();
+  }
+
+  @Test
+  void anAttemptThatIsNotListedMayBeOfALostHistoryWhateverItsNumber() {
+    assertThat(LongStream.range(0, 50).filter(RESTORED.begun(40)::canJudge))
+        .containsExactly(10L, 20L, 30L, 40L);
+  }
+
+  @Test
+  void anAttemptThatOnlyTheSourceRemembersHidesWhatCameBefore() {
+    Admissions forgotten =
+        Admissions.NONE
+            .accepted(10, limits(8, 8), false)
+            .begun(20)
+            .noted(20)
+            .accepted(30, limits(8000, 8000), true);
+    assertThat(forgotten.canJudge(10)).isFalse();
+    assertThat(forgotten.canJudge(20)).isTrue();
+    assertThat(forgotten.completedBy(RESTORED)).isEqualTo(RESTORED);
+  }
+
+  @Test
+  void aRestoreCountsThoughItWasNotTheNextAdmissionAndTheServerSeemsTheSame() {
+    assertThat(lostAbove(RESTORED.accepted(40, limits(400, 400), false), 10, 408)).isPresent();
+  }
+
+  @Test
+  void attemptsThatReadNothingDoNotMakeACopySeemLost() {
+    Admissions many = RESTORED;
+    for (int failure = 0; failure < 2 * Admissions.MOST; failure++) {
+      many = many.begun(100 + failure);
+    }
+    assertThat(many.list()).hasSize(Admissions.MOST);
+    assertThat(lostAbove(many, 20, 4000)).isEmpty();
+    assertThat(LongStream.of(10, 20, 30, 100, 101)).allMatch(many::canJudge);
+  }
+
+  @Test
+  void aDuplicateOfALostHistoryVouchesForNoAttemptOfIt() {
+    Admissions lost =
+        Admissions.NONE.accepted(10, limits(8, 8), false).accepted(90, limits(80, 80), false);
+    assertThat(RESTORED.completedBy(lost)).isEqualTo(RESTORED);
+    assertThat(Admissions.NONE.begun(100).completedBy(lost).canJudge(90)).isTrue();
   }
 
   private static Optional<Lsn> lostAbove(Admissions all, long attempt, long commit) {

@@ -26,6 +26,8 @@ import tidemark.lab.rig.Site;
 /** The source and the first replica go back together, so neither tells of the restore. */
 class RestoredMainSiteTest {
   private static final String LOST = "holds WAL that the source has lost";
+  private static final String ATTEMPT = " FROM pg_class WHERE relname = 'attempt'";
+  private static final String MAY_BE_LOST = "may hold WAL that the source has lost";
 
   @SideBySide
   @ParameterizedTest
@@ -54,13 +56,11 @@ class RestoredMainSiteTest {
       sites.restoreMainSite();
       sites.farServer.stop();
       sites.directory().erase();
-      String saved = "SELECT coalesce(list, '') FROM tidemark_data.admissions";
-      String before = directoryIsLostMeanwhile ? sites.replication.replica().value(saved) : "";
       overtake(sites.source);
       sites.replication.run().restart();
       sites.replication.assertSame();
       if (directoryIsLostMeanwhile) {
-        eventually(() -> assertThat(sites.replication.replica().value(saved)).isNotEqualTo(before));
+        sites.awaitDuplicate();
         sites.replication.run().kill();
         sites.directory().erase();
         sites.replication.run().restart();
@@ -75,6 +75,83 @@ class RestoredMainSiteTest {
       eventually(() -> assertThat(sites.source.value(released)).isEqualTo("t"));
       finish(sites.replication.cluster().command("resync", "--all", "--yes"), 0);
       sites.awaitOnSecondSite("1", "5", "404");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSecondSiteKeepsItThoughTheRestoreIsForgotten(boolean itsAttemptIsInTheImage) {
+    try (TwoSites sites = new TwoSites()) {
+      sites.goAheadOfAnImage();
+      sites.restoreMainSite();
+      if (itsAttemptIsInTheImage) {
+        // As if the image were a snapshot of running servers, and one attempt had gone on.
+        sites.changeCursors("attempt = %s WHERE attempt > 0".formatted(sites.notedAttempt()));
+      }
+      whileStopped(Disk::keepImage, sites.server);
+      sites.farServer.stop();
+      sites.directory().erase();
+      overtake(sites.source);
+      sites.replication.run().restart();
+      sites.replication.assertSame();
+      sites.replication.run().kill();
+      sites.directory().erase();
+      whileStopped(Disk::restoreImage, sites.server);
+      sites.replication.run().restart();
+      sites.replication.assertSameAfter("INSERT INTO t VALUES (5)");
+      sites.farServer.restart();
+
+      sites.assertLeftAlone(MAY_BE_LOST);
+      finish(sites.replication.cluster().command("resync", "--all", "--yes"), 0);
+      sites.awaitOnSecondSite("1", "5", "404");
+    }
+  }
+
+  /** Its cursors are made to look as if the node's clock had been set back by a day since. */
+  @SideBySide
+  @Test
+  void theSecondSiteKeepsItThoughTheClockWasSetBack() {
+    try (TwoSites sites = new TwoSites()) {
+      sites.goAheadOfAnImage();
+      sites.restoreMainSite();
+      sites.changeCursors("attempt = attempt + 86400000 WHERE attempt > 0");
+      sites.returnAfterTheSourceIsAccepted();
+
+      sites.assertLeftAlone(MAY_BE_LOST);
+      finish(sites.replication.cluster().command("resync", "--all", "--yes"), 0);
+      sites.awaitOnSecondSite("1", "404");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSecondSiteThatHasTakenNoFrameSinceItWasBuiltKeepsIt() {
+    try (TwoSites sites = new TwoSites()) {
+      sites.goAheadOfAnImage();
+      sites.restoreMainSite();
+      sites.changeCursors("attempt = 0");
+      sites.returnAfterTheSourceIsAccepted();
+
+      sites.assertLeftAlone(LOST);
+    }
+  }
+
+  /** The source's note is made to look as if the node's clock had been set back by a day since. */
+  @SideBySide
+  @Test
+  void replicationGoesOnAfterALostDirectoryThoughTheClockWasSetBack() {
+    try (TwoSites sites = new TwoSites()) {
+      sites.replication.run().kill();
+      sites.directory().erase();
+      long ahead = sites.notedAttempt() + 86400000;
+      sites.source.execute("SELECT setval(oid, %d)".formatted(ahead) + ATTEMPT);
+      sites.changeCursors("attempt = " + ahead);
+      sites.replication.run().restart();
+      sites.replication.assertSameAfter("INSERT INTO t VALUES (2)");
+
+      sites.awaitOnSecondSite("1", "2");
+      assertThat(sites.notedAttempt()).isGreaterThan(ahead);
     }
   }
 
@@ -197,6 +274,31 @@ class RestoredMainSiteTest {
       replication.run().restart();
       replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
       awaitOnSecondSite("1", "2");
+    }
+
+    long notedAttempt() {
+      return Long.parseLong(source.value("SELECT pg_sequence_last_value(oid)" + ATTEMPT));
+    }
+
+    void awaitDuplicate() {
+      String saved =
+          "SELECT FROM tidemark_data.admissions, json_array_elements(list::json -> 'list') each"
+              + " WHERE each ->> 'attempt' = '%s' AND each ->> 'kind' <> 'BEGUN'"
+                  .formatted(notedAttempt());
+      eventually(() -> assertThat(replication.replica().rows(saved)).hasSize(1));
+    }
+
+    void changeCursors(String change) {
+      far.execute("SET tidemark.own_session = on; UPDATE tidemark_data.channel SET " + change);
+    }
+
+    void returnAfterTheSourceIsAccepted() {
+      farServer.stop();
+      directory().erase();
+      overtake(source);
+      replication.run().restart();
+      replication.assertSame();
+      farServer.restart();
     }
 
     void restoreMainSite() {

@@ -29,6 +29,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
@@ -108,14 +109,17 @@ public final class ClusterBootstrap {
           installation.stored().filter(s -> s.setup().isPresent() && resync.isEmpty());
       StoredAdmissions.restore(installation.session(), zooKeeper, leadership);
       if (resync.filter(FullResyncRequest::byOperator).isPresent()) {
-        StoredAdmissions.add(zooKeeper, leadership, Admissions.Limits.NONE);
+        long attempt = StoredAdmissions.nextAttempt(zooKeeper, leadership, lastFeeding(scope));
+        if (config.source() instanceof DatabaseUri) {
+          StoredAdmissions.update(zooKeeper, leadership, all -> all.resynced(attempt));
+        }
       } else if (resync.isEmpty() && whole.isEmpty()) {
         resyncIfACopySurvives(scope, installation, begun, zooKeeper, leadership);
       }
       Setup setup =
           whole.isPresent()
               ? adopt(scope, installation, whole.get(), zooKeeper, leadership)
-              : copy(scope, installation, resync, begun, leadership);
+              : copy(scope, installation, resync, begun, zooKeeper, leadership);
       if (whole.isPresent()) {
         takeOverNotes(scope, setup, zooKeeper, leadership);
         StoredRowLimits.restore(installation.session(), setup, zooKeeper, leadership);
@@ -180,6 +184,7 @@ public final class ClusterBootstrap {
       Installation installation,
       Optional<FullResyncRequest> resync,
       Optional<BegunSync> remembered,
+      ZooKeeperSession zooKeeper,
       Leadership leadership)
       throws Exception {
     Optional<Setup> previous = resync.flatMap(FullResyncRequest::previous);
@@ -241,9 +246,7 @@ public final class ClusterBootstrap {
                 resync.isPresent() ? snapshot.lsn() : Lsn.ZERO,
                 InitialSync.connections(config));
     Setup setup = Setup.first(id, snapshot.slot(), catalog, plan, config);
-    for (Target target : targets) {
-      target.attach(setup);
-    }
+    attach(targets, setup, zooKeeper, leadership);
     for (Target target : resync.isPresent() ? targets : List.<Target>of()) {
       FullResyncRequest.fulfil(target.installation().session());
     }
@@ -351,10 +354,41 @@ public final class ClusterBootstrap {
       taken = taken.max(target.installation().taken().orElse(madeAt));
     }
     Setup setup = earlier.withNewQueues(NewQueues.after(released, catalogs), madeAt, taken);
+    // The copies' stamp has to come after whatever attempts have been forgotten.
+    Optional<SourceNotes> noted = source.notes(scope, earlier.slot());
+    long lastAttempt = noted.isPresent() ? noted.get().attempt() : 0;
+    StoredAdmissions.update(zooKeeper, leadership, known -> known.noted(lastAttempt));
+    attach(targets, setup, zooKeeper, leadership);
+    return setup;
+  }
+
+  private void attach(
+      List<Target> targets, Setup setup, ZooKeeperSession zooKeeper, Leadership leadership)
+      throws Exception {
+    long attempt = StoredAdmissions.begin(config, zooKeeper, leadership);
+    Admissions admissions = StoredAdmissions.read(zooKeeper);
     for (Target target : targets) {
+      StoredAdmissions.stamp(target.installation().session(), target.stored(), admissions, attempt);
       target.attach(setup);
     }
-    return setup;
+  }
+
+  /** The highest attempt that a copy names. One of a lost history may be above the clock. */
+  private long lastFeeding(Scope parent) {
+    long last = 0;
+    for (Copy copy : config.copies()) {
+      try (Scope scope = parent.own(new Scope())) {
+        Installation each = Installation.open(scope, copy.uri(), "check");
+        if (each.stored().isPresent()) {
+          for (StoredAdmissions.Fed fed : StoredAdmissions.fed(each)) {
+            last = Math.max(last, fed.attempt());
+          }
+        }
+      } catch (SQLException | ProblemException e) {
+        // At worst it is kept until the next resync.
+      }
+    }
+    return last;
   }
 
   /** Whether capture gave up WAL that only the queues had. A pause leaves that to the operator. */
@@ -420,11 +454,19 @@ public final class ClusterBootstrap {
       Source.Wal wal = source.wal(scope, earlier.slot());
       wal.checkContinues(fingerprint, released);
       // For the copies that are away: the notes go with the slot.
-      StoredAdmissions.add(zooKeeper, leadership, wal.limits());
-      Admissions admissions = StoredAdmissions.read(zooKeeper);
+      long noted = wal.notedAttempt();
+      long attempt = StoredAdmissions.nextAttempt(zooKeeper, leadership, noted);
+      Admissions admissions =
+          StoredAdmissions.update(
+              zooKeeper,
+              leadership,
+              known ->
+                  wal.limits()
+                      .map(limits -> known.noted(noted).accepted(attempt, limits, true))
+                      .orElse(known));
       for (Copy copy : firstCopies(config)) {
         StoredAdmissions.checkNotLost(
-            admissions, copy, Installation.open(scope, copy.uri(), "check"), earlier.id());
+            admissions, copy, Installation.open(scope, copy.uri(), "check"), earlier);
       }
     }
     new FullResync(config).check(first.session(), Lsn.ZERO);

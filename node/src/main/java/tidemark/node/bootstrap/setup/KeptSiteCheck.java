@@ -18,19 +18,22 @@ import tidemark.node.io.replica.Installation;
  * A shard that holds what a restored source has lost is of use only with the other shards of its
  * site as they were. So those are left as they are too, even if they have lost nothing.
  */
-public record KeptSiteCheck(Config config, Admissions admissions, String replicator) {
+public record KeptSiteCheck(Config config, Admissions admissions, Setup setup) {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** Comes before a copy is fed, or filled anew. */
   public void check(Scope scope, Copy copy, Installation installation)
       throws IOException, SQLException {
-    StoredAdmissions.checkNotLost(admissions, copy, installation, replicator);
+    StoredAdmissions.checkNotLost(admissions, copy, installation, setup);
     if (copy.shard().count() == 1 || !isWhole(installation)) {
       return;
     }
     long fedBy =
-        installation.progress().stream().mapToLong(it -> it.cursor().attempt()).max().orElse(0);
-    if (admissions.hasAnyAfter(fedBy)) {
+        StoredAdmissions.fed(installation).stream()
+            .mapToLong(StoredAdmissions.Fed::attempt)
+            .max()
+            .orElse(0);
+    if (admissions.hasRestartAfter(fedBy)) {
       for (List<Copy> shard :
           config.copies().stream()
               .filter(it -> it.site().equals(copy.site()) && !it.shard().equals(copy.shard()))
@@ -51,7 +54,7 @@ public record KeptSiteCheck(Config config, Admissions admissions, String replica
             new Installation(
                 Database.replica(copy.uri()).open(scope, "check").withNetworkTimeout(TIMEOUT));
         if (isWhole(other)) {
-          if (StoredAdmissions.lostAbove(admissions, other).isEmpty()) {
+          if (StoredAdmissions.hasLostNothing(admissions, other, setup)) {
             return;
           }
           kept = Optional.of(copy);
@@ -75,7 +78,7 @@ public record KeptSiteCheck(Config config, Admissions admissions, String replica
 
   private boolean isWhole(Installation copy) throws SQLException {
     return copy.stored()
-        .filter(it -> it.id().equals(replicator) && it.setup().isPresent())
+        .filter(it -> it.id().equals(setup.id()) && it.setup().isPresent())
         .isPresent();
   }
 }

@@ -88,8 +88,18 @@ final class PostgresWal implements Source.Wal {
   }
 
   @Override
-  public Admissions.Limits limits() {
-    return limits;
+  public Optional<Admissions.Limits> limits() {
+    return Optional.of(limits);
+  }
+
+  @Override
+  public long notedAttempt() throws SQLException {
+    return new SourceNotes(session, slot).attempt();
+  }
+
+  @Override
+  public void noteAttempt(long attempt) throws SQLException {
+    new SourceNotes(session, slot).raise(Note.ATTEMPT, new Lsn(attempt));
   }
 
   @Override
@@ -136,13 +146,19 @@ final class PostgresWal implements Source.Wal {
     // A standby that had all that was read may yet have lacked the last notes.
     boolean promoted = !read.equals(timelines.current());
     SourceNotes notes = new SourceNotes(session, slot);
-    Lsn shared = promoted ? read.end() : fingerprint.copies().initialSyncLsn();
-    limits =
-        new Admissions.Limits(
-            notes.read(Note.READ_LIMIT).max(shared), notes.read(Note.COMMIT_LIMIT).max(shared));
+    if (promoted) {
+      limits =
+          new Admissions.Limits(
+              notes.read(Note.READ_LIMIT).max(read.end()),
+              notes.read(Note.COMMIT_LIMIT).max(read.end()));
+    }
     readLimit = limit(Note.READ_LIMIT, fingerprint, promoted);
     SlotProblems.checkNoted(readLimit, fingerprint.passed());
-    SlotProblems.checkNoted(limit(Note.COMMIT_LIMIT, fingerprint, promoted), lastCommit);
+    Lsn commitLimit = limit(Note.COMMIT_LIMIT, fingerprint, promoted);
+    SlotProblems.checkNoted(commitLimit, lastCommit);
+    if (!promoted) {
+      limits = new Admissions.Limits(readLimit, commitLimit);
+    }
   }
 
   /**

@@ -115,9 +115,17 @@ public interface Source {
     Lsn readAtMost();
 
     /** As they stood before {@link #checkContinues}, which has to have passed. */
-    default Admissions.Limits limits() {
-      return Admissions.Limits.NONE;
+    default Optional<Admissions.Limits> limits() {
+      return Optional.empty();
     }
+
+    /** See {@link SourceNotes#attempt}. */
+    default long notedAttempt() throws SQLException {
+      return 0;
+    }
+
+    /** Comes before the attempt raises a limit. */
+    default void noteAttempt(long attempt) throws SQLException {}
 
     /** See {@link SourceNotes#pause}. */
     default Optional<Lsn> notedPause() throws SQLException {

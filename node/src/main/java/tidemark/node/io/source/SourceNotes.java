@@ -36,7 +36,9 @@ public final class SourceNotes {
     /** No pause at or below this LSN is still in force. */
     RESUMED_FROM,
     /** A site that had waited for closed tables since this LSN, or earlier, may have ceased to. */
-    WAITED_UNTIL;
+    WAITED_UNTIL,
+    /** No LSN, but the last capture attempt that has accepted this WAL. */
+    ATTEMPT;
 
     private String sequence() {
       return name().toLowerCase(Locale.ROOT);
@@ -80,6 +82,12 @@ public final class SourceNotes {
 
   public Lsn read(Note note) throws SQLException {
     return raise(note, Lsn.ZERO, Lsn.ZERO);
+  }
+
+  /** See {@link Note#ATTEMPT}. A number that leaves no room for more is not Tidemark's. */
+  public long attempt() throws SQLException {
+    long noted = read(Note.ATTEMPT).bits();
+    return noted > Long.MAX_VALUE / 2 ? 0 : noted;
   }
 
   /** Returns once that is on the source's disk. */

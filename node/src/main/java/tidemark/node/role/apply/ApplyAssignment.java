@@ -104,7 +104,7 @@ final class ApplyAssignment implements AutoCloseable {
     ReplicaBackends backends = new ReplicaBackends(run, replica, barriers);
     backends.endZombies(placement.epoch());
     // Queues that were restored with the source may fit the cursors of some of its channels.
-    new KeptSiteCheck(resources.config(), resources.admissions().get(), resources.setup().id())
+    new KeptSiteCheck(resources.config(), resources.admissions().get(), resources.setup())
         .check(run, copy, backends.installation());
     TimedLsn found = backends.consistent();
     long cacheBytes = ChannelScheduler.batchBytes(placement.channels().size()) / 2;

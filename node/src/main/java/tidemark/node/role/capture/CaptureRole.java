@@ -20,6 +20,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.ClusterBootstrap;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.bootstrap.setup.StoredRowLimits;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.CaptureWarnings;
@@ -157,8 +158,7 @@ public final class CaptureRole {
               new SchemaHistory(zooKeeper, setup),
               resyncRecord,
               earlyClosures,
-              // So that a ZooKeeper which has gone back gives no attempt's number again.
-              leadership.nextEpoch(System.currentTimeMillis()));
+              StoredAdmissions.begin(config, zooKeeper, leadership));
     } catch (SchemaHistory.ForgottenException e) {
       // The queues have come back with an old disk. The source has kept all that is not applied.
       if (!config.areFramesRedundant() && electionId.partitionNumber() == 0) {
@@ -182,7 +182,7 @@ public final class CaptureRole {
     }
     attempt.report(scope, config, self);
     SourceDivergenceCheck divergenceCheck =
-        new SourceDivergenceCheck(config, setup, zooKeeper, leadership, attempt);
+        new SourceDivergenceCheck(config, setup, zooKeeper, leadership, attempt, scope::fail);
     if (electionId.partitionNumber() == 0) {
       scope.spawnQuietlyWithRetry("saving the admissions", divergenceCheck::saveAdmissions);
     }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import tidemark.core.ProblemException;
+import tidemark.core.capture.Admissions;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.WalEvent;
@@ -19,6 +21,7 @@ import tidemark.node.bootstrap.setup.StoredPause;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.replica.Installation;
 import tidemark.node.io.source.MonotonicCommitClock;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.SourceNotes;
@@ -51,6 +54,7 @@ final class SourceDivergenceCheck {
   private final Setup setup;
   private final ZooKeeperSession zooKeeper;
   private final Leadership leadership;
+  private final Consumer<Exception> failAttempt;
   private final CaptureLoop captureLoop;
   private final long attemptNumber;
   private final TimedLsn resume;
@@ -75,12 +79,14 @@ final class SourceDivergenceCheck {
       Setup setup,
       ZooKeeperSession zooKeeper,
       Leadership leadership,
-      CaptureAttempt attempt)
+      CaptureAttempt attempt,
+      Consumer<Exception> failAttempt)
       throws Exception {
     this.config = config;
     this.setup = setup;
     this.zooKeeper = zooKeeper;
     this.leadership = leadership;
+    this.failAttempt = failAttempt;
     captureLoop = attempt.captureLoop();
     attemptNumber = attempt.number();
     resume = captureLoop.lowestWatermark();
@@ -118,8 +124,8 @@ final class SourceDivergenceCheck {
     if (config.canQueuesGoBack()) {
       comparePause(wal);
     }
-    if (!before.equals(Optional.of(now))) {
-      StoredAdmissions.add(zooKeeper, leadership, attemptNumber, wal.limits());
+    if (wal.limits().isPresent()) {
+      addAdmission(wal, !before.equals(Optional.of(now)));
     }
     record(
         now,
@@ -127,16 +133,45 @@ final class SourceDivergenceCheck {
     admitted.countDown();
   }
 
-  /** Gives the first copy its duplicate of the admissions, once this attempt has made its own. */
-  void saveAdmissions(Scope parent) throws Exception {
+  /** The source's note follows the entry, so a note without one means that entries were lost. */
+  private void addAdmission(Source.Wal wal, boolean isAnotherRun) throws Exception {
+    long noted = wal.notedAttempt();
+    if (noted > attemptNumber) {
+      StoredAdmissions.update(zooKeeper, leadership, known -> known.noted(noted));
+      IOException outdated =
+          new IOException("the source has noted a capture attempt with a higher number");
+      failAttempt.accept(outdated);
+      throw outdated;
+    }
+    Admissions.Limits limits = wal.limits().orElseThrow();
+    StoredAdmissions.update(
+        zooKeeper,
+        leadership,
+        known -> known.noted(noted).accepted(attemptNumber, limits, isAnotherRun && noted != 0));
+    wal.noteAttempt(attemptNumber);
+  }
+
+  /**
+   * Gives the first copy its duplicate of the admissions: at once, since cursors may name this
+   * attempt already, and again when it has accepted the source.
+   */
+  void saveAdmissions(Scope scope) throws Exception {
+    exchangeAdmissions(scope);
     admitted.await();
+    exchangeAdmissions(scope);
+    Thread.sleep(Long.MAX_VALUE);
+  }
+
+  /** The copy has more than a ZooKeeper that has come back with an old disk. */
+  private void exchangeAdmissions(Scope parent) throws Exception {
     try (Scope scope = parent.own(new Scope())) {
       Session copy = Database.replica(config.replica()).open(scope, "check");
-      if (!StoredAdmissions.save(copy, setup, StoredAdmissions.read(zooKeeper))) {
+      if (Setup.on(new Installation(copy)).filter(its -> its.id().equals(setup.id())).isEmpty()
+          || !StoredAdmissions.save(
+              copy, setup, StoredAdmissions.restore(copy, zooKeeper, leadership))) {
         throw new IOException("the first copy has yet to be built");
       }
     }
-    Thread.sleep(Long.MAX_VALUE);
   }
 
   /** A pause is stored before it is noted, so the note has to be read first. */

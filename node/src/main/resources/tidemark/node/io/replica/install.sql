@@ -12,7 +12,7 @@ CREATE TABLE tidemark_data.full_resync AS
   SELECT false AS requested, false AS by_operator, 0::int8 AS floor, NULL::text AS previous, 0::int8 AS previous_queues;
 
 -- One row (see StoredAdmissions).
-CREATE TABLE tidemark_data.admissions AS SELECT NULL::text AS list;
+CREATE TABLE tidemark_data.admissions AS SELECT NULL::text AS list, 0::int8 AS filled_by;
 
 -- One row (see StoredRowLimits).
 CREATE TABLE tidemark_data.row_limits AS SELECT 0::int8 AS queues, 0::int8 AS attempt, NULL::text AS limits;

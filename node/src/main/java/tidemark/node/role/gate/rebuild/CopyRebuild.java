@@ -94,8 +94,7 @@ final class CopyRebuild {
     }
   }
 
-  private record Target(
-      Copy copy, Installation installation, Installation.Stored attempt, Admissions admissions) {}
+  private record Target(Copy copy, Installation installation, Installation.Stored attempt) {}
 
   /** The catalog of a copy from the source, and the LSN from which the other copies agree. */
   private record Basis(Catalog catalog, Lsn floor) {}
@@ -192,7 +191,6 @@ final class CopyRebuild {
     target
         .installation()
         .attach(target.attempt(), attachment.setup(), setup.queues(), attachment.script());
-    saveAdmissions(target);
     LOG.info("copy {} is built", copy.name());
     return true;
   }
@@ -292,12 +290,7 @@ final class CopyRebuild {
     target
         .installation()
         .attachAt(target.attempt(), Json.write(setup), setup.queues(), positions, floor);
-    saveAdmissions(target);
     LOG.info("copy {} is built, as of {}", target.copy().name(), filledAt);
-  }
-
-  private void saveAdmissions(Target target) throws SQLException {
-    StoredAdmissions.save(target.installation().session(), setup, target.admissions());
   }
 
   private Lsn present(Scope parent, Source source) throws IOException, SQLException {
@@ -377,8 +370,7 @@ final class CopyRebuild {
         throw new IOException(
             "capture has not accepted the source's WAL, so the copy is left as it is");
       }
-      new KeptSiteCheck(config, StoredAdmissions.read(zooKeeper), setup.id())
-          .check(scope, copy, target);
+      new KeptSiteCheck(config, StoredAdmissions.read(zooKeeper), setup).check(scope, copy, target);
     }
   }
 
@@ -444,6 +436,7 @@ final class CopyRebuild {
         withAllShards
             ? target.beginSyncWithAllShards(setup.id(), copy, found)
             : target.beginSync(setup.id(), copy, found);
-    return new Target(copy, target, attempt, admissions);
+    StoredAdmissions.stamp(target.session(), attempt, admissions, admissions.lastAccepted());
+    return new Target(copy, target, attempt);
   }
 }

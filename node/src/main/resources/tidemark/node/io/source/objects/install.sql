@@ -135,7 +135,7 @@ END $body$;
 
 -- Notes ---------------------------------------------------------------------------------------------------------------
 
--- What must outlast Tidemark's own disks; see SourceNotes. Each holds an LSN, which only rises. Unlike a table, a
+-- What must outlast Tidemark's own disks; see SourceNotes. Each holds a number that only rises. Unlike a table, a
 -- sequence is in no FOR ALL TABLES publication, and leaves no dead rows. Anyone's pg_dump has to read it. It has a
 -- schema of its own for that, since whoever may use a schema can lock what is in it.
 CREATE SCHEMA {name}_notes;
@@ -145,6 +145,7 @@ CREATE SEQUENCE {name}_notes.released MINVALUE 0;
 CREATE SEQUENCE {name}_notes.paused_at MINVALUE 0;
 CREATE SEQUENCE {name}_notes.resumed_from MINVALUE 0;
 CREATE SEQUENCE {name}_notes.waited_until MINVALUE 0;
+CREATE SEQUENCE {name}_notes.attempt MINVALUE 0;
 {make_notes_private}
 GRANT USAGE ON SCHEMA {name}_notes TO PUBLIC;
 GRANT SELECT ON ALL SEQUENCES IN SCHEMA {name}_notes TO PUBLIC;
