@@ -117,6 +117,8 @@ public record ClusterSnapshot(
    *
    * @param givenUp whether the queues no longer keep frames for it
    * @param failure why it is not following; empty if it is, or has yet to be tried
+   * @param consistent during a rebuild, and after one that failed, where that was to start
+   * @param lastSeen the consistent LSN that the gate last found there; zero if it has found none
    * @param publishDue whether the workers have applied more than its consistent LSN
    * @param laggard the channel that holds it back
    */
@@ -126,6 +128,7 @@ public record ClusterSnapshot(
       boolean givenUp,
       String failure,
       TimedLsn consistent,
+      TimedLsn lastSeen,
       boolean publishDue,
       List<Channel> channels,
       Channel laggard,

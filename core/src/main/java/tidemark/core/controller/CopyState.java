@@ -64,6 +64,9 @@ final class CopyState {
    */
   private TimedLsn consistent = TimedLsn.ZERO;
 
+  /** The same, but no rebuild sets it: one that is refused leaves the copy as it is. */
+  private TimedLsn lastSeen = TimedLsn.ZERO;
+
   private Optional<QueueCursors> cursors = Optional.empty();
   private long finishedBytes;
   private boolean cursorsMoved;
@@ -254,6 +257,7 @@ final class CopyState {
 
   void foundEmpty(boolean withAllShards) {
     empty = true;
+    lastSeen = TimedLsn.ZERO;
     emptiedWithAllShards = withAllShards;
   }
 
@@ -324,6 +328,7 @@ final class CopyState {
       watchdog.recordProgress(nowNanos);
     }
     consistent = now;
+    lastSeen = now;
     highestProposed = highestProposed.max(now.lsn());
   }
 
@@ -440,6 +445,7 @@ final class CopyState {
         givenUp,
         failure,
         consistent,
+        lastSeen,
         isPublishDue(),
         each,
         each.get(shard().indexOf(laggard())),

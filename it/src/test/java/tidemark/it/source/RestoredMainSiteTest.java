@@ -70,6 +70,8 @@ class RestoredMainSiteTest {
 
       sites.assertLeftAlone(LOST);
       sites.replication.assertSameAfter("INSERT INTO t VALUES (5)");
+      assertThat(Lsn.parse(sites.replication.cluster().status().at("/copies/1/consistent_lsn").asText()))
+          .isLessThanOrEqualTo(new Lsn(Long.parseLong(sites.far.value("SELECT greatest(lsn, durable_lsn) FROM tidemark.consistent"))));
       String released =
           "SELECT confirmed_flush_lsn >= '%s' %s".formatted(sites.replication.sourceLsn(), OURS);
       eventually(() -> assertThat(sites.source.value(released)).isEqualTo("t"));

@@ -28,11 +28,13 @@ import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Postgres.Version;
+import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Wait;
 
 /** A source that is restored from a backup stops the replica before anything wrong is applied. */
@@ -346,6 +348,58 @@ class SourceRestoreTest {
       replication.run().kill();
       assertThat(finish(replication.cluster().command("resync", "t", "--no-wait"), 1))
           .contains("The source's WAL ends below");
+    }
+  }
+
+  /** Only the stopped queues know how far Tidemark had read, and take the replica past the target. */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(strings = {"wait", "resync t"})
+  void aCommandIsNotSatisfiedByLostWalFromStoppedQueues(String words) {
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Pairing.NEW_TO_OLD.start(createSource(server, TABLE)).replication()) {
+      Database source = replication.source();
+      replication.catchUp();
+      keepImage(server);
+      replication.catchUp();
+      try (ReplicaLock unused =
+          new ReplicaLock(replication.replica(), "LOCK tidemark.consistent IN EXCLUSIVE MODE")) {
+        switchWal(source, 3);
+        source.execute("INSERT INTO t VALUES (2)");
+        Lsn lost = Lsn.parse(source.value("SELECT pg_current_wal_lsn()"));
+        eventually(
+            () -> assertThat(Lsn.parse(replication.cluster().status().path("gate_lsn").asText()))
+                .isGreaterThanOrEqualTo(lost));
+        replication.run().kill();
+        replication.replica().execute(
+            "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"
+                + " WHERE datname = current_database() AND application_name = 'tidemark publish'");
+      }
+      restoreImage(server);
+      switchWal(source, 1);
+      source.execute("INSERT INTO t VALUES (3)");
+
+      ChildProcess command = replication.cluster().command(words.split(" "));
+      String waiting =
+          "SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark wait'";
+      eventually(
+          () ->
+              assertThat(
+                      command.log().contains("Requested")
+                          || !replication.replica().rows(waiting).isEmpty())
+                  .as(command::log)
+                  .isTrue());
+      overtake(source);
+      replication.run().restart();
+
+      assertThat(finish(command, 1)).contains("has lost WAL that Tidemark had already read");
+    }
+  }
+
+  private static void switchWal(Database source, int times) {
+    for (int segment = 0; segment < times; segment++) {
+      source.execute("SELECT pg_logical_emit_message(false, '', '')", "SELECT pg_switch_wal()");
     }
   }
 

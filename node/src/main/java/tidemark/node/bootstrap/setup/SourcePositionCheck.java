@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tidemark.core.ProblemException;
+import tidemark.core.capture.EarlyClosures;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
@@ -22,14 +23,44 @@ import tidemark.node.status.StatusClient;
  * Whatever it reads from here on, capture checks.
  */
 public final class SourcePositionCheck {
+  /** A capture that accepts the source takes its slot, and then raises this note. */
+  private static final String IDLE_SLOTS =
+      """
+      SELECT coalesce(string_agg(concat(slot_name, ' ', last_value), ' ' ORDER BY slot_name), '')
+      FROM pg_replication_slots
+        JOIN pg_sequences ON schemaname = slot_name || '_notes' AND sequencename = 'commit_limit'
+      WHERE database = current_database() AND slot_name ~ '^tidemark_'
+      HAVING NOT bool_or(active)
+      """;
+
+  /**
+   * What a command has seen of the source.
+   *
+   * @param idleSlots their state, if nothing was reading them
+   */
+  public record Look(Lsn endOfWal, Optional<String> idleSlots) {
+    /**
+     * Stopped queues do not say how far they reach, and the source may have overtaken them since.
+     * But without a capture, the replica gets beyond this look only with WAL that the source lost.
+     */
+    public void confirm(Config config, DatabaseUri uri, Lsn replica) throws InterruptedException {
+      Look later = look(config, uri, replica);
+      if (idleSlots.isPresent() && idleSlots.equals(later.idleSlots)) {
+        SlotProblems.checkNotPassed(endOfWal, EarlyClosures.resumable(replica));
+      }
+    }
+  }
+
   private SourcePositionCheck() {}
 
-  /** As {@link #endOfWal(Config, Session, Lsn)}, on a connection of its own. */
-  public static Lsn endOfWal(Config config, DatabaseUri uri, Lsn replica)
+  /** As {@link #endOfWal}, on a connection of its own. */
+  public static Look look(Config config, DatabaseUri uri, Lsn replica)
       throws InterruptedException {
     Database source = Database.source(uri);
     try (Scope scope = new Scope()) {
-      return endOfWal(config, source.open(scope, "wait"), replica);
+      Session session = source.open(scope, "wait");
+      Optional<String> idleSlots = session.first(IDLE_SLOTS, row -> row.getString(1));
+      return new Look(endOfWal(config, session, replica), idleSlots);
     } catch (SQLException e) {
       throw new ProblemException(List.of(source.cannotUse(e)));
     }

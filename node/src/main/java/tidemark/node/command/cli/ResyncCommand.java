@@ -118,7 +118,11 @@ final class ResyncCommand implements Callable<Integer> {
     SameReplicatorCheck.ofAll(config);
     List<Integer> tables = new ArrayList<>();
     try (Scope scope = new Scope()) {
-      checkedPosition(config); // A request below it would never be read.
+      // A request below the replica's position would never be read.
+      Optional<SourcePositionCheck.Look> before =
+          config.source() instanceof DatabaseUri source
+              ? Optional.of(SourcePositionCheck.look(config, source, consistent(config)))
+              : Optional.empty();
       Lsn asked =
           ask(scope, config, onAnyCopy(config, copy -> Setup.on(new Installation(copy))), tables);
       if (!replicator.json) {
@@ -128,7 +132,10 @@ final class ResyncCommand implements Callable<Integer> {
       if (!noWait) {
         await(config, asked, tables);
         // Queues that were stopped may have taken the replica past the request, with lost WAL.
-        Lsn opened = checkedPosition(config);
+        Lsn opened = consistent(config);
+        if (config.source() instanceof DatabaseUri source) {
+          before.orElseThrow().confirm(config, source, opened);
+        }
         pending = SiteWait.pending(config.sites(), () -> replicator.findAgain(config), opened);
       }
       if (replicator.json) {
@@ -143,13 +150,8 @@ final class ResyncCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns the consistent LSN. Fails if the source has been restored to below it. */
-  private static Lsn checkedPosition(Config config) throws InterruptedException {
-    Lsn consistent = onAnyCopy(config, copy -> new Installation(copy).consistent());
-    if (config.source() instanceof DatabaseUri source) {
-      SourcePositionCheck.endOfWal(config, source, consistent);
-    }
-    return consistent;
+  private static Lsn consistent(Config config) {
+    return onAnyCopy(config, copy -> new Installation(copy).consistent());
   }
 
   private interface CopyQuery<T> {

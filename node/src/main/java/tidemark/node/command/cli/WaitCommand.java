@@ -88,7 +88,12 @@ final class WaitCommand implements Callable<Integer> {
         check.andSource();
       }
     }
-    Lsn target = lsn.isPresent() ? lsn.get() : endOfWal(config.orElseThrow(), Lsn.ZERO);
+    Optional<SourcePositionCheck.Look> before =
+        lsn.isPresent()
+            ? Optional.empty()
+            : Optional.of(
+                SourcePositionCheck.look(config.orElseThrow(), source(config.get()), Lsn.ZERO));
+    Lsn target = lsn.orElseGet(() -> before.orElseThrow().endOfWal());
     LsnWaiter waiter = LsnWaiter.at(chosen, () -> config.flatMap(replicator::findAgain));
     long began = System.nanoTime();
     Lsn reached =
@@ -100,9 +105,9 @@ final class WaitCommand implements Callable<Integer> {
                         "the replica has not reached %s in time".formatted(target),
                         waiter.explain(target),
                         "See \"tidemark status\"."));
-    if (lsn.isEmpty()) {
+    if (before.isPresent()) {
       // The replica may have passed the target long ago, in WAL that a restored source has lost.
-      endOfWal(config.orElseThrow(), reached);
+      before.get().confirm(config.orElseThrow(), source(config.get()), reached);
     }
     Wholeness known = waiter.closedSince(reached);
     while (whole && !(known instanceof Wholeness.Whole)) {
@@ -146,11 +151,10 @@ final class WaitCommand implements Callable<Integer> {
             "See \"tidemark status\".");
   }
 
-  /** Fails if it lies below what Tidemark has read, or below {@code reached}. */
-  private static Lsn endOfWal(Config config, Lsn reached) throws InterruptedException {
+  private static DatabaseUri source(Config config) {
     if (!(config.source() instanceof DatabaseUri uri)) {
       throw new ConfigException("a generator has no current LSN", "", "Give --lsn.");
     }
-    return SourcePositionCheck.endOfWal(config, uri, reached);
+    return uri;
   }
 }

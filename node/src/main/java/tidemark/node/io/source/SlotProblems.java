@@ -76,6 +76,15 @@ public final class SlotProblems {
     }
   }
 
+  /** Nothing has read the source's WAL since it ended at {@code endOfWal}. */
+  public static void checkNotPassed(Lsn endOfWal, Lsn reached) {
+    if (!endOfWal.covers(reached)) {
+      throw restored(
+          "The replica has reached %s, but nothing has read the source's WAL since it ended at %s."
+              .formatted(reached, endOfWal));
+    }
+  }
+
   static Problem abandoned(String slot, DatabaseUri source, DatabaseUri replica) {
     return new Problem(
         "the source still has slot %s, which was made for %s".formatted(slot, replica),

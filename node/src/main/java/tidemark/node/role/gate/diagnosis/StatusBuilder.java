@@ -299,7 +299,7 @@ public final class StatusBuilder {
           new Status.Copy(
               copy.spec().name(),
               copy.givenUp() ? "given up" : copy.phase().name().toLowerCase(Locale.ROOT),
-              copy.consistent().toString(),
+              copy.lastSeen().toString(),
               lag(site).millisAt(copy.consistent(), lagMillis),
               site.reads(copy),
               copy.failure().isEmpty()
