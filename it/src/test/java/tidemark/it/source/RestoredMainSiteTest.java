@@ -8,19 +8,26 @@ import static tidemark.it.source.Sources.TABLE;
 import static tidemark.it.source.Sources.createSource;
 import static tidemark.it.source.Sources.overtake;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.Copies;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
+import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
 
 /** The source and the first replica go back together, so neither tells of the restore. */
@@ -70,8 +77,14 @@ class RestoredMainSiteTest {
 
       sites.assertLeftAlone(LOST);
       sites.replication.assertSameAfter("INSERT INTO t VALUES (5)");
-      assertThat(Lsn.parse(sites.replication.cluster().status().at("/copies/1/consistent_lsn").asText()))
-          .isLessThanOrEqualTo(new Lsn(Long.parseLong(sites.far.value("SELECT greatest(lsn, durable_lsn) FROM tidemark.consistent"))));
+      assertThat(
+              Lsn.parse(
+                  sites.replication.cluster().status().at("/copies/1/consistent_lsn").asText()))
+          .isLessThanOrEqualTo(
+              new Lsn(
+                  Long.parseLong(
+                      sites.far.value(
+                          "SELECT greatest(lsn, durable_lsn) FROM tidemark.consistent"))));
       String released =
           "SELECT confirmed_flush_lsn >= '%s' %s".formatted(sites.replication.sourceLsn(), OURS);
       eventually(() -> assertThat(sites.source.value(released)).isEqualTo("t"));
@@ -154,6 +167,71 @@ class RestoredMainSiteTest {
 
       sites.awaitOnSecondSite("1", "2");
       assertThat(sites.notedAttempt()).isGreaterThan(ahead);
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResyncThatComesBackWithABackupIsNotRepeated(boolean hasNoWitness) throws SQLException {
+    try (TwoSites sites = new TwoSites()) {
+      Replication replication = sites.replication;
+      try (OpenTransaction unused =
+          OpenTransaction.on(sites.source, "BEGIN; SELECT pg_current_xact_id()")) {
+        finish(replication.cluster().command("resync", "--all", "--yes", "--no-wait"), 0);
+        eventually(() -> assertThat(sites.log()).contains("creating a replication slot"));
+        replication.run().kill();
+        whileStopped(Disk::keepImage, sites.server);
+      }
+      replication.run().restart();
+      replication.assertSameAfter("INSERT INTO t VALUES (7)");
+      sites.awaitOnSecondSite("1", "7");
+      replication.assertSameAfter("DELETE FROM t WHERE k = 7");
+      replication.run().kill();
+      sites.directory().keepImage();
+      whileStopped(Disk::keepImage, sites.sourceServer);
+      replication.run().restart();
+      replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
+      sites.awaitOnSecondSite("1", "2");
+      sites.restoreMainSite();
+
+      if (hasNoWitness) {
+        sites.returnAfterTheSourceIsAccepted();
+        sites.assertLeftAlone(MAY_BE_LOST);
+      } else {
+        overtake(sites.source);
+        replication.run().restart();
+        String dropped = "a resync that has been done already";
+        eventually(() -> assertThat(sites.log()).containsPattern(dropped + "|discarding slot"));
+        assertThat(sites.log()).contains(dropped);
+        replication.assertStoppedBecause("has lost WAL that Tidemark had already read");
+        assertThat(sites.log()).doesNotContain("discarding slot");
+        assertThat(sites.far.rows("SELECT k FROM " + Copies.currentTable(sites.far, "t")))
+            .containsExactlyInAnyOrder("1", "2");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aResyncIsRefusedWhileTheLastRunHasASiteThatTheFileLacks() throws IOException {
+    try (TwoSites sites = new TwoSites();
+        Scratch scratch = Scratch.create("removed")) {
+      sites.replication.run().kill();
+      Path file = sites.replication.cluster().configFile().resolveSibling("without.toml");
+      String both = Files.readString(sites.replication.cluster().configFile());
+      Files.writeString(file, both.replaceAll("\\[sites\\.other\\][^\\[]*", ""));
+      List<String> command =
+          List.of(
+              "resync",
+              "--all",
+              "--yes",
+              "--no-wait",
+              "--config=" + file,
+              "--data-dir=" + sites.directory().folder());
+
+      assertThat(finish(Commands.start(scratch, "resync", command), 2))
+          .contains("which the file no longer names");
     }
   }
 
@@ -276,6 +354,10 @@ class RestoredMainSiteTest {
       replication.run().restart();
       replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
       awaitOnSecondSite("1", "2");
+    }
+
+    String log() {
+      return replication.run().log().substring(logged);
     }
 
     long notedAttempt() {

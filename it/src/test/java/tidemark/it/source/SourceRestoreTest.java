@@ -351,7 +351,9 @@ class SourceRestoreTest {
     }
   }
 
-  /** Only the stopped queues know how far Tidemark had read, and take the replica past the target. */
+  /**
+   * Only the stopped queues know how far Tidemark had read, and take the replica past the target.
+   */
   @SideBySide
   @ParameterizedTest
   @ValueSource(strings = {"wait", "resync t"})
@@ -369,18 +371,21 @@ class SourceRestoreTest {
         source.execute("INSERT INTO t VALUES (2)");
         Lsn lost = Lsn.parse(source.value("SELECT pg_current_wal_lsn()"));
         eventually(
-            () -> assertThat(Lsn.parse(replication.cluster().status().path("gate_lsn").asText()))
-                .isGreaterThanOrEqualTo(lost));
+            () ->
+                assertThat(Lsn.parse(replication.cluster().status().path("gate_lsn").asText()))
+                    .isGreaterThanOrEqualTo(lost));
         replication.run().kill();
-        replication.replica().execute(
-            "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"
-                + " WHERE datname = current_database() AND application_name = 'tidemark publish'");
+        replication
+            .replica()
+            .execute(
+                "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"
+                    + " WHERE datname = current_database() AND application_name = 'tidemark publish'");
       }
       restoreImage(server);
       switchWal(source, 1);
       source.execute("INSERT INTO t VALUES (3)");
 
-      ChildProcess command = replication.cluster().command(words.split(" "));
+      ChildProcess command = replication.cluster().command(words.split(" ", -1));
       String waiting =
           "SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark wait'";
       eventually(

@@ -89,6 +89,7 @@ public final class ClusterBootstrap {
       return known.get().checkFits(config);
     }
     try (Scope scope = parent.own(new Scope())) {
+      new FullResync(config).dropFulfilledRequests(Optional.empty());
       Optional<FullResyncRequest> resync = checkedResync(scope);
       if (resync.isEmpty()) {
         Preflight.Warnings warnings = Preflight.check(config, true);
@@ -106,12 +107,16 @@ public final class ClusterBootstrap {
       Optional<BegunSync> begun = zooKeeper.read(BegunSync.PATH, BegunSync.class);
       Installation installation = new Installation(replica.open(scope, "setup"));
       Optional<Installation.Stored> whole =
-          installation.stored().filter(s -> s.setup().isPresent() && resync.isEmpty());
+          resync.isPresent()
+              ? Optional.empty()
+              : installation.stored().filter(s -> s.setup().isPresent());
       StoredAdmissions.restore(installation.session(), zooKeeper, leadership);
       if (resync.filter(FullResyncRequest::byOperator).isPresent()) {
         long attempt = StoredAdmissions.nextAttempt(zooKeeper, leadership, lastFeeding(scope));
         if (config.source() instanceof DatabaseUri) {
-          StoredAdmissions.update(zooKeeper, leadership, all -> all.resynced(attempt));
+          Admissions resynced =
+              StoredAdmissions.update(zooKeeper, leadership, all -> all.resynced(attempt));
+          resync = Optional.of(resync.get().spend(installation.session(), resynced));
         }
       } else if (resync.isEmpty() && whole.isEmpty()) {
         resyncIfACopySurvives(scope, installation, begun, zooKeeper, leadership);

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
@@ -86,6 +88,9 @@ public final class FullResync {
     // Read in this order. A request is fulfilled before its new Setup is stored, so the Setup read
     // here cannot be the result of the pending request.
     Optional<Setup> present = Setup.read(zooKeeper);
+    if (present.isPresent()) {
+      dropFulfilledRequests(present);
+    }
     if (present.isPresent() && FullResyncRequest.on(first).isPresent()) {
       Lsn floor =
           VerifiedSourceRecord.read(zooKeeper)
@@ -120,6 +125,57 @@ public final class FullResync {
       Setup.discard(leadership);
       new SchemaHistory(zooKeeper, present.get()).erase();
     }
+  }
+
+  void dropFulfilledRequests(Optional<Setup> present) {
+    for (Copy copy : ClusterBootstrap.firstCopies(config)) {
+      try (Scope scope = new Scope()) {
+        dropFulfilledRequest(copy, Installation.open(scope, copy.uri(), "check"), present);
+      } catch (SQLException e) {
+        // No resync begins without this copy.
+      }
+    }
+  }
+
+  /**
+   * A backup that was taken during a resync has its request. The set-up that followed tells, until
+   * a rebuild gives the copy that one too.
+   */
+  public void dropFulfilledRequest(Copy copy, Installation installation, Optional<Setup> present)
+      throws SQLException {
+    Session session = installation.session();
+    if (installation.stored().isEmpty() || !FullResyncRequest.isInherited(session)) {
+      return;
+    }
+    Optional<Setup> replaced =
+        Stream.of(
+                Setup.on(installation),
+                FullResyncRequest.on(session).flatMap(FullResyncRequest::previous))
+            .flatMap(Optional::stream)
+            .max(Comparator.comparingInt(setup -> setup.slot().attempt()));
+    if (replaced.isPresent() && hasSuccessor(replaced.get(), present)) {
+      FullResyncRequest.dropInherited(session);
+      LOG.warn(
+          "copy {} has come back with the request for a resync that has been done already; dropping it",
+          copy.name());
+    }
+  }
+
+  /** A first copy gets the next set-up while the resync may yet be repeated, and proves nothing. */
+  private boolean hasSuccessor(Setup replaced, Optional<Setup> present) {
+    List<Setup> known = new ArrayList<>(present.stream().toList());
+    for (Copy copy : config.copies()) {
+      try (Scope scope = new Scope()) {
+        if (!ClusterBootstrap.firstCopies(config).contains(copy)) {
+          Setup.on(Installation.open(scope, copy.uri(), "check")).ifPresent(known::add);
+        }
+      } catch (SQLException | ProblemException e) {
+        // The admissions keep it when it returns.
+      }
+    }
+    return known.stream()
+        .anyMatch(
+            it -> it.id().equals(replaced.id()) && it.slot().attempt() > replaced.slot().attempt());
   }
 
   private boolean hasLostSlot(Setup setup) throws IOException, SQLException {

@@ -2,6 +2,7 @@ package tidemark.node.bootstrap.setup;
 
 import java.sql.SQLException;
 import java.util.Optional;
+import tidemark.core.capture.Admissions;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
@@ -17,6 +18,13 @@ import tidemark.node.base.postgres.Session;
  */
 public record FullResyncRequest(boolean byOperator, Lsn floor, Optional<Setup> previous) {
   private static final String TABLE = "tidemark_data.full_resync";
+
+  /** Tells this database and this run of its server from one that a backup has been restored to. */
+  private static final String HERE =
+      "concat(extract(epoch FROM pg_postmaster_start_time()), ' ', tableoid)";
+
+  private static final String END =
+      "UPDATE " + TABLE + " SET requested = false, by_operator = false, previous = NULL";
 
   /** Empty unless one has been made and is not yet fulfilled. */
   public static Optional<FullResyncRequest> on(Session copy) throws SQLException {
@@ -35,13 +43,35 @@ public record FullResyncRequest(boolean byOperator, Lsn floor, Optional<Setup> p
   /** Records the command's request. This is idempotent. */
   public static void makeByOperator(Session copy, Lsn floor) throws SQLException {
     copy.call(
-        "UPDATE " + TABLE + " SET requested = true, by_operator = true, floor = greatest(floor, ?)",
+        "UPDATE %s SET requested = true, by_operator = true, floor = greatest(floor, ?), made_in = %s"
+            .formatted(TABLE, HERE),
         floor.bits());
   }
 
   /** Records a request of Tidemark's own. This is idempotent. */
   static void make(Session copy) throws SQLException {
-    copy.execute("UPDATE " + TABLE + " SET requested = true");
+    copy.execute("UPDATE %s SET requested = true, made_in = %s".formatted(TABLE, HERE));
+  }
+
+  /** Whether the copy has one that may have come back with a backup. */
+  static boolean isInherited(Session copy) throws SQLException {
+    return on(copy).isPresent()
+        && copy.queryBoolean("SELECT made_in IS DISTINCT FROM %s FROM %s".formatted(HERE, TABLE));
+  }
+
+  /** Leaves one that has just been made. */
+  static void dropInherited(Session copy) throws SQLException {
+    copy.execute(END + " WHERE made_in IS DISTINCT FROM " + HERE);
+  }
+
+  /** The operator has given up what the copies held then, and nothing that they get later. */
+  FullResyncRequest spend(Session copy, Admissions resynced) throws SQLException {
+    copy.call(
+        "WITH saved AS (UPDATE tidemark_data.admissions SET list = ?) UPDATE "
+            + TABLE
+            + " SET by_operator = false",
+        Json.write(resynced));
+    return new FullResyncRequest(false, floor, previous);
   }
 
   /** Adds what this one knows to the copy's request, if that has one. */
@@ -64,7 +94,6 @@ public record FullResyncRequest(boolean byOperator, Lsn floor, Optional<Setup> p
   }
 
   static void fulfil(Session copy) throws SQLException {
-    copy.execute(
-        "UPDATE " + TABLE + " SET requested = false, by_operator = false, previous = NULL");
+    copy.execute(END);
   }
 }

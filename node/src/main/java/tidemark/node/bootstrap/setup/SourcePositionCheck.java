@@ -54,8 +54,7 @@ public final class SourcePositionCheck {
   private SourcePositionCheck() {}
 
   /** As {@link #endOfWal}, on a connection of its own. */
-  public static Look look(Config config, DatabaseUri uri, Lsn replica)
-      throws InterruptedException {
+  public static Look look(Config config, DatabaseUri uri, Lsn replica) throws InterruptedException {
     Database source = Database.source(uri);
     try (Scope scope = new Scope()) {
       Session session = source.open(scope, "wait");

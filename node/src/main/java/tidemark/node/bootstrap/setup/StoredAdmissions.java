@@ -68,7 +68,7 @@ public final class StoredAdmissions {
       CompletableFuture<Boolean> request = new CompletableFuture<>();
       requests.add(request);
       request.completeOnTimeout(false, WATCH_MILLIS, TimeUnit.MILLISECONDS).join();
-      requests.remove(request);
+      requests.removeIf(CompletableFuture::isDone);
       return latest.get();
     };
   }

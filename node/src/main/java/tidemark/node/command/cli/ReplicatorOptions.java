@@ -59,6 +59,26 @@ final class ReplicatorOptions {
     return config;
   }
 
+  /** For a command that has the nodes overwrite all of {@code run}'s databases. */
+  void checkFileNamesAll(Config run) {
+    if (location.file().isEmpty()) {
+      return;
+    }
+    List<DatabaseUri> named = servers(ConfigFile.read(location.file(), ConfigFile.Flags.NONE));
+    for (DatabaseUri server : servers(run)) {
+      if (named.stream().noneMatch(server::isSameDatabase)) {
+        throw new ConfigException(
+            "the last \"tidemark run\" has %s, which the file no longer names".formatted(server),
+            "That database would be overwritten too.",
+            "Start \"tidemark run\" with the file first.");
+      }
+    }
+  }
+
+  private static List<DatabaseUri> servers(Config config) {
+    return config.sites().stream().flatMap(site -> site.servers().stream()).toList();
+  }
+
   /** Two files in one folder have the same default directory, which only one of them has used. */
   private Config lastRun(Optional<Config> file) {
     Config run = DataDir.readLastRun(location.dataDir());

@@ -90,6 +90,7 @@ final class ResyncCommand implements Callable<Integer> {
 
   private int resyncAll() throws Exception {
     Config config = replicator.databases();
+    replicator.checkFileNamesAll(config);
     SameReplicatorCheck.ofAll(config);
     FullResyncRun run = new FullResyncRun(config, () -> replicator.findAgain(config));
     run.request(confirmation);

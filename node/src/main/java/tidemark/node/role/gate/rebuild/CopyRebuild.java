@@ -37,6 +37,7 @@ import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.load.CopyLoader;
 import tidemark.node.bootstrap.load.InitialSync;
 import tidemark.node.bootstrap.load.SyncProgressMeter;
+import tidemark.node.bootstrap.setup.FullResync;
 import tidemark.node.bootstrap.setup.KeptSiteCheck;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
@@ -431,6 +432,7 @@ final class CopyRebuild {
     checkLocale(copy, target);
     leadership.confirm();
     schemaHistory.confirmCurrent();
+    new FullResync(config).dropFulfilledRequest(copy, target, Optional.of(setup));
     Admissions admissions = StoredAdmissions.read(zooKeeper);
     Installation.Stored attempt =
         withAllShards
