@@ -300,7 +300,9 @@ final class SiteState {
    */
   TimedLsn applyLimit(CopyState copy) {
     TimedLsn own = copy.confirmed();
-    return cluster.skew().limit(hasHeads() ? own.floor(applied().max(releasedByRebuild)) : own);
+    return hasHeads()
+        ? cluster.skew().limit(own, applied().max(releasedByRebuild))
+        : cluster.skew().limit(own);
   }
 
   /** Something that {@link #applyLimit} counts from has changed. */

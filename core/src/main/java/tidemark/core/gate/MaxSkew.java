@@ -33,6 +33,14 @@ public record MaxSkew(long bytes, long micros) {
         new Lsn(add(consistent.lsn().bits(), bytes)), add(consistent.micros(), micros));
   }
 
+  /**
+   * For a copy of a shard. A site that is not behind it does not hold it back: the site's time may
+   * be from an earlier capture, and would never move without this copy.
+   */
+  public TimedLsn limit(TimedLsn copy, TimedLsn site) {
+    return limit(site.covers(copy) ? copy : copy.floor(site));
+  }
+
   /** Whether a limit is safe for a copy that has this consistent LSN. */
   public boolean permits(TimedLsn limit, TimedLsn consistent) {
     return limit.floor(limit(consistent)).equals(limit);

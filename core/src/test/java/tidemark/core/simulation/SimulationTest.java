@@ -75,7 +75,7 @@ class SimulationTest {
 
   /** These lie beyond the default seeds. Their bugs are in the journal. */
   @ParameterizedTest
-  @ValueSource(longs = {2416, 3478, 5889, 9002, 10793, 12515, 15844, 24279})
+  @ValueSource(longs = {2416, 3478, 5889, 9002, 10793, 12515, 15844, 24279, 41394})
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void aSeedThatFoundABugKeepsEveryPromise(long seed) {
     runOrFail(Scenario.Kind.RESTORES, seed);

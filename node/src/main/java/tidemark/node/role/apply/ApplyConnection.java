@@ -314,7 +314,7 @@ final class ApplyConnection {
       if (activity.equals(slow)) {
         for (AssignedChannel channel : slow.get().channels()) {
           if (channel.lockHolders.isNews(delay.blocked()) || channel.problem.isEmpty()) {
-            channel.setProblem(delay.kind(), delay.reason());
+            channel.noteDelay(delay);
           }
         }
       }

@@ -14,6 +14,7 @@ import tidemark.core.publish.ResolvedLsn;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.LockHolders;
+import tidemark.node.role.apply.write.ReplicaBackends;
 
 /**
  * One channel on this node. The {@link ChannelScheduler} and the apply connections access it one at
@@ -52,6 +53,10 @@ final class AssignedChannel {
   private volatile long finishedBytes;
   private volatile double effortPerByte = 1.0 / 64;
   volatile Optional<ChannelProblem> problem = Optional.empty();
+
+  /** The problem is only that a turn was slow. */
+  private volatile boolean wasOnlySlow;
+
   final LockHolders lockHolders = new LockHolders();
 
   boolean onConnection;
@@ -146,6 +151,10 @@ final class AssignedChannel {
    * barrier.
    */
   void awaitOthers() {
+    // No commit will clear it, and it would hide from the gate that the copy waits for a row.
+    if (wasOnlySlow) {
+      problem = Optional.empty();
+    }
     if (backoffs++ == 0) {
       rowWait = new MovedRowWait(System.nanoTime());
     }
@@ -179,6 +188,12 @@ final class AssignedChannel {
 
   void setProblem(ChannelProblem.Kind kind, String reason) {
     problem = Optional.of(new ChannelProblem(id, kind, reason));
+    wasOnlySlow = false;
+  }
+
+  void noteDelay(ReplicaBackends.Delay delay) {
+    setProblem(delay.kind(), delay.reason());
+    wasOnlySlow = !delay.blocked();
   }
 
   /**
