@@ -6,9 +6,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
-| Lost data | [A second site that was away during a restore is overwritten if the record of the restore is lost](second-site-is-overwritten-if-the-restore-is-forgotten.md) |
+| Lost data | [A second site is overwritten if the source and the node are restored with the node's memory](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md) |
 | Lost data | [A superuser can still use sequences and large objects on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
-| Lost data | [A waiting site is promoted without its closed table if the queues were lost during the wait](waiting-site-loses-its-whole-state-with-the-queues.md) |
 | Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
 | Wrong answer | [`verify` exits with 0 though an index that it cannot read in full is damaged](verify-does-not-read-indexes.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
@@ -25,12 +24,11 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
-| Security | [A table that is made while it is being excluded reaches the replica for a moment](table-made-during-a-change-of-selection-leaves-late.md) |
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [Without a superuser a REVOKE on a placeholder is lost, and a view that is made on one never works](privileges-do-not-pass-through-a-placeholder.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
-| Stop | [A plain role that was a superuser for a while has lost its views](role-that-was-a-superuser-has-lost-its-views.md) |
+| Stop | [A node that is cut off from the databases alone keeps its role](node-cut-off-from-its-databases-keeps-its-role.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A reader's prepared statement fails for good after a type is altered](prepared-statement-fails-after-a-type-is-replaced.md) |
@@ -39,7 +37,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
 | Stop | [A table with a virtual column stays closed if a user's operator class tells apart equal values of its key](key-with-a-users-operator-class-beside-a-virtual-column.md) |
 | Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
-| Stop | [Capture does not start if an old ZooKeeper lists ledgers that a bookie has half removed](old-zookeeper-lists-ledgers-that-a-bookie-half-removed.md) |
 | Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
 | Stop | [Superusers on a head can take all connections of a copy](superusers-on-a-head-take-the-connections-of-a-copy.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
@@ -53,17 +50,16 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A machine that restarts with the only node and the replica refuses readers while the source is down](restarted-machine-stays-closed-while-the-source-is-down.md) |
 | Stall | [A moved row that a rebuild has skipped closes its table, if the next rebuild cannot begin](skipped-moved-row-closes-its-table-if-no-rebuild-begins.md) |
 | Stall | [A note that is reset just before the source restarts stops replication](note-that-is-reset-before-a-restart-stops-replication.md) |
+| Stall | [A read through a head hangs if its copy freezes](read-hangs-on-a-frozen-copy.md) |
 | Stall | [A restarted site that has all that was published stays closed while capture is down](restarted-site-stays-closed-while-capture-is-down.md) |
 | Stall | [A table that one copy has closed is resynced, and refuses, though another copy has it](table-refuses-though-the-spare-copy-has-it.md) |
 | Stall | [A table that one shard has renamed or resynced refuses while another shard is stalled](renamed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A transaction that has read a note holds up `destroy`](a-reader-of-a-note-holds-up-destroy.md) |
-| Stall | [After new queues, a second site waits for as long as the first waits for a closed table](second-site-waits-with-the-first-after-new-queues.md) |
 | Stall | [An open `ALTER TYPE`, or a flood of DDL, holds up all tables](open-alter-type-holds-up-all-tables.md) |
 | Stall | [Any role on the source can hold up capture](any-role-on-the-source-can-hold-up-capture.md) |
 | Stall | [Capture cannot start during an open refresh of the signing secret](capture-cannot-start-during-a-refresh-of-the-secret.md) |
 | Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |
 | Stall | [DDL that waits for a synchronous standby holds up all tables](ddl-that-waits-for-a-standby-holds-up-capture.md) |
-| Stall | [The guards against a lost REVOKE and against ONLY refuse some harmless statements](guards-refuse-some-harmless-statements.md) |
 | Status | [A pause that the source has not noted is lost with the data directory](pause-without-the-source-is-lost-with-the-data-directory.md) |
 | Status | [A resync drops a user's index that calls a function of the user's](a-resync-drops-some-indexes-of-users.md) |
 | Status | [On a head, `UPDATE` or `DELETE` fails if a split table of 1,594 columns is in its `FROM`](update-from-the-widest-table-fails-on-a-head.md) |
@@ -76,7 +72,9 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 |---|---|
 | Lost data | [`promote` and `wait` accepted a source that was not the one being followed](promote-and-wait-accepted-a-source-that-was-not-followed.md) |
 | Lost data | [`promote` dropped a replicated table after `exclude` had been changed](promotion-dropped-a-table-by-an-old-selection.md) |
+| Lost data | [`resync --all` overwrote a site that had been taken out of the file](resync-overwrote-a-site-that-the-file-no-longer-named.md) |
 | Lost data | [`resync --all`, or a rebuild, left nothing to promote if the source was lost meanwhile](a-resync-of-all-tables-left-nothing-to-promote.md) |
+| Lost data | [A backup that was taken during `resync --all` repeated it, and overwrote the second site](a-restored-backup-repeated-a-resync.md) |
 | Lost data | [A closed table stopped the promotion of a former state, behind the fence](a-closed-table-stopped-the-promotion-of-a-former-state.md) |
 | Lost data | [A commit that waited for a named standby was acknowledged once the setting matched capture](a-commit-that-waited-for-a-standby-was-acknowledged.md) |
 | Lost data | [A copy was rebuilt from a peer that was behind it](copy-was-rebuilt-from-a-peer-that-was-behind-it.md) |
@@ -85,7 +83,9 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A left-out table's list of changes did not say which row had got a new key](list-of-missed-changes-did-not-pair-a-moved-row.md) |
 | Lost data | [A left-out table's list of changes lacked a `TRUNCATE`, and the rows after it](list-of-missed-changes-lacked-a-truncate.md) |
 | Lost data | [A planned promotion lost acknowledged commits, and said that it had all](planned-promotion-lost-acknowledged-commits.md) |
+| Lost data | [A promotion of a waiting site chose a copy that lacked the whole state](promotion-chose-a-copy-without-the-whole-state.md) |
 | Lost data | [A promotion picked the copy on which a table was closed](promotion-picked-the-copy-that-lacked-a-table.md) |
+| Lost data | [A rebuild took from a waiting site the state in which every table was whole](rebuild-took-a-waiting-sites-whole-state.md) |
 | Lost data | [A replication connection went on writing to the source after a planned promotion](replication-connection-wrote-after-a-promotion.md) |
 | Lost data | [A restored source was copied again unasked](restored-source-was-copied-again-unasked.md) |
 | Lost data | [A resumed promotion said that it had all rows, though the source had taken writes again](resumed-promotion-claimed-commits-that-it-lacked.md) |
@@ -93,11 +93,14 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A resynced table opened empty after the queues were lost](resynced-table-opened-empty-after-the-queues-were-lost.md) |
 | Lost data | [A second `resync --all` left the shards with former states that did not fit together](a-second-resync-left-the-shards-with-different-states.md) |
 | Lost data | [A second site could be promoted from a source that was stopped for the first](second-site-was-promoted-from-a-stopped-source.md) |
+| Lost data | [A second site that was away during a restore was overwritten if the record of the restore was lost](second-site-is-overwritten-if-the-restore-is-forgotten.md) |
 | Lost data | [A source before 15.13, 16.9 or 17.5 left out a newly published table's changes](unpatched-source-loses-a-tables-changes.md) |
 | Lost data | [A superuser could commit DDL on the old source after a planned promotion](superuser-could-run-ddl-on-the-old-source.md) |
 | Lost data | [A superuser could still commit on the old source after a planned promotion](superuser-can-write-on-the-old-source.md) |
 | Lost data | [A vacuum lifted the guard of a partition on the stopped source](vacuum-lifted-the-guard-of-a-partition.md) |
 | Lost data | [A waiting commit that Tidemark could not see was acknowledged once the setting matched capture](waiting-commit-that-cannot-be-seen-is-acknowledged.md) |
+| Lost data | [A waiting site that was filled anew gave up its only state in which every table was whole](waiting-site-is-filled-anew-without-a-whole-state.md) |
+| Lost data | [A waiting site was promoted without its closed table if the queues were lost during the wait](waiting-site-loses-its-whole-state-with-the-queues.md) |
 | Lost data | [A ZooKeeper snapshot that failed replaced the whole one](a-failed-snapshot-replaced-a-whole-one.md) |
 | Lost data | [After `pg_restore --clean` a replica answered with old rows, even under the newest LSN](clean-restore-left-a-mixture-that-was-opened.md) |
 | Lost data | [After a lost source, a promotion gave up on a closed table whose changes could have been followed](promotion-gave-up-on-a-table-that-the-wal-could-restore.md) |
@@ -108,6 +111,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [Capture stood in for the source's synchronous standby](capture-stood-in-for-a-synchronous-standby.md) |
 | Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
 | Lost data | [On a copy that was built from its peer, the list of a left-out table's changes had half of the closing transaction](copy-from-a-peer-listed-half-of-the-closing-transaction.md) |
+| Lost data | [The head of a waiting site could publish an LSN that no copy had](waiting-head-published-what-no-copy-had.md) |
 | Lost data | [The later changes of a table that a promotion left out were thrown away](later-changes-of-a-left-out-table-were-thrown-away.md) |
 | Lost data | [The list of a left-out table's changes lacked those from a rejected change on, and those before a rewrite](a-rejected-tables-changes-were-missing-from-its-list.md) |
 | Lost data | [The physical decoder skipped a backlog's rows after the database had moved](physical-decoder-skipped-rows-after-a-database-move.md) |
@@ -128,6 +132,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [`verify` found no difference while a row lay on the wrong shard](verify-missed-a-row-on-the-wrong-shard.md) |
 | Wrong answer | [`wait --lsn` took another replicator's replica for its own](wait-for-an-lsn-took-any-replica.md) |
 | Wrong answer | [`wait --whole` exited with 0 while a table was closed](wait-whole-succeeded-while-a-table-was-closed.md) |
+| Wrong answer | [`wait` and `resync TABLE` were satisfied by lost WAL in stopped queues](stopped-queues-satisfied-wait-on-a-restored-source.md) |
 | Wrong answer | [A column that was added unseen lost its default](a-column-added-unseen-lost-its-default.md) |
 | Wrong answer | [A comparison brought a dropped type back](a-comparison-brought-a-dropped-type-back.md) |
 | Wrong answer | [A database that got its name back answered with an old state](database-that-got-its-name-back-answered-with-an-old-state.md) |
@@ -187,6 +192,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A table that was made while its schema joined the selection was unknown](a-table-made-while-its-schema-joins-the-selection-is-unknown.md) |
 | Wrong answer | [A table whose rename failed on the replica was said not to exist](table-whose-rename-fails-is-denied.md) |
 | Wrong answer | [A table's name was denied for a moment after an unreported swap](a-name-was-denied-between-two-looks.md) |
+| Wrong answer | [A table's name was denied for a moment when an older table took it unreported](a-name-was-denied-when-an-older-table-took-it.md) |
 | Wrong answer | [A temporary type hid a table's rewrite and its drop](a-temporary-type-hid-a-tables-rewrite-and-drop.md) |
 | Wrong answer | [A type that was in use could go with a temporary object unseen](a-type-can-come-to-rest-on-a-temporary-object.md) |
 | Wrong answer | [A user's object on the replica answered for a new table of that name](users-object-answers-for-a-new-table.md) |
@@ -198,8 +204,11 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A view that was kept across a change of type dropped trailing spaces](kept-view-dropped-trailing-spaces.md) |
 | Wrong answer | [A waiting site published an LSN at which its copies disagreed](waiting-site-published-where-its-copies-disagreed.md) |
 | Wrong answer | [A waiting site went back with queues from before their successors](waiting-site-went-back-with-queues-from-before-their-successors.md) |
+| Wrong answer | [After a lost source, a promotion gave a renamed column's checks and policies to its namesake](promotion-bound-definitions-to-a-columns-namesake.md) |
+| Wrong answer | [After a lost source, a promotion kept the old bound of a user's type without saying so](promotion-kept-an-old-bound-without-saying-so.md) |
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that had just got a partition](promotion-leaves-out-the-parent-of-a-new-partition.md) |
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that was made in the last moments](promotion-left-out-a-new-partitioned-table.md) |
+| Wrong answer | [After a lost source, a promotion missed the last bounds of an enum or a domain](promotion-missed-the-last-bounds-of-an-enum.md) |
 | Wrong answer | [After a lost source, a promotion went by a partition's old bound, and by columns' old names](promotion-kept-a-partitions-old-bound.md) |
 | Wrong answer | [After a lost source, a table that was made in the last moments took duplicates](promoted-table-of-the-last-moments-took-duplicates.md) |
 | Wrong answer | [After a promotion, look-ups missed rows that lay outside their partition's bound](promoted-partitions-held-rows-outside-their-bounds.md) |
@@ -207,6 +216,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
 | Wrong answer | [An extension's type compared and sorted as text](an-extensions-type-compared-as-text.md) |
 | Wrong answer | [An old snapshot saw empty tables after a rebuild](old-snapshot-saw-empty-tables-after-a-rebuild.md) |
+| Wrong answer | [An older description gave a table its former name back after an unreported rename](an-older-description-undid-an-unreported-rename.md) |
 | Wrong answer | [An older description undid a `DETACH` that no trigger had reported](an-older-description-undid-an-unreported-detach.md) |
 | Wrong answer | [An only head opened while the head that had left the file still had its lease](only-head-opened-within-its-predecessors-lease.md) |
 | Wrong answer | [An only head that left the file with its copy went on answering](head-that-left-the-file-goes-on-answering.md) |
@@ -267,6 +277,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A stranger's schema in the place of a dropped one was called with Tidemark's rights](a-schema-in-the-place-of-a-dropped-one-was-called.md) |
 | Security | [A stranger's schema or application name passed for Tidemark's](a-strangers-names-passed-for-tidemarks.md) |
 | Security | [A sync ran an ordinary role's function that a superuser's calls by name](a-sync-ran-a-function-that-a-superusers-calls-by-name.md) |
+| Security | [A table that is made while it is being excluded reaches the replica for a moment](table-made-during-a-change-of-selection-leaves-late.md) |
 | Security | [A table's owner became a superuser of the source](a-tables-owner-became-superuser-of-the-source.md) |
 | Security | [A table's owner hid a schema change from the trigger](an-owner-hid-a-schema-change-from-the-trigger.md) |
 | Security | [A user of the replica could pose as one of Tidemark's sessions](a-replicas-user-could-pose-as-tidemarks-session.md) |
@@ -278,6 +289,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [After a lost source, a promotion made a grant that had been revoked](promotion-made-a-grant-that-had-been-revoked.md) |
 | Security | [After a promotion to a newer release, a policy let all rows pass](policy-meant-something-else-on-a-newer-release.md) |
 | Security | [After a promotion, a former view let readers past row security](former-view-bypassed-row-security.md) |
+| Security | [After a restore, a user's view could be given to the role that reads everything](a-users-view-could-get-the-views-owner.md) |
 | Security | [An index on the replica ran a user's function that a trusted one calls by name](an-index-ran-a-function-that-a-trusted-one-calls-by-name.md) |
 | Security | [Another role could take the name of the schema that a schema change was about to need](name-of-a-retired-schema-could-be-guessed.md) |
 | Security | [Another role's table was taken for a closed table's last whole rows](another-roles-table-was-taken-for-the-last-whole-rows.md) |
@@ -328,8 +340,10 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A node and a first copy that returned empty left the other copies and the heads behind](a-fresh-start-left-the-other-copies-behind.md) |
 | Stop | [A node hung at its start, without a word](node-hung-at-its-start-without-a-word.md) |
 | Stop | [A node with an old data directory stood still until someone removed it](node-with-an-old-data-directory-stood-still.md) |
+| Stop | [A plain role that was a superuser for a while has lost its views](role-that-was-a-superuser-has-lost-its-views.md) |
 | Stop | [A planned promotion refused a partition key with a collation of its own](promotion-refused-a-partition-keys-collation.md) |
 | Stop | [A power loss soon after a restart left a gap in ZooKeeper's log, and the cluster did not start](a-power-loss-left-a-gap-in-zookeepers-log.md) |
+| Stop | [A promoted database had three closed tables when it became a source](promoted-database-had-closed-tables-as-a-source.md) |
 | Stop | [A promotion made a new table's deferrable constraint immediate](promotion-made-a-deferred-constraint-immediate.md) |
 | Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
 | Stop | [A promotion took Tidemark's own login for a writer](own-login-was-taken-for-a-writer.md) |
@@ -361,23 +375,28 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A wait for a turn at a wide row counted as a lost connection](a-wait-for-a-wide-row-counted-as-a-lost-connection.md) |
 | Stop | [A ZooKeeper that had gone back gave out ledger ids again, and capture stopped](restored-zookeeper-gives-out-ledger-ids-again.md) |
 | Stop | [After a change of password, a head refused new readers until the gate restarted](a-head-kept-a-shards-old-password.md) |
+| Stop | [After a lost source, a promotion could not get past a serial column that had just been renamed or dropped](promotion-stopped-at-a-renamed-serial-column.md) |
 | Stop | [After a power loss, a sync or rebuild waited for two hours](power-loss-hung-a-connection-for-two-hours.md) |
 | Stop | [After a spare copy was rebuilt from the source, the gate could discard the intact copies of all shards](rebuilt-spare-copy-makes-the-gate-discard-intact-ones.md) |
 | Stop | [After an unseen change of key, a channel waited for ever for a moved row](half-of-a-moved-row-was-sent.md) |
+| Stop | [After new queues, in-step mode held a shard at an earlier capture's time for ever](in-step-mode-held-a-shard-at-an-earlier-captures-time.md) |
 | Stop | [After new queues, the head never moved to a spare copy](head-never-moved-to-a-spare-copy-after-new-queues.md) |
 | Stop | [After several outages of ZooKeeper, a node never saw a bookie come back](bookies-were-never-seen-again.md) |
+| Stop | [After the first site had been promoted, `run` did not start, and the other site was not fed](run-did-not-start-after-a-drill-on-the-first-site.md) |
 | Stop | [After unseen DDL and a `TRUNCATE`, a kill could leave a channel at a barrier for ever](decoders-differ-at-a-truncate-after-unseen-ddl.md) |
 | Stop | [An empty table that was closed held a waiting site until the queues were half full](empty-closed-table-held-a-waiting-site-for-good.md) |
 | Stop | [An error from a user's function stopped a promotion behind the fence](users-error-stopped-a-promotion-behind-the-fence.md) |
 | Stop | [An event trigger that logs DDL in a table made a planned promotion fail](ddl-audit-trigger-made-a-planned-promotion-fail.md) |
 | Stop | [An idle reader held up a rebuild, and with it the other site](idle-reader-held-up-a-rebuild-and-the-other-site.md) |
 | Stop | [An intact third shard was refilled when two others needed the source in a row](intact-third-shard-was-refilled-with-two-others.md) |
+| Stop | [An old data directory brought an ended pause back](old-data-directory-brought-an-ended-pause-back.md) |
 | Stop | [An old replica and an empty node together waited for an operator](old-replica-and-empty-node-needed-an-operator.md) |
 | Stop | [Another heap and new queues, both inside a commit with a wide row, stopped the replica](record-of-the-heaps-is-lost-with-the-data-directory.md) |
 | Stop | [Apply sessions grew with every schema change, until the replica could not keep up](apply-sessions-grow-with-every-schema-change.md) |
 | Stop | [Behind a pooler, an idle reader held up a schema change, and all tables](a-reader-was-not-evicted-behind-a-pooler.md) |
 | Stop | [Behind a slow link, a site never got through a backlog](reads-over-a-slow-link-timed-out-and-were-repeated-for-ever.md) |
 | Stop | [Bulk loads during a pause, or very wide rows, exhausted the heap at every start](large-items-exhaust-the-heap.md) |
+| Stop | [Capture did not start if an old ZooKeeper listed ledgers that a bookie had half removed](old-zookeeper-lists-ledgers-that-a-bookie-half-removed.md) |
 | Stop | [Captures with different heaps judged a very large row differently](captures-with-different-heaps-judge-a-row-differently.md) |
 | Stop | [Emptying all materialized views stopped replication](emptying-all-materialized-views-stopped-replication.md) |
 | Stop | [Frames above the gate kept the bookie's disk full](frames-above-the-gate-keep-the-disk-full.md) |
@@ -412,6 +431,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a `verify` that only waited](index-build-waits-for-a-stalled-verify.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a sync that hung](index-build-waits-for-a-hung-sync.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled backlog](index-build-waits-for-a-throttled-decoder.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled walsender](index-build-waited-for-a-throttled-walsender.md) |
+| Harm to the source | [`pg_restore --clean` on the source failed at the signing secret](clean-restore-of-the-source-failed-at-the-secret.md) |
 | Harm to the source | [`promote --config test.toml` promoted production](command-acted-on-databases-that-its-file-did-not-name.md) |
 | Harm to the source | [A `GRANT` failed beside a transaction that dropped the table's key](grant-fails-beside-a-dropped-key.md) |
 | Harm to the source | [A composite key made the user's own publication refuse updates](composite-key-breaks-a-publication-with-a-column-list.md) |
@@ -425,6 +446,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [A procedure that commits in a loop held the slot back, though the standby was healthy](long-procedure-held-the-slot-back.md) |
 | Harm to the source | [A promotion that did not happen left the source read-only](failed-promotion-left-the-source-read-only.md) |
 | Harm to the source | [A promotion that was killed left the source stopped, if the next attempt could not get as far](killed-promotion-leaves-the-source-stopped.md) |
+| Harm to the source | [A promotion that was killed while it waited for a standby stopped the source later](killed-promotion-stopped-the-source-later.md) |
 | Harm to the source | [After a refused `run`, `destroy` removed another replicator's slot](refused-run-made-destroy-remove-another-slot.md) |
 | Harm to the source | [An index build waited for `check`](an-index-build-waited-for-the-check.md) |
 | Harm to the source | [Behind a stalled copy, each new capture made the source keep more WAL](each-new-capture-kept-more-wal.md) |
@@ -449,15 +471,18 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A head that fell silent in a schema change was not replaced for a minute](head-lost-in-a-schema-change-is-not-replaced.md) |
 | Stall | [A head that was cut off from its copy did not move to a peer that was a little behind](head-does-not-leave-a-copy-that-it-cannot-reach.md) |
 | Stall | [A member of pg_read_all_data could hold up every call of Tidemark's functions](reader-of-all-data-could-queue-for-the-schemas-lock.md) |
+| Stall | [A note that a channel had been slow hid that its shard waited for a lost row](a-stale-note-hid-that-a-shard-waited-for-a-lost-row.md) |
 | Stall | [A paused site refused readers after a restart of everything](paused-site-refuses-after-a-restart-of-everything.md) |
 | Stall | [A promotion waited for ever for a session of Tidemark's that did not end](promotion-waited-for-ever-for-a-session-of-tidemarks.md) |
 | Stall | [A reader's advisory lock made `verify` fail](a-readers-advisory-lock-holds-up-verify.md) |
+| Stall | [A rebuild from the source failed if a table was dropped just after its snapshot](rebuild-failed-on-a-table-dropped-after-its-snapshot.md) |
 | Stall | [A rebuild that computed for long was taken to hang, at every try](rebuild-that-computed-for-long-was-ended-at-every-try.md) |
 | Stall | [A replica that restarted together with a single node refused readers until its whole backlog was applied](replica-that-restarts-with-a-single-node-stays-closed.md) |
 | Stall | [A schema change, and every table, waited for a vacuum against wraparound](schema-change-waits-for-a-wraparound-vacuum.md) |
 | Stall | [A server that admitted no one stopped apply after some schema changes](a-full-server-stopped-apply-after-some-schema-changes.md) |
 | Stall | [A table that one shard had changed refused while another shard was stalled](changed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A table whose column was widened refused readers for as long as its site waited](widened-table-refuses-at-a-site-that-waits.md) |
+| Stall | [After new queues, a second site waited for as long as the first waited for a closed table](second-site-waits-with-the-first-after-new-queues.md) |
 | Stall | [After the queues were lost, unreported DDL stopped the replica for good](closure-below-a-channel-stopped-the-replica.md) |
 | Stall | [Capture stopped within a minute when the source admitted no new session](capture-stopped-when-the-source-admitted-no-session.md) |
 | Stall | [Each attempt of capture scanned a backlog for DDL again](backlog-was-scanned-again-by-each-attempt.md) |
@@ -466,6 +491,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [One commit that waited for a synchronous standby held up all tables](commit-that-waited-for-a-standby-held-up-capture.md) |
 | Stall | [One reader held up a schema change for twice `apply.evict-after`](reader-holds-up-the-copy-and-then-the-head.md) |
 | Stall | [Resetting Tidemark's sequences on the source stopped replication](setting-a-note-on-the-source-stops-replication.md) |
+| Stall | [The guards against a lost REVOKE and against ONLY refuse some harmless statements](guards-refuse-some-harmless-statements.md) |
 | Status | [`/readyz` and the status reported health while no read was answered](ready-while-no-read-is-answered.md) |
 | Status | [`/readyz` gave 200 while no new reader could connect](ready-while-no-new-reader-could-connect.md) |
 | Status | [`resync --all` got past a pause while Tidemark was stopped](resync-of-all-got-past-a-pause.md) |
@@ -489,6 +515,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [A site was not ready after its head had left a frozen copy](not-ready-after-the-head-had-left-a-frozen-copy.md) |
 | Status | [A site was ready while every reader of a locked table timed out](site-was-ready-while-readers-timed-out-on-a-lock.md) |
 | Status | [A site was ready while its readers waited for a lock on one table](ready-while-readers-waited-for-a-lock-on-one-table.md) |
+| Status | [After a lost source, a new partition had each unique index twice](promotion-gave-a-new-partition-each-unique-index-twice.md) |
+| Status | [After a lost source, the report called a dropped table "not replicated"](promotion-called-a-dropped-table-not-replicated.md) |
 | Status | [After a move of the database, capture tried for ever and named no remedy](database-move-named-no-remedy.md) |
 | Status | [After a promotion, `wait_for_lsn` and `fan_out` failed with errors that could not be retried](waiting-fails-for-good-after-a-promotion.md) |
 | Status | [For its first seconds, a new gate did not name a table that refused](new-gate-does-not-yet-name-a-table-that-refuses.md) |
@@ -506,8 +534,10 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [The status did not warn of a spare copy that the head could not read](no-warning-for-a-spare-copy-that-the-head-cannot-read.md) |
 | Status | [The status forgot at each try why the stream keeps failing](status-forgot-why-the-stream-fails-at-each-try.md) |
 | Status | [The status forgot the holder of a lock for a moment](status-forgets-the-holder-of-a-lock-for-a-moment.md) |
+| Status | [The status gave a kept copy the LSN of another site](status-gave-a-kept-copy-another-copys-lsn.md) |
 | Status | [The status listed a table as closed while it answered](status-listed-a-table-that-answered-as-closed.md) |
 | Status | [The status listed a table that only a shard without its rows had renamed](status-listed-a-table-that-a-shard-without-its-rows-had-renamed.md) |
+| Status | [The status missed a table that refused on a head where the gate could not publish](status-missed-a-table-on-a-head-that-the-gate-had-lost.md) |
 | Status | [The stop of the source added to a partition's list of triggers](stop-added-to-a-partitions-list-of-triggers.md) |
 
 ## Refuted
