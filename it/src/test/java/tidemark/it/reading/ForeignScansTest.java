@@ -11,6 +11,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
@@ -129,6 +130,54 @@ class ForeignScansTest {
       sharded.replication().assertSameAfter("DELETE FROM holds WHERE id = 0");
       assertThat(countsInBerlin(sharded.head()))
           .isEqualTo(countsInBerlin(sharded.replication().source()));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void soDoesAJsonPath() throws SQLException {
+    Database source = Servers.newDatabase(Pairing.OLD_TO_NEW_SHARDS.from);
+    source.execute(
+        "CREATE TABLE times (id int PRIMARY KEY, j jsonb); INSERT INTO times VALUES (1, '\"2020-01-02 03:04:05+01\"')");
+    try (Pairing.Running running = Pairing.OLD_TO_NEW_SHARDS.start(source);
+        Connection reader = running.replication().replica().connect();
+        Statement statement = reader.createStatement()) {
+      running.replication().awaitOpen();
+      statement.execute("SET TimeZone = 'Asia/Kolkata'");
+      List<String> missed = new ArrayList<>();
+      for (String condition :
+          List.of(
+              "jsonb_path_query_first(j, '$.time_tz()') = '%s'",
+              "jsonb_path_query_array(j, '$.time_tz()') = '[%s]'",
+              "jsonb_path_exists(j, '$.time_tz().string() ? (@ == %s)')",
+              "jsonb_path_match(j, '$.time_tz().string() == %s')",
+              "j @? '$.time_tz().string() ? (@ == %s)'",
+              "j @@ '$.time_tz().string() == %s'")) {
+        try (ResultSet row =
+            statement.executeQuery(
+                "SELECT FROM times WHERE " + condition.formatted("\"07:34:05+05:30\""))) {
+          if (!row.next()) {
+            missed.add(condition);
+          }
+        }
+      }
+      assertThat(missed).isEmpty();
+    }
+  }
+
+  /** The view's columns have the default collation, which a head cannot name. */
+  @SideBySide
+  @Test
+  void aTableWithTextThatAUsersViewReadsCanBeAlteredAndDropped() {
+    try (Sharded sharded =
+        Sharded.of(
+            "CREATE TABLE notes (id int PRIMARY KEY, a text, b text); INSERT INTO notes VALUES (1, 'a', 'b')")) {
+      sharded.replication().assertSame();
+      sharded.head().execute("CREATE VIEW own AS SELECT id, a FROM notes");
+      sharded.replication().assertSameAfter("ALTER TABLE notes DROP b");
+      assertThat(sharded.head().rows("SELECT a FROM own")).containsExactly("a");
+      sharded.replication().assertSameAfter("DROP TABLE notes");
+      assertThat(sharded.replication().run().log()).doesNotContain("cannot change collation");
     }
   }
 

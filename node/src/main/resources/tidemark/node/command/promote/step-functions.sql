@@ -157,7 +157,7 @@ EXCEPTION WHEN dependent_objects_still_exist THEN
     old,
     (SELECT string_agg(
        concat(
-         'NULL::', format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation, ' AS ',
+         'NULL::', format_type(atttypid, atttypmod), tidemark_data.collate_clause(attcollation), ' AS ',
          quote_ident(attname)),
        ', '
        ORDER BY attnum)

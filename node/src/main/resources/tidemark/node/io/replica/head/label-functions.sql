@@ -10,6 +10,12 @@ BEGIN
       'age(timestamptz, timestamptz)', 'timezone(text, timestamptz)', 'timezone(text, timestamp)',
       'date_trunc(text, timestamptz, text)', 'date_add(timestamptz, interval, text)',
       'date_subtract(timestamptz, interval, text)', 'quote_ident(text)']) signature
+    -- From PostgreSQL 17 on, a JSON path can call time_tz().
+    UNION ALL
+    SELECT oid::regprocedure FROM pg_proc
+    WHERE current_setting('server_version_num')::int >= 170000 AND pronamespace = 'pg_catalog'::regnamespace AND oid < 16384
+      AND proname IN ('jsonb_path_exists', 'jsonb_path_exists_opr', 'jsonb_path_match', 'jsonb_path_match_opr',
+        'jsonb_path_query', 'jsonb_path_query_array', 'jsonb_path_query_first')
   LOOP
     CONTINUE WHEN NOT EXISTS (SELECT FROM pg_proc WHERE oid = routine AND NOT '{volatility}' ^@ upper(provolatile::text));
     EXECUTE format('ALTER FUNCTION %s {volatility}', routine);

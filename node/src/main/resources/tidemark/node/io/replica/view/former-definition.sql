@@ -9,7 +9,7 @@ SELECT format(
          ELSE format(
            'tidemark_retired_views.missing_column(NULL::%1$s, %2$L, %3$L)::%1$s%4$s',
            format_type(old.atttypid, old.atttypmod), table_name, old.attname,
-           ' COLLATE ' || nullif(old.attcollation, 0)::regcollation) END
+           tidemark_data.collate_clause(old.attcollation)) END
        || ' AS ' || quote_ident(old.attname),
      ', '
      ORDER BY old.attnum)

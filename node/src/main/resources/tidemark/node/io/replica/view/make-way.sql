@@ -1,5 +1,12 @@
 -- How views and routines get out of the way of a schema change.
 
+-- Null for none, and for the default one on a head, where its name leads to a copy (see unsent-coercions.sql).
+CREATE FUNCTION tidemark_data.collate_clause(id oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN CASE WHEN id <> 0 AND (id <> 100 OR to_regcollation('pg_catalog."default"')::oid = 100)
+    THEN ' COLLATE ' || id::regcollation END;
+END $$;
+
 -- The statement that makes a view refuse every reader, and depend on no table. It may have no columns.
 CREATE FUNCTION tidemark_data.suspension(view regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -9,7 +16,7 @@ BEGIN
       string_agg(quote_ident(attname), ', ' ORDER BY attnum),
       string_agg(
         quote_ident(attname) || ' ' || format_type(atttypid, atttypmod)
-          || coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '') || ', ',
+          || coalesce(tidemark_data.collate_clause(attcollation), '') || ', ',
         ''
         ORDER BY attnum))
     FROM pg_attribute WHERE attrelid = view AND attnum > 0);
@@ -74,7 +81,7 @@ BEGIN
         string_agg(
           format(
             '%1$I::%2$s%3$s AS %1$I', attname, format_type(atttypid, atttypmod),
-            ' COLLATE ' || nullif(attcollation, 0)::regcollation),
+            tidemark_data.collate_clause(attcollation)),
           ', '
           ORDER BY attnum),
         rtrim(pg_get_viewdef(view), ';'))
