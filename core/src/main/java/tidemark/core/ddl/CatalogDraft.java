@@ -39,6 +39,10 @@ final class CatalogDraft {
   final Map<Integer, Table> relations = new LinkedHashMap<>();
 
   final Set<Integer> partitioned = new HashSet<>();
+
+  /** For each partitioned table, its {@link ParentTable#expressions}. */
+  final Map<Integer, Map<String, String>> expressions = new HashMap<>();
+
   final Map<Integer, TrackedRelation> tracked;
   final Map<Integer, UserType> types = new LinkedHashMap<>();
   final Map<Integer, String> schemas;
@@ -58,6 +62,7 @@ final class CatalogDraft {
     for (ParentTable parent : before.parents()) {
       if (relations.putIfAbsent(parent.id(), parent.asTable()) == null) {
         partitioned.add(parent.id());
+        expressions.put(parent.id(), parent.expressions());
       }
     }
     before.types().forEach(type -> types.put(type.id(), type));
@@ -165,6 +170,7 @@ final class CatalogDraft {
   /** Returns whether the relation was in the catalog. */
   boolean remove(int relation) {
     partitioned.remove(relation);
+    expressions.remove(relation);
     tracked.remove(relation);
     closed.remove(relation);
     return relations.remove(relation) != null;
@@ -172,6 +178,7 @@ final class CatalogDraft {
 
   boolean agreesOn(int relation, CatalogDraft other) {
     return Objects.equals(relations.get(relation), other.relations.get(relation))
+        && Objects.equals(expressions.get(relation), other.expressions.get(relation))
         && Objects.equals(tracked.get(relation), other.tracked.get(relation))
         && Objects.equals(closed.get(relation), other.closed.get(relation));
   }
@@ -191,7 +198,9 @@ final class CatalogDraft {
         if (holdsRows) {
           below.add(relation.id());
         }
-        parents.add(ParentTable.of(relation, List.copyOf(below)));
+        ParentTable parent = ParentTable.of(relation, List.copyOf(below));
+        parents.add(
+            parent.withExpressions(expressions.getOrDefault(parent.id(), parent.expressions())));
       }
     }
     parents.sort((a, b) -> Integer.compareUnsigned(a.id(), b.id()));

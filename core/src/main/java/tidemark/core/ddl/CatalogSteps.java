@@ -85,8 +85,7 @@ public final class CatalogSteps {
     for (ParentTable parent : before.parents()) {
       if (parent.asTable().uses(broken)) {
         closed.putIfAbsent(parent.id(), intermediateClosure());
-        parents.add(
-            ParentTable.of(TypeUpdater.withoutOwnTypes(parent.asTable()), parent.members()));
+        parents.add(parent.withColumns(TypeUpdater.withoutOwnTypes(parent.asTable()).allColumns()));
       } else {
         parents.add(parent);
       }

@@ -281,7 +281,9 @@ final class CatalogUpdater {
         && state.parents().equals(known.parents())
         && state.schemaId() == known.schemaId()
         && state.name().equals(table.name())
-        && state.table(table.schema()).hasShapeOf(table);
+        && state.table(table.schema()).hasShapeOf(table)
+        && (state.kind() != Kind.PARTITIONED
+            || state.virtualExpressions().equals(draft.expressions.get(state.id())));
   }
 
   /**
@@ -340,6 +342,7 @@ final class CatalogUpdater {
             unique));
     if (state.kind() == Kind.PARTITIONED) {
       draft.partitioned.add(state.id());
+      draft.expressions.put(state.id(), state.virtualExpressions());
     }
     accepted.add(state.id());
   }

@@ -211,6 +211,12 @@ public record RelationState(
         kind == Kind.PARTITIONED ? 0 : writes);
   }
 
+  Map<String, String> virtualExpressions() {
+    return columns.stream()
+        .filter(column -> column.origin() == Origin.VIRTUAL && column.expression() != null)
+        .collect(Collectors.toMap(ColumnState::name, ColumnState::expression));
+  }
+
   List<String> uniqueIndexes() {
     return indexes.stream()
         .filter(index -> index.startsWith(UNIQUE))

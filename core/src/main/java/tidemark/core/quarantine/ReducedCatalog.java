@@ -215,9 +215,7 @@ public final class ReducedCatalog {
     for (ParentTable parent : source.parents()) {
       StorageForm form = formOf(parent.id(), reductions);
       if (form != StorageForm.ABSENT && form != StorageForm.OUTDATED) {
-        parents.add(
-            ParentTable.of(
-                parent.asTable().bare(reduce(parent.columns(), form, omitted)), parent.members()));
+        parents.add(parent.withColumns(reduce(parent.columns(), form, omitted)));
       }
     }
     Set<Integer> outdated = outdated();

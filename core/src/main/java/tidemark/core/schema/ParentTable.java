@@ -1,6 +1,8 @@
 package tidemark.core.schema;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * A name under which readers see the rows of several tables: a partitioned table, or one that
@@ -9,13 +11,32 @@ import java.util.List;
  * @param columns all that a reader sees; each member has them too, under the same names
  * @param members the ids of the tables below it at any depth, and its own if it holds rows. A
  *     partitioned table below it is among them while that is closed.
+ * @param expressions those of its virtual columns, by name. A member may have others.
  */
 public record ParentTable(
-    int id, String schema, String name, List<Table.Column> columns, List<Integer> members) {
+    int id,
+    String schema,
+    String name,
+    List<Table.Column> columns,
+    List<Integer> members,
+    Map<String, String> expressions) {
 
   public static ParentTable of(Table relation, List<Integer> members) {
     return new ParentTable(
-        relation.id(), relation.schema(), relation.name(), relation.allColumns(), members);
+        relation.id(),
+        relation.schema(),
+        relation.name(),
+        relation.allColumns(),
+        members,
+        relation.virtualExpressions());
+  }
+
+  public ParentTable withColumns(List<Table.Column> others) {
+    return new ParentTable(id, schema, name, others, members, expressions);
+  }
+
+  public ParentTable withExpressions(Map<String, String> others) {
+    return new ParentTable(id, schema, name, columns, members, new TreeMap<>(others));
   }
 
   /** Its name and columns, as a table without a key. */

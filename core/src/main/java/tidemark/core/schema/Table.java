@@ -2,8 +2,10 @@ package tidemark.core.schema;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -176,6 +178,15 @@ public record Table(
     List<Column> all = new ArrayList<>(columns);
     computed.forEach(each -> all.add(each.place(), each.asColumn()));
     return all;
+  }
+
+  /** The expression of each virtual column, by its name. */
+  public Map<String, String> virtualExpressions() {
+    Map<String, String> byName = new TreeMap<>();
+    computed.stream()
+        .filter(each -> !each.stored())
+        .forEach(each -> byName.put(each.name(), each.expression()));
+    return byName;
   }
 
   /** Whether the two have the same columns and the same key. */

@@ -9,15 +9,21 @@ import java.util.UUID;
  */
 public final class TypeOid {
   public static final int BOOL = 16;
+  public static final int NAME = 19;
   public static final int INT8 = 20;
   public static final int INT2 = 21;
   public static final int INT4 = 23;
   public static final int TEXT = 25;
+  public static final int XML = 142;
+  public static final int XML_ARRAY = 143;
   public static final int FLOAT4 = 700;
   public static final int FLOAT8 = 701;
   public static final int MONEY = 790;
   public static final int MONEY_ARRAY = 791;
+  public static final int NAME_ARRAY = 1003;
   public static final int TEXT_ARRAY = 1009;
+  public static final int BPCHAR_ARRAY = 1014;
+  public static final int VARCHAR_ARRAY = 1015;
   public static final int BPCHAR = 1042;
   public static final int VARCHAR = 1043;
   public static final int DATE = 1082;
@@ -26,6 +32,8 @@ public final class TypeOid {
   public static final int TIMESTAMPTZ = 1184;
   public static final int NUMERIC = 1700;
   public static final int UUID = 2950;
+  public static final int TSQUERY = 3615;
+  public static final int TSQUERY_ARRAY = 3645;
 
   /** Whatever is created after {@code initdb} has this OID or a higher one. */
   private static final int FIRST_NOT_BUILT_IN = 16384;

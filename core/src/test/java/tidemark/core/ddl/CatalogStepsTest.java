@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.core.Fixtures.table;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidemark.core.schema.Catalog;
@@ -12,7 +13,7 @@ import tidemark.core.schema.Table;
 
 class CatalogStepsTest {
   private static final ParentTable PARENT =
-      new ParentTable(9, "s", "whole", List.of(), List.of(1, 2));
+      new ParentTable(9, "s", "whole", List.of(), List.of(1, 2), Map.of());
 
   private static Table named(int id, String name) {
     return table(id).named("s", name);

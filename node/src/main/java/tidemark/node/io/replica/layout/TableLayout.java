@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.schema.Table;
@@ -16,6 +17,8 @@ import tidemark.node.base.postgres.Sql;
 
 /** The names of one source table's objects on the replica, and the SQL for its storage. */
 public record TableLayout(Table table) {
+  /** In an expression or a column's type: whatever may bring a collation other than the default. */
+  private static final Pattern COLLATED = Pattern.compile("COLLATE|::name|name\\(|::[^ ]*[.]");
 
   public static String installScript() {
     return Sql.template(TableLayout.class, "storage.sql", Map.of("basis", ExpressionBasis.QUERY));
@@ -113,13 +116,41 @@ public record TableLayout(Table table) {
     Map<String, String> virtual = new HashMap<>();
     for (Table.Computed computed : table.computed()) {
       if (!computed.stored()) {
-        virtual.put(
-            computed.name(), "(%s)::%s AS ".formatted(computed.expression(), computed.type()));
+        virtual.put(computed.name(), valueOf(computed, computed.expression()) + " AS ");
       }
     }
     return names.stream()
         .map(name -> virtual.getOrDefault(name, "") + Sql.name(name))
         .collect(Collectors.joining(", "));
+  }
+
+  /**
+   * A value with a virtual column's type and collation. A cast would keep the collation of its
+   * input, and a head cannot name the default one. So the value passes through a {@code cstring},
+   * which has none.
+   */
+  public String valueOf(Table.Computed virtual, String expression) {
+    String cast = "(%s)::%s".formatted(expression, virtual.type());
+    if (virtual.type().contains(" COLLATE ")) {
+      return cast;
+    } else if (virtual.typeOid() == TypeOid.NAME || virtual.typeOid() == TypeOid.NAME_ARRAY) {
+      return cast + " COLLATE pg_catalog.\"C\"";
+    } else if (!COLLATED
+        .matcher(expression + each(i -> "::" + table.columns().get(i).type()))
+        .find()) {
+      return cast;
+    }
+    String uncollated =
+        switch (virtual.typeOid()) {
+          case TypeOid.TEXT, TypeOid.VARCHAR -> "textin(textout(%1$s))::%2$s";
+          case TypeOid.BPCHAR -> "textin(bpcharout(%1$s))::%2$s";
+          // Without that setting, a null element would come back as text.
+          case TypeOid.TEXT_ARRAY, TypeOid.VARCHAR_ARRAY, TypeOid.BPCHAR_ARRAY ->
+              "(CASE WHEN current_setting('array_nulls')::bool THEN textin(array_out(%1$s))"
+                  + " ELSE 'a virtual column needs array_nulls = on' END)::%2$s";
+          default -> "%1$s";
+        };
+    return uncollated.formatted(cast, virtual.type());
   }
 
   public String copyInWithLsn() {

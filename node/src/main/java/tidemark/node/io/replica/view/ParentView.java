@@ -1,6 +1,7 @@
 package tidemark.node.io.replica.view;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +33,7 @@ record ParentView(ParentTable parent, Catalog catalog) {
         catalog.tables().stream()
             .filter(table -> members.contains(table.id()))
             .map(TableLayout::new)
-            .map(member -> "SELECT " + member.shown(selected) + " FROM " + member.versions())
+            .map(member -> "SELECT " + selectList(member, selected) + " FROM " + member.versions())
             .collect(Collectors.joining(" UNION ALL "));
     return TrustedNames.inTypesOf(parent.columns())
         + Sql.template(
@@ -51,6 +52,30 @@ record ParentView(ParentTable parent, Catalog catalog) {
                 readable + notOnly() + (union.isEmpty() ? "" : shardGuard)));
   }
 
+  /**
+   * Through a parent, PostgreSQL computes a virtual column by the parent's expression. Only the
+   * members' are proven to give the same here, so a column in which they differ refuses.
+   */
+  private String selectList(TableLayout member, List<String> names) {
+    Map<String, String> refusals = new HashMap<>();
+    for (Table.Computed each : member.table().computed()) {
+      if (!each.stored() && !each.expression().equals(parent.expressions().get(each.name()))) {
+        String refusal =
+            "tidemark_data.refuse_virtual_column(%s, %s, %s)"
+                .formatted(
+                    Sql.literal(each.name()),
+                    Sql.literal(parent.schema() + "." + parent.name()),
+                    Sql.literal(member.table().qualifiedName()));
+        refusals.put(each.name(), member.valueOf(each, refusal) + " AS " + Sql.name(each.name()));
+      }
+    }
+    return refusals.isEmpty()
+        ? member.shown(names)
+        : names.stream()
+            .map(name -> refusals.getOrDefault(name, member.shown(List.of(name))))
+            .collect(Collectors.joining(", "));
+  }
+
   private String notOnly() {
     return parent.members().stream().allMatch(member -> member == parent.id())
         ? ""
@@ -58,10 +83,17 @@ record ParentView(ParentTable parent, Catalog catalog) {
             .formatted(Sql.literal(parent.schema()), Sql.literal(parent.name()));
   }
 
-  /** Stands in for the members of a parent that has none, so that the view's guard still runs. */
+  /**
+   * Stands in for the members of a parent that has none, so that the view's guard still runs. Its
+   * columns are declared as theirs would be: a cast to a domain need not have its collation.
+   */
   private String neverCurrent() {
     return parent.columns().stream()
-        .map(column -> "NULL::" + column.type() + " AS " + Sql.name(column.name()) + ", ")
-        .collect(Collectors.joining("", "SELECT ", "0 AS _tm_from, 0 AS _tm_to OFFSET 0"));
+        .map(column -> Sql.name(column.name()) + " " + column.type() + ", ")
+        .collect(
+            Collectors.joining(
+                "",
+                "SELECT * FROM json_to_record('{\"_tm_from\": 0, \"_tm_to\": 0}') AS _tm_none(",
+                "_tm_from int4, _tm_to int4) OFFSET 0"));
   }
 }

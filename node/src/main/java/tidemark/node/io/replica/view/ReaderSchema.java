@@ -25,6 +25,7 @@ public final class ReaderSchema {
         + Sql.load(ReaderSchema.class, "names.sql")
         + Sql.load(ReaderSchema.class, "make-way.sql")
         + Sql.load(ReaderSchema.class, "only.sql")
+        + Sql.load(ReaderSchema.class, "virtual-column.sql")
         + Sql.load(ReaderSchema.class, "partial-dump.sql")
         + Sql.template(
             ReaderSchema.class, "at-most.sql", Map.of("on_head", Boolean.toString(onHead)))

@@ -30,7 +30,12 @@ BEGIN
        AND portion.relnamespace = to_regnamespace('tidemark_portions')
      -- postgres_fdw prints the constants of an aggregate in the reader's styles, and a shard reads them in its own.
      WHERE current_setting('DateStyle') ^@ 'ISO' AND current_setting('IntervalStyle') <> 'sql_standard'
-       AND current_setting('extra_float_digits')::int > 0),
+       AND current_setting('extra_float_digits')::int > 0
+       -- A portion computes a virtual column as its own table does, and not as the parent.
+       AND NOT EXISTS (
+         SELECT FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
+         JOIN pg_proc p ON refclassid = 'pg_proc'::regclass AND p.oid = refobjid
+         WHERE ev_class = whole AND proname = 'refuse_virtual_column')),
     -- Other styles, not a head, or a promoted one. The catalogs may be older in our snapshot than the view is, so only its name is used.
     format(branch, '*', name, query));
 END $$;

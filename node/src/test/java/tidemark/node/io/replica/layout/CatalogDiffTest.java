@@ -3,6 +3,7 @@ package tidemark.node.io.replica.layout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidemark.core.schema.Catalog;
@@ -32,7 +33,8 @@ class CatalogDiffTest {
             List.of(label),
             List.of());
     Table.Column column = new Table.Column(1, "mood", MOOD, -1, "public.mood");
-    ParentTable parent = new ParentTable(PARENT, "public", "moods", List.of(column), List.of());
+    ParentTable parent =
+        new ParentTable(PARENT, "public", "moods", List.of(column), List.of(), Map.of());
     return Catalog.EMPTY.with(List.of(), List.of(parent), List.of(mood));
   }
 }
