@@ -80,3 +80,52 @@ def cidr_column_loses_its_cast(rig):
     for server in (rig.source, rig.replica):
         server.sql("CREATE FUNCTION widened(x inet) RETURNS inet IMMUTABLE RETURN set_masklen(x, 8)")
     rig.same("SELECT count(*) FROM a WHERE widened(net) = '10.1.0.0/8'")
+
+
+@expected_to_fail("xml-loses-its-declaration", fails_with=r"source .*<\?xml.*, replica \[\('<a/>',\)\]")
+@case()
+def xml_keeps_its_declaration(rig):
+    """pgoutput sends what xml_out prints."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY, doc xml)")
+    rig.source.sql("""INSERT INTO a VALUES (1, '<?xml version="1.0" encoding="UTF-8"?><a/>')""")
+    rig.same("SELECT doc::text FROM a", seconds=120)
+
+
+@expected_to_fail("xml-loses-its-declaration", fails_with=r"source \[\(1,\)\], replica \[\(0,\)\]")
+@case()
+def tsquery_keeps_its_grouping(rig):
+    """It is printed without the parentheses, and read as another tree."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY, q tsquery); INSERT INTO a VALUES (1, 'a & (b & c)')")
+    rig.same("SELECT count(*) FROM a WHERE q = 'a & (b & c)'", seconds=120)
+
+
+@expected_to_fail("queries-that-need-a-table-are-refused", fails_with=r"replica .*42803")
+@case()
+def group_by_a_primary_key(rig):
+    """A view has no key on which its other columns could depend."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY, name text); INSERT INTO a VALUES (1, 'one')")
+    rig.same("SELECT id, name, count(*) FROM a GROUP BY id", seconds=120)
+
+
+@expected_to_fail("queries-that-need-a-table-are-refused", fails_with=r"replica .*42703")
+@case()
+def tableoid_names_the_partition(rig):
+    """A view has no system columns."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE b PARTITION OF a DEFAULT; INSERT INTO a VALUES (1)")
+    rig.same("SELECT tableoid::regclass::text FROM a", seconds=120)
+
+
+@expected_to_fail("queries-that-need-a-table-are-refused", fails_with=r"replica .*0A000")
+@case()
+def tablesample_reads_a_table(rig):
+    """A view has no pages."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (1)")
+    rig.same("SELECT id FROM a TABLESAMPLE SYSTEM (100)", seconds=120)
+
+
+@expected_to_fail("queries-that-need-a-table-are-refused", fails_with=r"replica .*2200M")
+@case(shards=2)
+def xml_content_is_read_under_xmloption_document(rig):
+    """The head parses the shard's text under the reader's setting."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY, x xml); INSERT INTO a VALUES (1, 'plain text')")
+    rig.same("SET xmloption = document; SELECT x FROM a", seconds=120)

@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.LossyColumns;
 import tidemark.core.schema.TextColumns;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
@@ -128,6 +129,7 @@ public record CheckFindings(
         replicaSuitability.tryTypes(sourceCatalog).stream().map(about).forEach(errors::add);
       }
       warnings.addAll(TextColumns.warnings(sourceCatalog));
+      new LossyColumns(sourceCatalog).warning().ifPresent(warnings::add);
     }
 
     private void locale(Copy copy, Session session) throws SQLException {

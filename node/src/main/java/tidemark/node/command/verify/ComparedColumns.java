@@ -1,11 +1,14 @@
 package tidemark.node.command.verify;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.LossyColumns;
 import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
@@ -15,9 +18,10 @@ import tidemark.node.base.postgres.Sql;
  *
  * @param all every column that a reader sees, generated ones too
  * @param key the columns that identify a row; all that the WAL carries if the table has no key
- * @param lsns the columns that hold a {@code pg_lsn}, at any depth
+ * @param values the expression to hash, for each column whose own text will not do
  */
-record ComparedColumns(List<String> all, List<String> key, List<String> lsns, RowHash hash) {
+record ComparedColumns(
+    List<String> all, List<String> key, Map<String, String> values, RowHash hash) {
   /** The OIDs of {@code pg_lsn} and its array. */
   private static final Set<Integer> LSN_TYPES = Set.of(3220, 3221);
 
@@ -26,28 +30,32 @@ record ComparedColumns(List<String> all, List<String> key, List<String> lsns, Ro
   static ComparedColumns of(Table table, Catalog catalog, RowHash hash) {
     List<String> key = table.identity().stream().map(i -> table.columns().get(i).name()).toList();
     return new ComparedColumns(
-        table.visibleColumns(), key, withLsns(table.allColumns(), catalog), hash);
+        table.visibleColumns(), key, valuesOf(table.allColumns(), catalog), hash);
   }
 
   /** For a sum over all rows, which names none of them. */
   static ComparedColumns of(SourceRelation relation, Catalog catalog, RowHash hash) {
-    List<String> lsns = withLsns(relation.columnsIn(catalog), catalog);
-    return new ComparedColumns(relation.columnNames(), List.of(), lsns, hash);
+    Map<String, String> values = valuesOf(relation.columnsIn(catalog), catalog);
+    return new ComparedColumns(relation.columnNames(), List.of(), values, hash);
   }
 
-  private static List<String> withLsns(List<Table.Column> columns, Catalog catalog) {
+  private static Map<String, String> valuesOf(List<Table.Column> columns, Catalog catalog) {
     NestedTypes types = new NestedTypes(catalog.types());
-    return columns.stream()
-        .filter(column -> !Collections.disjoint(types.builtInsOf(column.typeOid()), LSN_TYPES))
-        .map(Table.Column::name)
-        .toList();
+    Map<String, String> values = new HashMap<>();
+    for (Table.Column column : columns) {
+      String name = Sql.name(column.name());
+      if (!Collections.disjoint(types.builtInsOf(column.typeOid()), LSN_TYPES)) {
+        values.put(column.name(), withoutPadding(name));
+      }
+      LossyColumns.exactType(column)
+          .ifPresent(type -> values.put(column.name(), name + "::" + type));
+    }
+    return values;
   }
 
   private String hashOf(List<String> names) {
     return hash.ofValues(
-        names.stream()
-            .map(name -> lsns.contains(name) ? withoutPadding(Sql.name(name)) : Sql.name(name))
-            .toList());
+        names.stream().map(name -> values.getOrDefault(name, Sql.name(name))).toList());
   }
 
   /** From PostgreSQL 19 on, the second half of an LSN is padded to eight digits with zeros. */

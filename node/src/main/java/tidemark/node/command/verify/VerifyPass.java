@@ -21,6 +21,7 @@ import tidemark.core.routing.PartitionHash;
 import tidemark.core.routing.Router;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.LossyColumns;
 import tidemark.core.schema.Table;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Database;
@@ -231,7 +232,20 @@ final class VerifyPass {
         mismatches,
         more,
         absences,
-        indexes.stream().flatMap(findings -> findings.unread().stream()).toList());
+        Stream.concat(
+                indexes.stream().flatMap(findings -> findings.unread().stream()),
+                comparedAsPrinted(table))
+            .toList());
+  }
+
+  private Stream<String> comparedAsPrinted(Table table) {
+    return new LossyColumns(catalog())
+        .of(table)
+        .filter(column -> LossyColumns.exactType(column).isEmpty())
+        .map(
+            column ->
+                "column %s of %s was compared as it prints, which is less than it stores"
+                    .formatted(column.name(), table.qualifiedName()));
   }
 
   private static List<IndexCheck.Findings> checkIndexes(Table table, Map<Frozen, TableScan> copies)

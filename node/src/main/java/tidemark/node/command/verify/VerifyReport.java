@@ -36,7 +36,8 @@ public record VerifyReport(
    *     or what its readers get
    * @param more whether more rows may differ than are named
    * @param unchecked why it was not compared, or not on all copies
-   * @param unread its indexes that may have damage which {@code verify} has no means to find
+   * @param unread its indexes and columns that may have damage which {@code verify} has no means to
+   *     find
    */
   public record Outcome(
       String table,

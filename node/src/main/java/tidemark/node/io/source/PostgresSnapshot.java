@@ -11,10 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.postgresql.util.PSQLException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.LossyColumns;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.PageRanges;
@@ -240,6 +243,12 @@ final class PostgresSnapshot implements Source.Snapshot {
     List<String> columns =
         new ArrayList<>(table.columns().stream().map(Table.Column::name).toList());
     columns.add("ctid");
+    Map<Integer, String> casts = exactTypes(table);
+    String selectList =
+        IntStream.range(0, columns.size())
+            .mapToObj(
+                i -> Sql.name(columns.get(i)) + (casts.containsKey(i) ? "::" + casts.get(i) : ""))
+            .collect(Collectors.joining(", "));
     BitSet passedOn = new BitSet();
     Source.Rows once =
         (place, bytes, from, to) -> {
@@ -255,24 +264,40 @@ final class PostgresSnapshot implements Source.Snapshot {
         (session, tableReader, condition) -> {
           String query =
               "SELECT %s FROM ONLY %s WHERE %s AND %s"
-                  .formatted(
-                      Sql.list(Sql.columns(table), "ctid"),
-                      tableReader.relation(),
-                      condition,
-                      writtenSince(since));
+                  .formatted(selectList, tableReader.relation(), condition, writtenSince(since));
           StoredValueCheck.require(session, tableReader, table, condition);
           RowMemoryBudget room =
               RowMemoryBudget.reserve(session, tableReader, Sql.name(table), condition);
           try (room) {
+            List<String> types = new ArrayList<>(tableReader.typesOf(columns));
+            if (!types.isEmpty()) {
+              casts.forEach(types::set);
+            }
             tableReader.run(
                 query,
-                tableReader.typesOf(columns),
+                types,
                 sql -> {
                   session.copyOut("COPY (" + sql + ") TO STDOUT", row -> emitRow(row, pages, once));
                   return true;
                 });
           }
         });
+  }
+
+  /**
+   * By position, the columns that are read as they are stored. One that identifies a row has to be
+   * as it prints, or no later change would find that row.
+   */
+  private static Map<Integer, String> exactTypes(Table table) {
+    Map<Integer, String> types = new HashMap<>();
+    for (int i = 0; i < table.columns().size(); i++) {
+      int position = i;
+      if (!table.isKeyless() && !table.isKey(position)) {
+        LossyColumns.exactType(table.columns().get(position))
+            .ifPresent(type -> types.put(position, type));
+      }
+    }
+    return types;
   }
 
   /** A row ends in its ctid, "(page,item)", and a newline, after a tab if it has any columns. */

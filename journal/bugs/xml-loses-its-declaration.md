@@ -1,0 +1,25 @@
+# An `xml` value loses its declaration
+
+Open. Lost data.
+
+**Found by.** A tester of clients.
+
+**How it showed.** A message that begins with `<?xml version="1.0" encoding="UTF-8"?>` lacks that on the replica, also after a promotion. `doc::text`, `xmlserialize` and a hash of either differ.
+A value that begins with newlines loses one, and another through a head. Likewise a `tsquery` loses the grouping of `a & (b & c)`, and so is no longer equal to that, and a `seg` its digits after the sixth.
+
+**Cause.** Values travel as their output functions print them, and these three print less than is stored.
+
+**What was tried.** [The sync now copies the stored text](verify-did-not-see-what-xml-had-lost.md) of `xml` and `xml[]`, `verify` compares it, and `check` warns. The rest is left:
+- **The stream.** `pgoutput` calls the type's output or send function. For `<a/>` with and without that declaration it gives the same bytes, as text and in binary, so nothing after it can tell them apart.
+  An update sends the value again unless it is stored out of line. Reading the row from the source instead could find a later version, or none. Only the physical decoder has the bytes, and it supplies no rows.
+- **Tables without a key** are synced as they print. A later change names its row by the printed values, so the copy has to hold those.
+- **Heads, key updates and rebuilds from another copy** print the value once more. A shard's view could give `text`, but a head sends `xpath()` and the like to the shards, where they need `xml`.
+
+Closing every table with `xml` would end the loss, and all support for values that are right.
+
+**How to avoid it.** Store such a value as `text` if its bytes count, as they do under a signature. On a single server, `tidemark resync` of a table with a key mends its `xml` and `xml[]` columns:
+stop the writes, resync and `verify` before a planned promotion.
+
+**Cost.** None beyond that of the part that is fixed.
+
+**Test.** `xml_keeps_its_declaration` and `tsquery_keeps_its_grouping` in `it/known-issues/values.py`
