@@ -151,3 +151,24 @@ def second_site_is_overwritten_if_one_attempt_reads_both_histories(rig):
     rig.start()
     assert eventually(lambda: rows() == [(2,)] or is_kept(), 200), f"the set-up has failed: {rows()} {rig.log()[-3000:]}"
     assert is_kept(), "the second site has lost the only copy of row 1"
+
+
+@expected_to_fail("a-clone-can-still-pass-for-the-original", fails_with="the original's slot is gone")
+@case(Cluster, **dict(SINGLE, servers="replica clone"))
+def a_clone_can_still_pass_for_the_original(rig):
+    """While Tidemark is stopped, a second one is told to resync a restored backup of the replica."""
+    slots = "SELECT slot_name FROM pg_replication_slots WHERE NOT temporary"
+    rig.follow()
+    rig.clone.restore(rig.replica.backup())
+    rig.kill()
+    (original,) = rig.source.sql(slots)
+    if not eventually(lambda: not rig.source.sql(f"{slots} AND active"), 120):
+        raise TimeoutError("the slot is still being read")
+    shutil.move(rig.folder / "tidemark-data", rig.folder / "data-of-the-original")
+    rig.configure("replica={clone}")
+    code, said = rig.command("resync", "--all", "--yes", "--no-wait")
+    if code == 0:
+        rig.start()
+        if not rig.settled(150):
+            raise TimeoutError(rig.log())
+    assert original in rig.source.sql(slots), "the original's slot is gone"

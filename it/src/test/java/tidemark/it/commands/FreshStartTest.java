@@ -166,6 +166,59 @@ class FreshStartTest {
   }
 
   @SideBySide
+  @Test
+  void aFirstCopyAtANewAddressDoesNotLeaveTheSecondSiteBehind() throws IOException {
+    Database source = source();
+    try (Postgres server = Site.smallServer();
+        Site other = Site.start("other", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication =
+            Replication.between(source, server.createDatabase("copy"), it -> it.site(other))) {
+      Database far = other.servers().get(0).database();
+      awaitRows(replication, far, "1");
+      String slot = source.value(SLOTS);
+      replication.run().kill();
+      PathUtils.delete(replication.cluster().dataFolder("run"));
+      eventually(() -> assertThat(source.rows(SLOTS + " AND active")).isEmpty());
+      Database moved = server.createDatabase("moved");
+      replication.cluster().set("replica", moved.uri());
+      source.execute("INSERT INTO t VALUES (2)");
+
+      replication.run().restart();
+
+      eventually(() -> assertThat(replication.run().log()).contains("which was not made for"));
+      assertThat(source.rows(SLOTS)).containsExactly(slot);
+      assertThat(moved.value("SELECT to_regnamespace('tidemark') IS NULL")).isEqualTo("t");
+      assertThat(finish(replication.cluster().command("check"), 0))
+          .contains("which was not made for");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void checkNamesAHeadAndACopyThatAreLeftFromBeforeDestroy() {
+    try (Site site = Site.start(new Site.Layout(1, 2, 1, false), Site::smallServer);
+        Replication replication = Replication.between(source(), site, it -> it)) {
+      replication.assertSame();
+      Site.Server spare = site.copies().get(1);
+      eventually(() -> assertThat(refusal(spare.database(), WHOLE)).isEmpty());
+      replication.run().stop();
+      finish(replication.cluster().command("destroy", "--yes"), 0);
+      Site.Server first = site.copies().get(0);
+      first.postgres().halt();
+      first.wipe();
+      first.postgres().restart();
+
+      assertThat(
+              finish(
+                  replication
+                      .cluster()
+                      .command("check", "--config=" + replication.cluster().configFile()),
+                  2))
+          .contains("belongs to a Tidemark that the source does not have", "2 problems");
+    }
+  }
+
+  @SideBySide
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 1"})
   void aHeadOutlastsTheNodeAndTheFirstCopy(int shards, int copies) throws IOException {

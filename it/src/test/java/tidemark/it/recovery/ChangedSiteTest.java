@@ -1,6 +1,7 @@
 package tidemark.it.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
@@ -64,6 +65,37 @@ class ChangedSiteTest {
 
       eventually(() -> assertThat(refusal(spare, "TABLE items")).isEmpty());
       assertThat(spare.value("SELECT v FROM items")).isEqualTo("1");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void shardsThatChangePlacesInTheFileAreNotEmptied() {
+    Database source = Servers.newDatabase();
+    source.execute(ITEMS);
+    try (Site site = Site.start(new Site.Layout(2, 1, 1, true), Site::smallServer);
+        Replication replication = Replication.between(source, site, cluster -> cluster)) {
+      replication.assertSame();
+      List<String> first = uris(site.copies().get(0));
+      List<String> second = uris(site.copies().get(1));
+      String state = "SELECT place, attempt, queues FROM tidemark_data.setup";
+      String before = site.copies().get(0).database().value(state);
+      replication.run().stop();
+
+      replication.cluster().set("sites.main.shards", Json.write(List.of(second, first)));
+      replication.run().restart();
+
+      String refusal = "but is listed as shard";
+      eventually(() -> assertThat(replication.run().log()).containsAnyOf(refusal, "is built"));
+      assertThat(site.copies().get(0).database().value(state)).isEqualTo(before);
+      assertThat(finish(replication.cluster().command("check"), 2)).contains(refusal);
+      assertThat(finish(replication.cluster().command("resync", "--all", "--yes"), 1))
+          .contains(refusal);
+
+      replication.run().stop();
+      replication.cluster().set("sites.main.shards", Json.write(List.of(first, second)));
+      replication.run().restart();
+      replication.assertSameAfter("UPDATE items SET v = 1");
     }
   }
 

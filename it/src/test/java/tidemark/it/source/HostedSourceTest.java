@@ -86,6 +86,26 @@ class HostedSourceTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void destroyRemovesAllBesideTheGrantsOfAnOlderRelease() throws IOException {
+    try (Postgres server = Servers.small(Postgres.Version.V16);
+        HostedService service = new HostedService(server)) {
+      createApplication(service);
+      service.execute("admin", "GRANT app TO admin; CREATE ROLE plain LOGIN");
+      String grants = DelegatedInstall.script("plain", new TableSelection(List.of(), List.of()));
+      String older =
+          grants
+              .replaceAll("tidemark_grants_[0-9a-f]{12}", "tidemark_grants_0")
+              .replace("objects_schema || '_notes'", "objects_schema");
+      service.execute("admin", older);
+      service.execute("admin", grants);
+      try (Replication replication = replicate(service, "plain", Servers.newDatabase())) {
+        assertDestroyLeavesNothing(replication);
+      }
+    }
+  }
+
   private static void createApplication(HostedService service) {
     service.execute("admin", "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app");
     service.execute("app", TABLES);

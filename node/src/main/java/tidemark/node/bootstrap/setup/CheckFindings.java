@@ -5,8 +5,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -30,6 +32,7 @@ import tidemark.node.io.replica.ReplicaSuitability;
 import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;
+import tidemark.node.io.source.objects.SourceObjects;
 import tidemark.node.io.source.physical.PhysicalDecodingAdvice;
 
 /**
@@ -64,7 +67,11 @@ public record CheckFindings(
     private final Set<Problem> warnings = new LinkedHashSet<>();
     private Optional<DatabaseLocale> sourceLocale = Optional.empty();
     private Catalog sourceCatalog = Catalog.EMPTY;
+    private Optional<List<String>> replicatorsOnSource = Optional.empty();
     private boolean setUp;
+
+    /** The replicator that each head and copy belongs to, if any. */
+    private final Map<DatabaseUri, String> owners = new LinkedHashMap<>();
 
     Collector(Config config) {
       this.config = config;
@@ -87,6 +94,7 @@ public record CheckFindings(
           visit(Preflight.label(copy), copy.uri(), (scope, session) -> copy(copy, session));
         }
       }
+      leftovers();
       nodes();
       return new CheckFindings(setUp, servers, List.copyOf(errors), List.copyOf(warnings));
     }
@@ -114,6 +122,9 @@ public record CheckFindings(
     private void source(Scope scope, Session session) throws SQLException {
       warnings.addAll(Source.of(config).advice(scope));
       warnings.addAll(PhysicalDecodingAdvice.warnings(session, config.decoding()));
+      replicatorsOnSource =
+          Optional.of(
+              SourceObjects.find(session).stream().map(SourceObjects.Found::replicator).toList());
       sourceLocale = Optional.of(DatabaseLocale.of(session));
       sourceCatalog =
           new SourceCatalog(config.selection())
@@ -146,6 +157,11 @@ public record CheckFindings(
     }
 
     private void head(Site site, DatabaseUri uri, Session session) throws SQLException {
+      if (session.hasRelation("tidemark_data.head")) {
+        session
+            .texts("SELECT replicator FROM tidemark_data.head")
+            .forEach(id -> owners.put(uri, id));
+      }
       types(session, found -> found.about("the head at " + uri));
       new ReplicaSuitability(session)
           .headProblems(site.heads().size() > 1)
@@ -155,6 +171,11 @@ public record CheckFindings(
     private void copy(Copy copy, Session session) throws SQLException {
       Installation installation = new Installation(session);
       setUp |= Setup.on(installation).isPresent();
+      installation.stored().ifPresent(stored -> owners.put(copy.uri(), stored.id()));
+      installation.checkNotAnotherShard(copy);
+      if (copy.uri().equals(config.replica())) {
+        firstCopy(installation);
+      }
       for (Problem found : installation.suitability().copyProblems(config.apply().connections())) {
         errors.add(Preflight.about(copy, found));
       }
@@ -167,6 +188,36 @@ public record CheckFindings(
                 "A power loss could lose transactions that have been published.",
                 "Run: ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf();"));
       }
+    }
+
+    private void firstCopy(Installation first) throws SQLException {
+      try (Scope scope = new Scope()) {
+        new ClonedReplicaCheck(config, Source.of(config)).checkUnlessFed(first);
+        if (first.stored().isEmpty() && replicatorsOnSource.isPresent()) {
+          try {
+            new SurvivingCopies(config, Source.of(config)).find(scope, Optional.empty());
+          } catch (ProblemException e) {
+            warnings.addAll(e.problems()); // A start with the data directory is not held up.
+          }
+        }
+      } catch (ProblemException e) {
+        errors.addAll(e.problems());
+      }
+    }
+
+    /** The first copy's own replicator is left to {@link Preflight}. */
+    private void leftovers() {
+      owners.forEach(
+          (uri, id) -> {
+            if (!id.equals(owners.get(config.replica()))
+                && replicatorsOnSource.filter(known -> !known.contains(id)).isPresent()) {
+              errors.add(
+                  new Problem(
+                      uri + " belongs to a Tidemark that the source does not have",
+                      "The database may be left from before \"tidemark destroy\".",
+                      "Put a new, empty database in its place."));
+            }
+          });
     }
 
     private void nodes() {

@@ -106,6 +106,7 @@ public final class ClusterBootstrap {
       // sync.
       Optional<BegunSync> begun = zooKeeper.read(BegunSync.PATH, BegunSync.class);
       Installation installation = new Installation(replica.open(scope, "setup"));
+      new ClonedReplicaCheck(config, source).check(installation);
       Optional<Installation.Stored> whole =
           resync.isPresent()
               ? Optional.empty()

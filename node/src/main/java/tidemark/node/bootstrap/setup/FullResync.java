@@ -250,6 +250,9 @@ public final class FullResync {
       try (Scope scope = new Scope()) {
         Session session = database.open(scope, "check");
         Optional<Installation.Stored> stored = new Installation(session).stored();
+        if (ClusterBootstrap.firstCopies(config).contains(copy)) {
+          new Installation(session).checkNotAnotherShard(copy);
+        }
         Optional<FullResyncRequest> request = FullResyncRequest.on(session);
         previous =
             previous

@@ -25,7 +25,8 @@ record SurvivingCopies(Config config, Source source) {
 
   /**
    * @param replicator its id, if that is known. Otherwise a copy counts only if the source has its
-   *     slot, made for our first copy: any other may be another Tidemark's.
+   *     slot, made for our first copy: any other may be another Tidemark's. If such a slot is idle,
+   *     only the operator knows, and this fails.
    */
   Optional<Setup> find(Scope parent, Optional<String> replicator) throws SQLException {
     if (config.copies().size() == 1 || !(config.source() instanceof DatabaseUri)) {
@@ -33,7 +34,11 @@ record SurvivingCopies(Config config, Source source) {
     }
     try (Scope scope = parent.own(new Scope())) {
       List<SourceObjects.Found> slots =
-          replicator.isPresent() ? List.of() : source.slotsOfReplica(scope);
+          replicator.isPresent()
+              ? List.of()
+              : source.installations(scope).stream()
+                  .filter(slot -> !slot.inUse() || slot.isFor(config.replica()))
+                  .toList();
       List<String> ids =
           replicator
               .map(List::of)
@@ -56,10 +61,27 @@ record SurvivingCopies(Config config, Source source) {
           silent.add(copy.name());
         }
       }
+      List<String> ours =
+          replicator
+              .map(List::of)
+              .orElse(
+                  slots.stream()
+                      .filter(slot -> slot.isFor(config.replica()))
+                      .map(SourceObjects.Found::replicator)
+                      .toList());
       Optional<Setup> latest =
-          whole.stream().max(Comparator.comparingInt(setup -> setup.slot().attempt()));
+          whole.stream()
+              .filter(setup -> ours.contains(setup.id()))
+              .max(Comparator.comparingInt(setup -> setup.slot().attempt()));
       for (SourceObjects.Found slot : slots) {
-        if (slot.inUse() && latest.map(Setup::id).equals(Optional.of(slot.replicator()))) {
+        if (latest.isEmpty()
+            && whole.stream().anyMatch(setup -> setup.id().equals(slot.replicator()))) {
+          throw new ProblemException(
+              "another copy belongs to replication slot %s, which was not made for %s"
+                  .formatted(slot.name(), config.replica()),
+              "A start without that slot's data directory would leave the copy behind for good.",
+              "If the first copy was replaced, start once with a new data directory and a fully synced copy as the first of each shard, such as with only the surviving site. Otherwise take the other copy out of the configuration, or empty it.");
+        } else if (slot.inUse() && latest.map(Setup::id).equals(Optional.of(slot.replicator()))) {
           throw new ProblemException(
               "another copy belongs to replication slot %s, which is in use".formatted(slot.name()),
               "The source may not have noticed yet that the slot's reader is gone.",

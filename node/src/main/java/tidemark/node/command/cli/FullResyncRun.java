@@ -15,6 +15,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.terminal.ProgressBar;
+import tidemark.node.bootstrap.setup.ClonedReplicaCheck;
 import tidemark.node.bootstrap.setup.FullResync;
 import tidemark.node.bootstrap.setup.FullResyncRequest;
 import tidemark.node.bootstrap.setup.Setup;
@@ -67,6 +68,7 @@ final class FullResyncRun {
             "",
             "Start Tidemark. If that database is new, list a fully synced copy as the first of its shard.");
       }
+      new ClonedReplicaCheck(config, Source.of(config)).checkUnlessFed(new Installation(first));
       new FullResync(config).check(first, queued);
       if (status().isEmpty() && isPauseNoted(scope, first)) {
         throw new ProblemException(

@@ -157,6 +157,8 @@ final class PromoteCommand implements Callable<Integer> {
     }
     if (given.isPresent()) {
       promotion.askOtherSites(given.get(), site(given.get())).forEach(System.err::println);
+    } else {
+      promotion.checkCopiesOfHead();
     }
     boolean withQueues = !sourceLost || given.filter(LocalNodes::mayHaveQueues).isPresent();
     Optional<PromotionInputs> former = promotion.ofFormerState(sourceLost, withQueues);

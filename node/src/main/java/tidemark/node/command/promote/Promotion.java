@@ -71,6 +71,19 @@ public final class Promotion {
     reachable.checkBelongTo(replicator);
   }
 
+  /**
+   * For a site that is not fenced yet, and was found through its head. Names the servers, and fails
+   * if they are evidently another head's.
+   */
+  public void checkCopiesOfHead() throws SQLException, InterruptedException {
+    if (reachable.servers().size() > 1) {
+      listener.say(
+          "These servers will stop being a replica: %s."
+              .formatted(reachable.servers().stream().map(SiteServer::uri).toList()));
+    }
+    ForeignHeadCheck.check(reachable.servers());
+  }
+
   /** The inputs of an earlier attempt, if one got as far as fencing the servers. */
   public Optional<PromotionInputs> begun() throws SQLException {
     return storedAnywhere("basis", PromotionInputs.class).stream().findFirst();

@@ -164,6 +164,28 @@ public final class Installation {
         "SELECT to_jsonb(s) @> '{\"with_all_shards\": true, \"setup\": null}' FROM tidemark_data.setup s");
   }
 
+  /**
+   * Fails if the database holds another of the same shards, as after a slip in the configuration.
+   * Filling it anew would keep no {@link FormerState}.
+   */
+  public void checkNotAnotherShard(Copy copy) throws SQLException {
+    Optional<String> other =
+        stored().isEmpty() || !copy.behindHead()
+            ? Optional.empty()
+            : session.first(
+                "SELECT place FROM tidemark_data.setup WHERE place <> ? AND place LIKE ?"
+                    + " AND (setup IS NOT NULL OR EXISTS (TABLE tidemark_data.former))",
+                row -> row.getString(1),
+                copy.place(),
+                "shard % of " + copy.shard().count());
+    if (other.isPresent()) {
+      throw new ProblemException(
+          "%s holds %s, but is listed as %s".formatted(copy.uri(), other.get(), copy.place()),
+          "",
+          "Correct the order of the shards in the configuration, or put an empty database in its place.");
+    }
+  }
+
   private Stored begin(
       String id, Copy copy, Optional<Stored> found, int least, boolean withAllShards)
       throws SQLException {
@@ -175,6 +197,7 @@ public final class Installation {
       throw new ProblemException(
           copy.uri() + " belongs to another Tidemark", "", "Give the copy a new, empty database.");
     }
+    checkNotAnotherShard(copy);
     endSessions("application_name ~ '^tidemark (load|apply)' AND pg_has_role(usesysid, 'USAGE')");
     int last = found.map(Stored::attempt).orElse(0);
     Stored begun = new Stored(id, Math.max(least, last + 1), Optional.empty());

@@ -149,11 +149,8 @@ final class PostgresSource implements Source {
   }
 
   @Override
-  public List<SourceObjects.Found> slotsOfReplica(Scope scope) throws SQLException {
-    return SourceObjects.find(database.open(scope, "check").withNetworkTimeout(NETWORK_TIMEOUT))
-        .stream()
-        .filter(found -> found.isFor(replica))
-        .toList();
+  public List<SourceObjects.Found> installations(Scope scope) throws SQLException {
+    return SourceObjects.find(database.open(scope, "check").withNetworkTimeout(NETWORK_TIMEOUT));
   }
 
   @Override

@@ -271,8 +271,8 @@ public interface Source {
     return false;
   }
 
-  /** What any replicator has made there for the replica at the configured address. */
-  default List<SourceObjects.Found> slotsOfReplica(Scope scope) throws SQLException {
+  /** What any replicator has made there. */
+  default List<SourceObjects.Found> installations(Scope scope) throws SQLException {
     return List.of();
   }
 

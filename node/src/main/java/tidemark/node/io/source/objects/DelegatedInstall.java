@@ -84,16 +84,18 @@ public final class DelegatedInstall {
 
   /**
    * Removes an installation through a delegation of its owner, and returns false if there is none.
-   * All delegations remove alike.
+   * This release's is preferred: an older one may not know all of the objects.
    */
   static boolean remove(Session session, String name) throws SQLException {
     Optional<String> schema =
         session.first(
             USABLE
                 + " AND NOT EXISTS (SELECT FROM pg_namespace objects_schema WHERE objects_schema.nspname = ?"
-                + " AND NOT pg_has_role(n.nspowner, objects_schema.nspowner, 'USAGE'))",
+                + " AND NOT pg_has_role(n.nspowner, objects_schema.nspowner, 'USAGE'))"
+                + " ORDER BY nspname = ? DESC",
             row -> row.getString(1),
-            name);
+            name,
+            new DelegatedInstall(session.text("SELECT current_user")).schema());
     if (schema.isPresent()) {
       guarded(session, schema.get(), "remove", "text")
           .call("SELECT " + schema.get() + ".remove(?)", name);

@@ -367,6 +367,7 @@ final class CopyRebuild {
   private void checkReplaceable(Scope parent, Copy copy) throws Exception {
     try (Scope scope = parent.own(new Scope())) {
       Installation target = Installation.open(scope, copy.uri(), "setup");
+      target.checkNotAnotherShard(copy);
       if (hasEarlierQueues(target.stored()) && VerifiedSourceRecord.read(zooKeeper).isEmpty()) {
         throw new IOException(
             "capture has not accepted the source's WAL, so the copy is left as it is");
