@@ -23,6 +23,7 @@ import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.Postgres;
@@ -149,6 +150,52 @@ class RestoredMainSiteTest {
       sites.returnAfterTheSourceIsAccepted();
 
       sites.assertLeftAlone(LOST);
+    }
+  }
+
+  /** The second site is made to look as if a lost history had filled it, and never fed it. */
+  @SideBySide
+  @Test
+  void noCopyIsBuiltFromAKeptOne() {
+    try (TwoSites sites = new TwoSites()) {
+      sites.replication.assertSameAfter("INSERT INTO t VALUES (2)");
+      sites.awaitOnSecondSite("1", "2");
+      sites.replication.run().kill();
+      sites.changeCursors("attempt = 0; UPDATE tidemark_data.admissions SET filled_by = 1");
+      sites
+          .server
+          .database("postgres")
+          .execute("DROP DATABASE replica WITH (FORCE)", "CREATE DATABASE replica");
+      sites.replication.run().restart();
+
+      String refused = "building replica: copy other " + LOST;
+      eventually(() -> assertThat(sites.log()).containsPattern(refused + "|building copy"));
+      assertThat(sites.log()).doesNotContain("building copy");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aResyncWhoseRequestIsDroppedIsNotDone() {
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer();
+        Replication replication =
+            Replication.between(createSource(sourceServer, TABLE), server.createDatabase("copy"))) {
+      replication.catchUp();
+      whileStopped(Disk::keepImage, server);
+      replication.assertSameAfter("INSERT INTO t VALUES (2)");
+      finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+      replication.run().pause();
+      whileStopped(Disk::restoreImage, server);
+
+      ChildProcess resync = replication.cluster().command("resync", "--all", "--yes");
+      eventually(() -> assertThat(resync.log()).contains("Requested a resync"));
+      server.stop();
+      server.restart();
+      replication.run().resume();
+
+      assertThat(finish(resync, 1)).contains("has been dropped");
+      finish(replication.cluster().command("resync", "--all", "--yes"), 0);
     }
   }
 

@@ -8,6 +8,7 @@ import static tidemark.it.source.Sources.TABLE;
 import static tidemark.it.source.Sources.createSource;
 import static tidemark.it.source.Sources.overtake;
 
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
 
@@ -57,6 +60,55 @@ class RestoredShardedSiteTest {
       eventually(() -> assertThat(sites.log()).contains("copy other/1/0 is built"));
 
       assertThat(sites.promote(1)).contains("follows the restored source");
+    }
+  }
+
+  /** The first copy of shard 0 is made to look as if another history had moved the same row. */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(strings = {"channel SET attempt = attempt + 86400000", "setup SET queues = 1"})
+  void aCopyOfAnotherHistoryHandsNoRowOver(String mark) throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE docs (id int PRIMARY KEY, body text); ALTER TABLE docs ALTER body SET STORAGE EXTERNAL",
+        "INSERT INTO docs SELECT i, repeat('x', 2500) FROM generate_series(1, 20) i");
+    try (Site site = Site.start(new Site.Layout(2, 2, 1, false), Site::smallServer);
+        Replication replication =
+            Replication.between(
+                source,
+                site,
+                it ->
+                    it.channels(2)
+                        .plan(Map.of("public.docs", "0-1"))
+                        .set("apply.evict-after", "1h"))) {
+      replication.assertSame();
+      Copies.awaitFollowing(replication.cluster());
+      site.copiesOf(1).forEach(copy -> copy.postgres().stop());
+      Database kept = site.copiesOf(0).get(0).database();
+      List<String> ids = kept.rows("SELECT id FROM " + Copies.currentTable(kept, "docs"));
+      source.execute("UPDATE docs SET id = -id WHERE id IN (%s)".formatted(String.join(",", ids)));
+      for (Site.Server copy : site.copiesOf(0)) {
+        eventually(
+            () -> assertThat(copy.database().rows("TABLE tidemark_data.handover")).isNotEmpty());
+      }
+      replication.run().kill();
+      kept.execute(
+          "SET tidemark.own_session = on; UPDATE tidemark_data.handover SET columns[2] = '=lost';"
+              + " UPDATE tidemark_data."
+              + mark);
+      site.copiesOf(1).forEach(copy -> copy.postgres().restart());
+
+      // The lock keeps a rebuild from emptying it.
+      try (ReplicaLock unused = new ReplicaLock(kept, "LOCK tidemark_data.setup IN SHARE MODE")) {
+        replication.run().restart();
+        for (Site.Server copy : site.copiesOf(1)) {
+          String moved =
+              "SELECT DISTINCT left(body, 4) FROM %s WHERE id < 0"
+                  .formatted(Copies.currentTable(copy.database(), "docs"));
+          eventually(() -> assertThat(copy.database().rows(moved)).isNotEmpty());
+          assertThat(copy.database().rows(moved)).containsExactly("xxxx");
+        }
+      }
     }
   }
 

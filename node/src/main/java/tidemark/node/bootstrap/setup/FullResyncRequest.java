@@ -61,7 +61,14 @@ public record FullResyncRequest(boolean byOperator, Lsn floor, Optional<Setup> p
 
   /** Leaves one that has just been made. */
   static void dropInherited(Session copy) throws SQLException {
-    copy.execute(END + " WHERE made_in IS DISTINCT FROM " + HERE);
+    copy.execute(
+        END + ", made_in = 'dropped' WHERE requested AND made_in IS DISTINCT FROM " + HERE);
+  }
+
+  /** Whether the copy's last request has ended without a resync. */
+  public static boolean wasDropped(Session copy) throws SQLException {
+    return copy.hasRelation(TABLE)
+        && copy.queryBoolean("SELECT true FROM " + TABLE + " WHERE made_in = 'dropped'");
   }
 
   /** The operator has given up what the copies held then, and nothing that they get later. */

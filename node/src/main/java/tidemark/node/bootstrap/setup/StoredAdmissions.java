@@ -126,6 +126,10 @@ public final class StoredAdmissions {
         expected.attempt());
   }
 
+  public static long stampOf(Installation copy) throws SQLException {
+    return copy.session().number("SELECT filled_by FROM tidemark_data.admissions");
+  }
+
   /** Adds what the copy has to ZooKeeper's, and returns them all. */
   public static Admissions restore(Session copy, ZooKeeperSession zooKeeper, Leadership capture)
       throws Exception {
@@ -173,6 +177,15 @@ public final class StoredAdmissions {
     return lostAbove(admissions, channels).isEmpty() && canJudge(admissions, channels, setup);
   }
 
+  /** Whether the copy is attached to these queues, and the source has all that it holds. */
+  public static boolean isOfThePresent(
+      Supplier<Admissions> admissions, Installation copy, Setup setup) throws SQLException {
+    return copy.session().hasRelation("tidemark_data.setup")
+        && copy.session()
+            .queryBoolean("SELECT true FROM tidemark_data.setup WHERE queues = ?", setup.queues())
+        && hasLostNothing(admissions.get(), copy, setup);
+  }
+
   /** Whether the first copy holds WAL that the source had lost when it fed the second. */
   public static boolean areOfTwoHistories(Session earlier, Session later) throws SQLException {
     return lostAbove(on(later), fed(new Installation(earlier))).isPresent();
@@ -187,7 +200,7 @@ public final class StoredAdmissions {
           .map(it -> new Fed(it.cursor().attempt(), it.applied()))
           .toList();
     }
-    long stamp = copy.session().number("SELECT filled_by FROM tidemark_data.admissions");
+    long stamp = stampOf(copy);
     return channels.stream().map(it -> new Fed(stamp, it.applied())).toList();
   }
 

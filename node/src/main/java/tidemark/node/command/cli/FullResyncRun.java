@@ -177,6 +177,13 @@ final class FullResyncRun {
         checkedFloor = pending.get().floor();
         new FullResync(config).checkFloor(checkedFloor);
       }
+      if (FullResyncRequest.wasDropped(first.session())) {
+        throw new ProblemException(
+            "the request has been dropped, and no resync was done",
+            "The server of %s has restarted, so the request could have come back with a backup."
+                .formatted(config.replica()),
+            "Run \"tidemark resync --all\" again.");
+      }
       return pending.isPresent() ? Optional.empty() : Setup.on(first);
     } catch (SQLException e) {
       return Optional.empty(); // The status says so.

@@ -23,6 +23,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Signal;
 import tidemark.node.bootstrap.setup.KeptSiteCheck;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.Replica;
@@ -99,7 +100,14 @@ final class ApplyAssignment implements AutoCloseable {
     Copy copy = resources.config().copy(placement.copy());
     Replica replica =
         new Replica(resources.config(), copy, resources.setup().id(), resources.setup().queues());
-    MovedRowFetcher movedRows = run.own(new MovedRowFetcher(resources.config(), copy));
+    MovedRowFetcher movedRows =
+        run.own(
+            new MovedRowFetcher(
+                resources.config(),
+                copy,
+                other ->
+                    StoredAdmissions.isOfThePresent(
+                        resources.admissions(), other, resources.setup())));
     SchemaChangeBarriers barriers = new SchemaChangeBarriers(resources.config(), copy);
     ReplicaBackends backends = new ReplicaBackends(run, replica, barriers);
     backends.endZombies(placement.epoch());

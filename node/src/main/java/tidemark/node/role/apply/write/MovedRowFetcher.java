@@ -4,9 +4,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
@@ -22,10 +24,15 @@ import tidemark.node.io.replica.layout.HandoverTable;
 
 /**
  * Fetches a row that a key update moved here from another shard. Any copy of that shard will do, so
- * one that does not answer is skipped for a while. All apply connections of a node share these
- * sessions.
+ * one that does not answer, or may hold another history, is skipped for a while. All apply
+ * connections of a node share these sessions.
  */
 public final class MovedRowFetcher implements AutoCloseable {
+  /** A handover is named by its LSN, which a restored source gives out again. */
+  @FunctionalInterface
+  public interface HistoryCheck {
+    boolean isOfThePresent(Installation copy) throws SQLException;
+  }
 
   private static final Map<String, String> SHORT_TIMEOUTS =
       Map.of("socketTimeout", "5", "loginTimeout", "2");
@@ -40,11 +47,14 @@ public final class MovedRowFetcher implements AutoCloseable {
 
   private final List<Copy> others;
   private final List<Copy> peers;
+  private final HistoryCheck history;
   private final Scope scope = new Scope();
   private final Map<Copy, Session> sessions = new HashMap<>();
+  private final Set<Copy> ofThePresent = new HashSet<>();
   private final Map<Copy, Long> failedNanos = new HashMap<>();
 
-  public MovedRowFetcher(Config config, Copy self) {
+  public MovedRowFetcher(Config config, Copy self, HistoryCheck history) {
+    this.history = history;
     others =
         config.copies().stream()
             .filter(copy -> copy.site().equals(self.site()) && !copy.shard().equals(self.shard()))
@@ -73,7 +83,7 @@ public final class MovedRowFetcher implements AutoCloseable {
 
   private Optional<Tuple> fetch(Copy copy, long handover, Session own) {
     try {
-      return HandoverTable.read(handover, sessionTo(copy), own);
+      return HandoverTable.read(handover, sessionToSender(copy), own);
     } catch (SQLException e) {
       failed(copy, e);
       return Optional.empty();
@@ -100,7 +110,7 @@ public final class MovedRowFetcher implements AutoCloseable {
     for (Copy copy : others) {
       try {
         if (copy.shard().holds(Change.senderOf(handover))) {
-          sender(sessionTo(copy), handover).ifPresent(senders::add);
+          sender(sessionToSender(copy), handover).ifPresent(senders::add);
         }
       } catch (SQLException e) {
         failed(copy, e);
@@ -135,6 +145,16 @@ public final class MovedRowFetcher implements AutoCloseable {
     return found;
   }
 
+  /** Checks once for each session: an old disk needs a restart, and new queues a new fetcher. */
+  private Session sessionToSender(Copy copy) throws SQLException {
+    Session session = sessionTo(copy);
+    if (!ofThePresent.contains(copy) && !history.isOfThePresent(new Installation(session))) {
+      throw new SQLException("the copy may hold another history", "55000");
+    }
+    ofThePresent.add(copy);
+    return session;
+  }
+
   private Session sessionTo(Copy copy) throws SQLException {
     if (!sessions.containsKey(copy)) {
       sessions.put(copy, Database.replica(copy.uri()).open(scope, "handover", SHORT_TIMEOUTS));
@@ -145,6 +165,7 @@ public final class MovedRowFetcher implements AutoCloseable {
   private void failed(Copy copy, SQLException failure) {
     if (Database.isUnavailable(failure)) {
       sessions.remove(copy);
+      ofThePresent.remove(copy);
     }
     failedNanos.put(copy, System.nanoTime());
   }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
@@ -154,10 +155,13 @@ final class CopyRebuild {
     checkReplaceable(scope, copy);
     PeerSnapshot snapshot =
         new PeerSnapshot(scope, new Replica(config, peer, setup.id(), setup.queues()));
+    StoredAdmissions.checkNotLost(
+        StoredAdmissions.read(zooKeeper), peer, snapshot.installation(), setup);
     checkReached(scope, copy, "copy " + peer.name(), snapshot.applied());
     checkStaysWhole(scope, List.of(copy), snapshot.readableCatalog());
     LOG.info("building copy {} from {}", copy.name(), peer.name());
-    Target target = begin(scope, copy, false);
+    long stamp = StoredAdmissions.stampOf(snapshot.installation());
+    Target target = begin(scope, copy, false, unused -> stamp);
     CopyLoader loader = new CopyLoader(scope, copy, target.attempt().attempt());
     Lsn since = snapshot.catalogVersion().since();
     loader.create(snapshot.catalog(), since, List.of());
@@ -241,7 +245,7 @@ final class CopyRebuild {
     List<Target> targets = new ArrayList<>();
     Map<Shard, CopyLoader> loaders = new LinkedHashMap<>();
     for (Copy copy : copies) {
-      Target target = begin(scope, copy, areAllShards(copies));
+      Target target = begin(scope, copy, areAllShards(copies), Admissions::lastAccepted);
       targets.add(target);
       loaders.put(copy.shard(), new CopyLoader(scope, copy, target.attempt().attempt()));
     }
@@ -423,7 +427,9 @@ final class CopyRebuild {
     }
   }
 
-  private Target begin(Scope scope, Copy copy, boolean withAllShards) throws Exception {
+  private Target begin(
+      Scope scope, Copy copy, boolean withAllShards, ToLongFunction<Admissions> filledBy)
+      throws Exception {
     Installation target = Installation.open(scope, copy.uri(), "setup");
     Optional<Installation.Stored> found = target.stored();
     List<Problem> problems = target.suitability().copyProblems(config.apply().connections());
@@ -439,7 +445,7 @@ final class CopyRebuild {
         withAllShards
             ? target.beginSyncWithAllShards(setup.id(), copy, found)
             : target.beginSync(setup.id(), copy, found);
-    StoredAdmissions.stamp(target.session(), attempt, admissions, admissions.lastAccepted());
+    StoredAdmissions.stamp(target.session(), attempt, admissions, filledBy.applyAsLong(admissions));
     return new Target(copy, target, attempt);
   }
 }

@@ -101,6 +101,11 @@ final class PeerSnapshot {
     }
   }
 
+  /** The peer's bookkeeping, as of the snapshot. */
+  Installation installation() {
+    return new Installation(holder);
+  }
+
   /** How far all of the peer's channels are durably applied. */
   Lsn applied() throws SQLException {
     return new Installation(holder).applied();
