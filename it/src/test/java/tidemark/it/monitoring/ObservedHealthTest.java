@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -37,6 +39,18 @@ import tidemark.node.status.Status;
 class ObservedHealthTest {
   private static final String ITEMS =
       "CREATE TABLE items (id int PRIMARY KEY, v int); INSERT INTO items SELECT generate_series(1, 100), 0";
+
+  private static final String REFUSE_FIRST_PROBE =
+      """
+      SET tidemark.own_session = on;
+      CREATE SEQUENCE public.probes;
+      CREATE FUNCTION public.refuse() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+        IF current_setting('application_name') = 'tidemark health' THEN
+          ASSERT nextval('public.probes') > 1;
+        END IF;
+      END $$;
+      CREATE EVENT TRIGGER refuse ON login EXECUTE FUNCTION public.refuse();
+      ALTER EVENT TRIGGER refuse ENABLE ALWAYS""";
 
   @SideBySide
   @Test
@@ -144,8 +158,9 @@ class ObservedHealthTest {
   }
 
   @SideBySide
-  @Test
-  void aNewGateNamesATableThatRefusesInItsFirstStatusWithAnLsn() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewGateNamesATableThatRefusesInItsFirstStatusWithAnLsn(boolean firstQueryFails) {
     try (Site site = twoShards();
         Replication replication = replicate(site)) {
       URI page = awaitAllWell(replication);
@@ -156,6 +171,9 @@ class ObservedHealthTest {
             .execute("UPDATE items SET v = 1", "ALTER TABLE holds RENAME TO former_holds");
         assertOnlyHoldsRefuses(replication, page);
         replication.run().kill();
+        if (firstQueryFails) {
+          replication.replica().execute(REFUSE_FIRST_PROBE);
+        }
         replication.run().restart();
 
         Status[] first = new Status[1];

@@ -73,6 +73,7 @@ final class ReaderProbe {
   private List<String> copiesRead = List.of();
   private Scope connection = new Scope();
   private volatile Map<Integer, Change> changes = Map.of();
+  private boolean hasReadChanges;
   private volatile Optional<String> blocker = Optional.empty();
 
   ReaderProbe(Site site, DatabaseUri server) {
@@ -106,7 +107,7 @@ final class ReaderProbe {
     return answers;
   }
 
-  /** Whether a first round of questions has ended, well or not. */
+  /** Whether a first round of questions has ended well, or the server is known to be failing. */
   boolean hasLooked() {
     return firstLook.getCount() == 0;
   }
@@ -176,7 +177,7 @@ final class ReaderProbe {
           }
         }
         Optional<String> refusal = ask(session);
-        findChanges(session, late || !hasLooked() || !changes.isEmpty());
+        findChanges(session, late || !hasReadChanges || !changes.isEmpty());
         firstLook.countDown();
         if (lock.isPresent() || round % ROUNDS_PER_RENEWAL == 0) {
           lock = findLock(session);
@@ -194,7 +195,9 @@ final class ReaderProbe {
 
   private void failed(SQLException e) {
     answers.failed(Database.firstLine(e));
-    firstLook.countDown();
+    if (answers.isFailing(System.nanoTime())) {
+      firstLook.countDown();
+    }
   }
 
   /** The probe's own query reads no table, so it looks for readers who hang on one, or would. */
@@ -236,7 +239,7 @@ final class ReaderProbe {
     Map<Integer, Change> found = new HashMap<>();
     if (late) {
       // What a new gate finds may have been so for long.
-      Duration age = hasLooked() ? Duration.ZERO : Duration.ofHours(1);
+      Duration age = hasReadChanges ? Duration.ZERO : Duration.ofHours(1);
       Change first = new Change(Lsn.ZERO, System.nanoTime() - age.toNanos());
       for (Map.Entry<Integer, Lsn> each :
           session.list(
@@ -247,6 +250,7 @@ final class ReaderProbe {
       }
     }
     changes = found;
+    hasReadChanges = true;
   }
 
   private boolean hasShards() {
