@@ -11,6 +11,7 @@ Open. Wrong answer.
 - while a shard's copy is rebuilt, for a reader who has set `postgres_fdw.application_name` and [is not recognized there](renamed-session-of-a-head-outlasted-a-rebuild.md) (read, not run);
 - on a head, in a session that has read a copy before somebody drops its views, as `pg_restore --clean` does (read, not run);
 - on a head whose schema is ahead of its LSN, from when a new gate takes it over until the next publish, since that gate knows only the catalogs that the copies are at (read, not run);
+- after an initial sync, for a table that was renamed out of `include` or into `exclude` just after the snapshot, until that rename is published (read, not run);
 - for a column, in the moment before its drop or rename is published;
 - in a snapshot that is older than a published drop or rename, and for the old name of a table that a new type has taken.
 

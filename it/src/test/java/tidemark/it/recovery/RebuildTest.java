@@ -41,6 +41,18 @@ import tidemark.lab.workload.Workload;
 /** A copy that has no peer left is rebuilt from the source, while the load goes on. */
 @StartsEarly
 class RebuildTest {
+  private static final String KEPT_AND_DROPPED =
+      "CREATE TABLE kept AS SELECT 1 AS k; CREATE TABLE dropped AS SELECT 1 AS k; CREATE SCHEMA other";
+  private static final String HOLD_READING_OF_SNAPSHOT =
+      """
+      CREATE FUNCTION hold() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM pg_advisory_xact_lock_shared(1) WHERE current_setting('application_name') = 'tidemark copy';
+      END $$;
+      CREATE EVENT TRIGGER hold ON login EXECUTE FUNCTION hold();
+      ALTER EVENT TRIGGER hold ENABLE ALWAYS""";
+  private static final String HELD =
+      "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+
   /** The batch is still open, and partly staged, when the copy is lost. */
   private static final String WITH_A_BATCH =
       """
@@ -125,35 +137,53 @@ class RebuildTest {
 
   /** A trigger on logins holds the rebuild between its snapshot and its reading of the catalogs. */
   @SideBySide
-  @Test
-  void aTableIsDroppedJustAfterTheSnapshotWasTaken() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE dropped", "ALTER TABLE dropped SET SCHEMA other"})
+  void aTableIsDroppedJustAfterTheSnapshotWasTaken(String drop) throws SQLException {
     try (Postgres sourceServer = Postgres.start(Postgres.Version.V18, Map.of());
         Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer)) {
       Database source = sourceServer.createDatabase("source");
-      source.execute(
-          "CREATE TABLE kept AS SELECT 1 AS k; CREATE TABLE dropped AS SELECT 1 AS k",
-          """
-          CREATE FUNCTION hold() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
-            PERFORM pg_advisory_xact_lock_shared(1) WHERE current_setting('application_name') = 'tidemark copy';
-          END $$;
-          CREATE EVENT TRIGGER hold ON login EXECUTE FUNCTION hold();
-          ALTER EVENT TRIGGER hold ENABLE ALWAYS""");
-      // A selection goes by the tables' latest names, and a dropped table has none.
+      source.execute(KEPT_AND_DROPPED, HOLD_READING_OF_SNAPSHOT);
+      // A selection goes by the tables' latest names.
       LocalCluster.Builder selecting = cluster(source.uri(), site).set("exclude", "[\"other.*\"]");
       try (Replication replication = replicate(source, site, selecting)) {
         replication.awaitOpen();
         try (OpenTransaction holder =
             OpenTransaction.on(source, "BEGIN; SELECT pg_advisory_xact_lock(1)")) {
           lose(site.servers());
-          String held = "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
-          eventually(() -> assertThat(source.rows(held)).isNotEmpty());
-          source.execute("DROP TABLE dropped");
+          eventually(() -> assertThat(source.rows(HELD)).isNotEmpty());
+          source.execute(drop);
           holder.execute("COMMIT");
         }
 
-        replication.assertSameAfter("INSERT INTO kept VALUES (2)");
+        replication.catchUp();
+        replication.assertSameAfter(
+            "DROP TABLE IF EXISTS other.dropped; INSERT INTO kept VALUES (2)");
         assertThat(refusal(replication.replica(), "TABLE dropped")).isEqualTo("42P01");
         assertThat(replication.run().log()).doesNotContain("\tat ");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anInitialSyncKnowsATableThatIsDroppedJustAfterItsSnapshot() throws SQLException {
+    try (Postgres sourceServer = Postgres.start(Postgres.Version.V18, Map.of());
+        Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer)) {
+      Database source = sourceServer.createDatabase("source");
+      source.execute(KEPT_AND_DROPPED, HOLD_READING_OF_SNAPSHOT);
+      LocalCluster.Builder selecting = cluster(source.uri(), site).set("exclude", "[\"other.*\"]");
+      try (OpenTransaction holder = OpenTransaction.on(source, "SELECT pg_advisory_lock(1)");
+          Replication replication = replicate(source, site, selecting)) {
+        eventually(() -> assertThat(source.rows(HELD)).isNotEmpty());
+        source.execute("DROP TABLE dropped");
+        holder.execute("SELECT pg_advisory_unlock(1)");
+
+        replication.assertSameAfter("INSERT INTO kept VALUES (2)");
+        assertThat(refusal(replication.replica(), "TABLE dropped")).isEqualTo("42P01");
+        // Readers get this catalog until the drop has arrived.
+        assertThat(replication.replica().value("SELECT setup FROM tidemark_data.setup"))
+            .contains("\"dropped\"");
       }
     }
   }

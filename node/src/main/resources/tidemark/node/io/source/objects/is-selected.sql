@@ -1,8 +1,12 @@
 -- Whether "include" and "exclude" select the relation {relation}. What they say of a parent holds for all below it.
--- The names come from the latest catalog, since an old snapshot may not see a table's schema.
+-- The names come from the latest catalog, since an old snapshot may not see a table's schema. One that has been dropped
+-- since goes by the snapshot's.
 (WITH RECURSIVE above(oid) AS (
    SELECT {relation} UNION SELECT unnest(ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = above.oid)) FROM above
  )
  SELECT bool_or(name LIKE ANY ({included})) AND NOT bool_or(name LIKE ANY ({excluded}))
  FROM above,
-   array_to_string((pg_identify_object_as_address('pg_class'::regclass, above.oid, 0)).object_names, '.') name)
+   coalesce(
+     nullif(array_to_string((pg_identify_object_as_address('pg_class'::regclass, above.oid, 0)).object_names, '.'), ''),
+     (SELECT nspname || '.' || relname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+      WHERE pg_class.oid = above.oid)) name)
