@@ -165,7 +165,9 @@ class SourceEscalationTest {
       SourceMessage message = new SourceMessage.Obstacle("");
       List<ThrowingCallable> calls =
           List.of(
-              probe::serveRequests, () -> probe.announce(message), () -> resyncs.announce(message));
+              () -> probe.serveRequests(true),
+              () -> probe.announce(message),
+              () -> resyncs.announce(message));
       for (ThrowingCallable call : calls) {
         Throwable refusal = catchThrowable(call);
         assertStillOrdinary();

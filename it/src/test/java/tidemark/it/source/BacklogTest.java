@@ -1,11 +1,16 @@
 package tidemark.it.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Replication.eventually;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +22,7 @@ import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 
 /** A backlog is decoded in ranges, by several sessions, and nothing falls between them. */
@@ -244,6 +250,39 @@ class BacklogTest {
 
       replica.restart();
       replication.assertSameAfter(WRITES);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anIndexBuildDoesNotEndAWalsenderThatIsMerelySlow() throws IOException {
+    try (Postgres server = Postgres.start(Pairing.OLD_TO_NEW.from, Map.of());
+        RewritingProxy proxy = new RewritingProxy(server.port())) {
+      Database source = create(server);
+      Database replica = Servers.newDatabase();
+      String uri = source.uri().replace(":" + server.port(), ":" + proxy.port());
+      LocalCluster cluster = Replication.usual(LocalCluster.between(uri, replica)).start();
+      try (Replication replication = new Replication(source, replica, cluster)) {
+        replication.catchUp();
+        replication.run().kill();
+        source.execute("INSERT INTO t (v) SELECT repeat('x', 150000) FROM generate_series(1, 600)");
+        proxy.slowDownBulkAnswers(Duration.ofMillis(100));
+        replication.run().restart();
+        String sending =
+            "SELECT pid FROM pg_stat_activity JOIN pg_replication_slots ON pid = active_pid"
+                + " WHERE NOT temporary AND wait_event = 'WalSenderWriteData' AND backend_xmin IS NOT NULL";
+        List<String> walsender = new ArrayList<>();
+        eventually(() -> assertThat(walsender.addAll(source.rows(sending))).isTrue());
+
+        assertThatThrownBy(
+                () ->
+                    source.execute("SET lock_timeout = '8s'", "CREATE INDEX CONCURRENTLY ON n (v)"))
+            .hasStackTraceContaining("lock timeout");
+        assertThat(source.rows("SELECT pid FROM pg_stat_activity")).containsAll(walsender);
+
+        proxy.slowDownBulkAnswers(Duration.ZERO);
+        replication.assertSameAfter(WRITES);
+      }
     }
   }
 }

@@ -2,11 +2,13 @@ package tidemark.it.source;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -19,6 +21,7 @@ final class RewritingProxy implements AutoCloseable {
   private final ServerSocket listener;
   private final Map<String, String> replacements = new ConcurrentHashMap<>();
   private volatile BiConsumer<Integer, String> observer = (client, request) -> {};
+  private volatile Duration answerPause = Duration.ZERO;
 
   RewritingProxy(int serverPort) throws IOException {
     listener = new ServerSocket(scratch.reservePorts(), 50, InetAddress.getLoopbackAddress());
@@ -36,6 +39,18 @@ final class RewritingProxy implements AutoCloseable {
   /** The observer gets the client's port and each request, which waits until it returns. */
   void observe(BiConsumer<Integer, String> next) {
     observer = next;
+  }
+
+  /** Holds each piece of the server's answers that is as large as a bulk transfer's. */
+  void slowDownBulkAnswers(Duration pause) {
+    answerPause = pause;
+  }
+
+  private String slowly(String answer) {
+    if (answer.length() > 32 << 10) {
+      Uninterruptibles.sleepUninterruptibly(answerPause);
+    }
+    return answer;
   }
 
   void stopReplacing(String text) {
@@ -56,7 +71,7 @@ final class RewritingProxy implements AutoCloseable {
     try {
       Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort);
       inBackground(() -> forward(client, server, request -> filter(client, request)));
-      inBackground(() -> forward(server, client, UnaryOperator.identity()));
+      inBackground(() -> forward(server, client, this::slowly));
     } catch (IOException serverIsDown) {
       client.close();
     }

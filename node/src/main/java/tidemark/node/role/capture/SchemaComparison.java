@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.capture.Capture;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
@@ -90,7 +91,7 @@ final class SchemaComparison {
           Duration pause = compare(probe.get()).multipliedBy(PAUSE_FACTOR);
           for (long since = System.nanoTime();
               isWithin(SHORTEST_INTERVAL, since) || isWithin(pause, since); ) {
-            probe.get().serveRequests();
+            serveRequests(probe.get());
             Thread.sleep(REQUEST_POLL_MILLIS);
           }
         }
@@ -175,8 +176,12 @@ final class SchemaComparison {
         !captureLoop.read().covers(lsn);
         poll = Math.min(REQUEST_POLL_MILLIS, poll * 2)) {
       Thread.sleep(poll);
-      probe.serveRequests();
+      serveRequests(probe);
     }
+  }
+
+  private void serveRequests(SchemaProbe probe) throws SQLException {
+    probe.serveRequests(captureLoop.throttle().equals(Optional.of(Capture.Throttle.QUEUES_FULL)));
   }
 
   private static boolean isWithin(Duration time, long sinceNanos) {
