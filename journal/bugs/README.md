@@ -9,6 +9,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A second site is overwritten if the source and the node are restored with the node's memory](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md) |
 | Lost data | [A superuser can still use sequences and large objects on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
 | Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
+| Lost data | [An `xml` value loses its declaration](xml-loses-its-declaration.md) |
 | Wrong answer | [`verify` exits with 0 though an index that it cannot read in full is damaged](verify-does-not-read-indexes.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
 | Wrong answer | [A head can still lose an implicit cast in a restored view, or of a `cidr` column](a-head-can-still-lose-an-implicit-cast.md) |
@@ -27,6 +28,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [Without a superuser a REVOKE on a placeholder is lost, and a view that is made on one never works](privileges-do-not-pass-through-a-placeholder.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
+| Stop | [A clone can still pass for the original](a-clone-can-still-pass-for-the-original.md) |
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
 | Stop | [A node that is cut off from the databases alone keeps its role](node-cut-off-from-its-databases-keeps-its-role.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
@@ -38,6 +40,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A table with a virtual column stays closed if a user's operator class tells apart equal values of its key](key-with-a-users-operator-class-beside-a-virtual-column.md) |
 | Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
 | Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
+| Stop | [Some queries that need a real table are refused](queries-that-need-a-table-are-refused.md) |
 | Stop | [Superusers on a head can take all connections of a copy](superusers-on-a-head-take-the-connections-of-a-copy.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a sync or `verify` that is reading rows](index-build-waits-for-a-sync-that-is-reading.md) |
@@ -111,6 +114,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [Capture stood in for the source's synchronous standby](capture-stood-in-for-a-synchronous-standby.md) |
 | Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
 | Lost data | [On a copy that was built from its peer, the list of a left-out table's changes had half of the closing transaction](copy-from-a-peer-listed-half-of-the-closing-transaction.md) |
+| Lost data | [Shards that changed places in the file were emptied](shards-that-changed-places-in-the-file-were-emptied.md) |
 | Lost data | [The head of a waiting site could publish an LSN that no copy had](waiting-head-published-what-no-copy-had.md) |
 | Lost data | [The later changes of a table that a promotion left out were thrown away](later-changes-of-a-left-out-table-were-thrown-away.md) |
 | Lost data | [The list of a left-out table's changes lacked those from a rejected change on, and those before a rewrite](a-rejected-tables-changes-were-missing-from-its-list.md) |
@@ -127,6 +131,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [`pg_dump` of a replica's table exited with 0, and had no rows](dump-of-a-table-had-no-rows.md) |
 | Wrong answer | [`resync --all` moved the consistent LSN backward if the replica was restored with the source](resync-went-below-what-restored-copies-had-shown.md) |
 | Wrong answer | [`right()` in a generated column could differ between minor releases](right-differed-between-minor-releases.md) |
+| Wrong answer | [`verify` did not see what an `xml` value had lost, and a sync lost it needlessly](verify-did-not-see-what-xml-had-lost.md) |
 | Wrong answer | [`verify` found no difference though a GIN or GiST index of the replica lacked a row](verify-missed-rows-that-a-gin-index-lacks.md) |
 | Wrong answer | [`verify` found no difference though an index of the replica lacked a row](verify-missed-a-damaged-index.md) |
 | Wrong answer | [`verify` found no difference while a row lay on the wrong shard](verify-missed-a-row-on-the-wrong-shard.md) |
@@ -135,6 +140,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [`wait` and `resync TABLE` were satisfied by lost WAL in stopped queues](stopped-queues-satisfied-wait-on-a-restored-source.md) |
 | Wrong answer | [A column that was added unseen lost its default](a-column-added-unseen-lost-its-default.md) |
 | Wrong answer | [A comparison brought a dropped type back](a-comparison-brought-a-dropped-type-back.md) |
+| Wrong answer | [A copy was built from one that may hold a lost history](a-copy-was-built-from-a-kept-one.md) |
 | Wrong answer | [A database that got its name back answered with an old state](database-that-got-its-name-back-answered-with-an-old-state.md) |
 | Wrong answer | [A deferred constraint left half of a transaction on promoted shards](deferred-constraint-left-half-a-transaction-on-promoted-shards.md) |
 | Wrong answer | [A deferred constraint on a user's type left half of a transaction on promoted shards](deferred-constraint-on-a-users-type-was-left-to-the-shard.md) |
@@ -154,6 +160,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A head took a null element of an array for the text NULL](head-took-a-null-element-for-text.md) |
 | Wrong answer | [A head's old snapshot of a shard outlived the shard's rebuild](old-snapshot-of-a-shard-outlived-its-rebuild.md) |
 | Wrong answer | [A join with a LIMIT through a head returned rows that its WHERE excludes](join-with-a-limit-lost-its-conditions.md) |
+| Wrong answer | [A kept copy could hand over a row of a lost history](a-kept-copy-handed-over-a-row-of-a-lost-history.md) |
 | Wrong answer | [A lagging site was said to have every commit](lagging-site-was-said-to-have-every-commit.md) |
 | Wrong answer | [A left join through a head showed a posting without its hold](left-join-through-a-head-showed-a-posting-without-its-hold.md) |
 | Wrong answer | [A locked partition did not join the selection with its parent](a-locked-partition-did-not-join-the-selection.md) |
@@ -202,6 +209,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A value showed a role's old name](a-value-showed-a-roles-old-name.md) |
 | Wrong answer | [A very short restore of the source went unnoticed if its commits had the same LSNs and times](short-restore-with-the-same-commit-times-goes-unnoticed.md) |
 | Wrong answer | [A view that was kept across a change of type dropped trailing spaces](kept-view-dropped-trailing-spaces.md) |
+| Wrong answer | [A virtual column took the collation of its expression](a-virtual-column-took-the-collation-of-its-expression.md) |
 | Wrong answer | [A waiting site published an LSN at which its copies disagreed](waiting-site-published-where-its-copies-disagreed.md) |
 | Wrong answer | [A waiting site went back with queues from before their successors](waiting-site-went-back-with-queues-from-before-their-successors.md) |
 | Wrong answer | [After a lost source, a promotion gave a renamed column's checks and policies to its namesake](promotion-bound-definitions-to-a-columns-namesake.md) |
@@ -215,6 +223,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [After two bad disks, a copy could take up frames that were written again half way](frames-that-were-written-again-were-taken-up-half-way.md) |
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
 | Wrong answer | [An extension's type compared and sorted as text](an-extensions-type-compared-as-text.md) |
+| Wrong answer | [An initial sync left out a table that was dropped just after its snapshot](initial-sync-left-out-a-table-dropped-after-its-snapshot.md) |
 | Wrong answer | [An old snapshot saw empty tables after a rebuild](old-snapshot-saw-empty-tables-after-a-rebuild.md) |
 | Wrong answer | [An older description gave a table its former name back after an unreported rename](an-older-description-undid-an-unreported-rename.md) |
 | Wrong answer | [An older description undid a `DETACH` that no trigger had reported](an-older-description-undid-an-unreported-detach.md) |
@@ -230,7 +239,9 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [The replica showed a commit that still waited for a synchronous standby, though it held up nothing](commit-that-only-waited-for-a-standby-was-shown.md) |
 | Wrong answer | [The shards kept a closed table's last whole rows as of different LSNs](shards-keep-last-whole-rows-of-different-lsns.md) |
 | Wrong answer | [Through a head, a condition lost its implicit casts, and a sort its `COLLATE "default"`](a-head-lost-the-implicit-casts-of-a-condition.md) |
+| Wrong answer | [Through a head, a JSON path was computed in the shards' time zone](shards-computed-a-json-path-in-their-own-time-zone.md) |
 | Wrong answer | [Through a head, some conditions were computed in the shards' time zone](shards-computed-a-condition-in-their-own-time-zone.md) |
+| Wrong answer | [Through a parent, a virtual column had the value of the member's expression](a-parent-showed-its-members-virtual-values.md) |
 | Wrong answer | [Two heads answered after a second was added during an outage](two-heads-answered-after-a-second-was-added.md) |
 | Wrong answer | [Unreported DDL was missed if it was undone, or its table altered again, before capture looked](unreported-ddl-was-hidden-by-what-followed.md) |
 | Wrong answer | [While its promotion was ending, a head computed conditions in the shards' time zone](a-head-computed-in-the-shards-time-zone-during-its-promotion.md) |
@@ -329,6 +340,10 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A command that root ran shut out the cluster's own user](roots-command-shut-out-the-clusters-own-user.md) |
 | Stop | [A commit whose changes were all rolled back was taken for a restore of the source](empty-commit-was-taken-for-a-restore.md) |
 | Stop | [A data directory from before the last `resync --all` stopped replication](data-directory-from-before-a-resync-of-all.md) |
+| Stop | [A domain over `name` closed a partitioned table at its first partition](a-domain-over-name-closed-a-partitioned-table.md) |
+| Stop | [A drill on a restored head promoted the shards of the original](a-drill-on-a-restored-head-promoted-the-original-shards.md) |
+| Stop | [A first copy at a new address left the second site behind](a-first-copy-at-a-new-address-left-the-second-site-behind.md) |
+| Stop | [A head could not redefine a view that has a text column](a-head-could-not-redefine-a-view-with-text.md) |
 | Stop | [A head kept a wrong password after the password file was put right](a-head-kept-a-password-that-had-been-taken-back.md) |
 | Stop | [A head that loses power soon after it was installed never opened again](head-stays-closed-after-an-early-power-loss.md) |
 | Stop | [A large migration in one transaction exhausted the heap](large-migration-exhausts-the-heap.md) |
@@ -358,6 +373,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A restart behind a large transaction filled the bookie's disk, and replication stopped](a-restart-filled-the-bookies-disk.md) |
 | Stop | [A rolled-back `DROP` stopped capture after a restart](a-rolled-back-drop-stopped-capture-after-a-restart.md) |
 | Stop | [A schema of more than some 85,000 columns stopped capture for good](catalog-outgrows-a-znode.md) |
+| Stop | [A second Tidemark on a restored replica took or dropped the slot of the original](a-restored-replica-took-the-slot-of-the-original.md) |
 | Stop | [A shard waited for good for a moved row that another had dropped](shard-waited-for-a-row-that-a-closed-table-had-dropped.md) |
 | Stop | [A single server that waits for closed tables did not reopen without a gate](waiting-server-did-not-reopen-without-a-gate.md) |
 | Stop | [A site that was down kept a resynced table closed on the others](lost-site-keeps-a-table-closed-on-the-others.md) |
@@ -432,6 +448,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a sync that hung](index-build-waits-for-a-hung-sync.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled backlog](index-build-waits-for-a-throttled-decoder.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled walsender](index-build-waited-for-a-throttled-walsender.md) |
+| Harm to the source | [`destroy` left the schema of notes if an older build's grants were still there](destroy-left-the-notes-beside-older-grants.md) |
 | Harm to the source | [`pg_restore --clean` on the source failed at the signing secret](clean-restore-of-the-source-failed-at-the-secret.md) |
 | Harm to the source | [`promote --config test.toml` promoted production](command-acted-on-databases-that-its-file-did-not-name.md) |
 | Harm to the source | [A `GRANT` failed beside a transaction that dropped the table's key](grant-fails-beside-a-dropped-key.md) |
@@ -488,13 +505,16 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [Each attempt of capture scanned a backlog for DDL again](backlog-was-scanned-again-by-each-attempt.md) |
 | Stall | [Each channel skipped a change if the queues were lost while a table was being closed](channels-amid-a-lost-closure-skipped-a-change.md) |
 | Stall | [Index builds on the source could keep a resumed sync from ending](index-builds-keep-a-resumed-sync-from-ending.md) |
+| Stall | [Index builds that followed each other kept capture at one large transaction](index-builds-kept-capture-at-one-transaction.md) |
 | Stall | [One commit that waited for a synchronous standby held up all tables](commit-that-waited-for-a-standby-held-up-capture.md) |
 | Stall | [One reader held up a schema change for twice `apply.evict-after`](reader-holds-up-the-copy-and-then-the-head.md) |
 | Stall | [Resetting Tidemark's sequences on the source stopped replication](setting-a-note-on-the-source-stops-replication.md) |
 | Stall | [The guards against a lost REVOKE and against ONLY refuse some harmless statements](guards-refuse-some-harmless-statements.md) |
 | Status | [`/readyz` and the status reported health while no read was answered](ready-while-no-read-is-answered.md) |
 | Status | [`/readyz` gave 200 while no new reader could connect](ready-while-no-new-reader-could-connect.md) |
+| Status | [`check` accepted a head or a copy that was left from before `destroy`](check-accepted-a-head-from-before-destroy.md) |
 | Status | [`resync --all` got past a pause while Tidemark was stopped](resync-of-all-got-past-a-pause.md) |
+| Status | [`resync --all` said "Done" for a request that had been dropped](resync-said-done-for-a-dropped-request.md) |
 | Status | [`resync TABLE` said "Done" on a restored source, and had resynced nothing](resync-said-done-on-a-restored-source.md) |
 | Status | [`resync` said "Done" while a site lacked the new rows](resync-said-done-while-a-site-lacked-the-new-rows.md) |
 | Status | [`resync` waited for ever for a table that needed an operator](resync-waited-for-a-table-that-needed-an-operator.md) |
@@ -506,6 +526,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [A data directory that was moved from a path beyond ASCII got BookKeeper's own error](a-moved-directory-with-an-accent-got-bookkeepers-error.md) |
 | Status | [A declined promotion closed a restored copy's empty tables, and nothing could keep them](declined-promotion-closed-a-restored-copys-empty-tables.md) |
 | Status | [A full stop in a function's comment left its index out](a-full-stop-in-a-comment-left-an-index-out.md) |
+| Status | [A new gate whose first query failed did not name a table that refused](a-failed-probe-counted-as-a-new-gates-first-look.md) |
 | Status | [A pause ended without a word if the data directories were lost](pause-ends-when-the-data-directory-is-lost.md) |
 | Status | [A promotion changed some details of the schema without saying so](promotion-changed-details-without-saying-so.md) |
 | Status | [A promotion dropped lesser options without a word](promotion-dropped-lesser-options-silently.md) |
