@@ -5,6 +5,7 @@ import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.promotion.Promotions.promote;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Replication;
@@ -111,13 +112,43 @@ class WaitingSiteTest {
     }
   }
 
-  /** The command itself would wait for the closed table. */
+  /** The resync leaves the spare on the earlier queues, whose gate is gone. */
+  @SideBySide
+  @Test
+  void aSpareThatAResyncLeftBehindDoesNotHideIt() {
+    try (Postgres sourceServer = Site.smallServer();
+        Site site = Site.start(new Site.Layout(1, 2, 1, false), Site::smallServer);
+        Replication replication = waiting(sourceServer, site)) {
+      eventually(() -> assertThat(replication.run().log()).contains("is built"));
+      applyBeyondAClosing(replication, site);
+      resyncAll(replication, site.copies().subList(0, 1));
+      sourceServer.halt();
+
+      assertThat(finish(replication.cluster().command("promote", "--source-lost", "--yes"), 1))
+          .contains("being filled anew", "--replica");
+      String promoted =
+          promote(replication.cluster(), "--source-lost", "--replica=" + readers(site).uri())
+              .writeTo();
+      assertThat(
+              site.copies().stream()
+                  .map(Site.Server::database)
+                  .filter(copy -> copy.uri().equals(promoted))
+                  .map(copy -> copy.value(STATE)))
+          .containsExactly(WHOLE);
+    }
+  }
+
   private static void resyncAll(Replication replication, Site site) {
-    Database first = site.copies().get(0).database();
+    resyncAll(replication, site.copies());
+  }
+
+  /** The command itself would wait for the closed table. */
+  private static void resyncAll(Replication replication, List<Site.Server> copies) {
+    Database first = copies.get(0).database();
     String filled = "SELECT queues <> %s FROM tidemark_data.setup".formatted(first.value(QUEUES));
     ChildProcess resync = replication.cluster().command("resync", "--all", "--yes");
     replication.awaitRows(first, filled + " WHERE setup IS NOT NULL", "t");
-    for (Site.Server copy : site.copies()) {
+    for (Site.Server copy : copies) {
       replication.awaitRows(copy.database(), "SELECT gate_term > 0 FROM tidemark.consistent", "t");
     }
     resync.kill();

@@ -54,7 +54,7 @@ final class FormerStates {
   /** A present state with a closed table is still better than none. */
   private void findOnlyWhole() throws SQLException {
     for (SiteServer copy : former.keySet()) {
-      if (new FormerState(copy.session()).isOnlyWholeState() && !hasWholeState(copy.shard())) {
+      if (new FormerState(copy.session()).isOnlyWholeState() && !hasWholePeer(copy)) {
         onlyWhole.add(copy);
       }
     }
@@ -67,13 +67,26 @@ final class FormerStates {
     }
   }
 
-  private boolean hasWholeState(Shard shard) throws SQLException {
-    for (SiteServer copy : present.keySet()) {
-      if (copy.shard().equals(shard) && new FormerState(copy.session()).isPresentStateWhole()) {
+  private boolean hasWholePeer(SiteServer copy) throws SQLException {
+    for (SiteServer peer : present.keySet()) {
+      if (peer.shard().equals(copy.shard())
+          && !isLeftBehind(peer, copy)
+          && new FormerState(peer.session()).isPresentStateWhole()) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A peer of earlier queues never reaches the gate of the copy's, so no promotion takes it. */
+  private boolean isLeftBehind(SiteServer peer, SiteServer copy) throws SQLException {
+    return present.containsKey(copy)
+        && !present.get(peer).resolved().covers(present.get(copy).lowest())
+        && queues(peer) != queues(copy);
+  }
+
+  private static long queues(SiteServer copy) throws SQLException {
+    return copy.session().number("SELECT coalesce(queues, 0) FROM tidemark_data.setup");
   }
 
   /**
