@@ -222,6 +222,66 @@ class ShardedPromotionTest {
     }
   }
 
+  /** The tables have rows with the same {@code ctid}, on the same shard and on others. */
+  @SideBySide
+  @Test
+  void aParentReadsAndChangesJustTheRowsThatItDoesOnTheSource() {
+    String schema =
+        """
+        CREATE TABLE ledger (id int PRIMARY KEY, amount numeric(12, 2) NOT NULL CHECK (amount >= 0), code text UNIQUE,
+          CHECK (id < 100) NO INHERIT);
+        CREATE SCHEMA archive;
+        CREATE TABLE past (PRIMARY KEY (id)) INHERITS (ledger);
+        CREATE TABLE archive.keyless (note text) INHERITS (ledger);
+        CREATE TABLE oldest (PRIMARY KEY (id)) INHERITS (past, archive.keyless);
+        INSERT INTO ledger SELECT k, k FROM generate_series(1, 10) k;
+        INSERT INTO past SELECT k, k FROM generate_series(101, 110) k;
+        INSERT INTO archive.keyless SELECT k, k FROM generate_series(201, 210) k;
+        INSERT INTO oldest SELECT k, k FROM generate_series(301, 310) k;
+        CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
+        CREATE TRIGGER pass BEFORE INSERT ON ledger FOR EACH ROW EXECUTE FUNCTION pass();
+        ALTER TABLE ledger OWNER TO pg_monitor; ALTER TABLE past OWNER TO pg_monitor
+        """;
+    Database source = Servers.newDatabase();
+    Database twin = Servers.newDatabase();
+    source.execute(schema);
+    twin.execute(schema);
+    List<String> changes =
+        List.of(
+            "UPDATE ledger SET amount = amount + 1 WHERE id IN (1, 102, 203, 304)",
+            "UPDATE past SET amount = amount * 2 WHERE id IN (105, 306)",
+            "DELETE FROM ledger WHERE id < 2.5 OR id > 309.5",
+            "UPDATE ledger SET amount = 5 WHERE id = 207",
+            "INSERT INTO ledger VALUES (11, 1), (12, 1); INSERT INTO past VALUES (111, 1)");
+    List<String> tables = List.of("ledger", "past", "archive.keyless", "oldest");
+    Map<String, String> plan =
+        Map.of("public.ledger", "0-3", "public.past", "0", "public.oldest", "0-3");
+    try (Pairing.Running running =
+        Pairing.OLD_TO_NEW_SHARDS.start(source, cluster -> cluster.plan(plan))) {
+      Database head = running.replication().replica();
+      running.replication().catchUp();
+      PromotionReport report = promote(running.replication().cluster());
+      assertThat(Promotions.whatIsLeftOut(report))
+          .as(report::text)
+          .allMatch(what -> what.contains(" inherits from "));
+
+      for (String change : changes) {
+        twin.execute(change);
+        head.execute(change);
+        for (String table : tables) {
+          String rows = "TABLE %s ORDER BY id".formatted(table);
+          assertThat(head.rows(rows)).as(change).isEqualTo(twin.rows(rows));
+        }
+      }
+      for (String table : tables) {
+        assertThat(refusal(head, "INSERT INTO %s VALUES (50, -1)".formatted(table)))
+            .isEqualTo("23514");
+      }
+      head.execute("TRUNCATE past");
+      assertThat(head.value("SELECT count(*) FROM ledger")).isEqualTo("20");
+    }
+  }
+
   private static void assertReportsTheShards(PromotionReport report, Site site) {
     assertThat(report.shards()).hasSize(2).contains(site.copiesOf(1).get(1).database().uri());
     assertThat(report.retired()).hasSize(2);

@@ -123,8 +123,10 @@ BEGIN
          concat(take_back, string_agg(format('REVOKE %s ON %s FROM %I;', privilege, target, role), ''))
   INTO lend, take_back
   FROM (SELECT 'REFERENCES', to_regclass(referenced) WHERE referenced <> ALL (tables)
-        UNION ALL SELECT 'TRIGGER', ftrelid FROM unnest(tables) name JOIN pg_inherits ON inhparent = to_regclass(name)
-                                                 JOIN pg_foreign_table ON ftrelid = inhrelid) needed(privilege, target)
+        UNION ALL SELECT 'TRIGGER', part.relid
+        FROM unnest(tables) name JOIN pg_inherits ON inhparent = to_regclass(name)
+          JOIN pg_class c ON c.oid = inhrelid AND c.relnamespace = 'tidemark'::regnamespace,
+          pg_partition_tree(inhrelid) part) needed(privilege, target)
   WHERE NOT has_table_privilege(id, target, privilege);
   IF statement ~ '^CREATE (CONSTRAINT )?TRIGGER ' THEN
     SELECT concat(lend, string_agg(format('GRANT EXECUTE ON FUNCTION %s TO %I;', oid::regprocedure, role), '')),

@@ -69,14 +69,14 @@ public final class ConversionPlanner {
     rights = new OwnerRights(promotedTables, OwnerRights.trustedRoles(session));
     TableConversion tableConversion =
         role == PromotedRole.HEAD
-            ? new ForeignTables(session, tableShards, rights, logins)
+            ? new ForeignTables(session, promotedTables, tableShards, rights, logins)
             : new LocalTables(session, tableShards);
     sharedSchemas = new SharedSchemas(session, promotedTables);
     standIns = new StandIns(session, promotedTables, steps);
     formerNames = new FormerColumnNames(promotedTables);
     reach = new GrantReach(promotedTables);
     proofs = RowProofs.on(session, promotedTables);
-    tables = new TableSteps(promotedTables, tableConversion, rights, proofs, steps);
+    tables = new TableSteps(role, promotedTables, tableConversion, rights, proofs, steps);
     List<Index> wanted =
         promotedTables.all(Index.class).stream().filter(i -> holds(i.owner())).toList();
     indexes = new IndexSteps(session, promotedTables, wanted, rights, steps);
@@ -292,7 +292,8 @@ public final class ConversionPlanner {
   private void add(Constraint constraint) {
     if (constraint.kind() != Constraint.Kind.FOREIGN_KEY) {
       if (constraint.kind() == Constraint.Kind.DOMAIN || holds(constraint.owner())) {
-        addCheck(constraint);
+        addCheck(constraint, constraint.owner());
+        heirsOf(constraint).forEach(heir -> addCheck(constraint.on(heir), constraint.owner()));
       }
     } else if (role == PromotedRole.HEAD) {
       steps.leaveOut(constraint.subject(), "foreign keys cannot be enforced across shards");
@@ -301,12 +302,20 @@ public final class ConversionPlanner {
     }
   }
 
-  private void addCheck(Constraint check) {
+  /** On a shard no table inherits, so each descendant needs a check of its own. */
+  private Stream<Relation> heirsOf(Constraint check) {
+    return role == PromotedRole.SHARD
+            && check.isInheritedCheck()
+            && promotedTables.relation(check.owner()).filter(Relation::isPartitioned).isEmpty()
+        ? promotedTables.withDescendants(check.owner()).stream().skip(1)
+        : Stream.empty();
+  }
+
+  /** The check is the code of whoever has the table or domain that it was declared on. */
+  private void addCheck(Constraint check, int declaredOn) {
     UnaryOperator<String> asOwner =
         sql ->
-            check.callsVolatile()
-                ? rights.define(check.owner(), sql)
-                : rights.alter(check.owner(), sql);
+            check.callsVolatile() ? rights.define(declaredOn, sql) : rights.alter(declaredOn, sql);
     String add = asOwner.apply(check.addUnchecked());
     String validate = asOwner.apply(check.validate());
     if (check.valid() && steps.constraintsAreProven() && proofs.carryOver(check.portability())) {
@@ -322,7 +331,7 @@ public final class ConversionPlanner {
           .of(check.owner());
     }
     ConversionStep step = addConstraint(ConversionPhase.CONVERT, check, add);
-    if (check.callsVolatile() && rights.hasOtherOwner(check.owner())) {
+    if (check.callsVolatile() && rights.hasOtherOwner(declaredOn)) {
       standIns.followCode(step);
     }
   }

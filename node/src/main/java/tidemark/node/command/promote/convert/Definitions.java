@@ -173,6 +173,26 @@ public record Definitions(List<Item> items) {
       FOREIGN_KEY
     }
 
+    boolean isInheritedCheck() {
+      return kind == Kind.CHECK
+          && definition.startsWith("CHECK")
+          && !definition.matches("(?s).*\\) NO INHERIT[A-Z ]*");
+    }
+
+    Constraint on(Relation table) {
+      return new Constraint(
+          table.owner(),
+          kind,
+          table.name(),
+          name,
+          definition,
+          valid,
+          index,
+          referenced,
+          portability,
+          callsVolatile);
+    }
+
     String subject() {
       return "constraint %s on %s".formatted(name, target);
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tidemark.core.routing.PartitionHash;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
@@ -18,14 +19,30 @@ import tidemark.node.io.replica.layout.TableLayout;
 /**
  * On a head, a table becomes a partitioned one, whose partitions are the shards' tables. One that
  * lives on a single shard is partitioned too, since a foreign table cannot have row security.
+ *
+ * <p>A partitioned table cannot inherit, so a parent has its descendants' tables on the shards as
+ * further partitions. Those must not inherit there: postgres_fdw names a row by its ctid alone.
  */
 final class ForeignTables implements TableConversion {
+  /**
+   * It is never negative, as the descendants' bounds are, so no insert goes to them. No query has a
+   * condition on it, so none skips them.
+   */
+  private static final String PARENTS_KEY = "LIST (num_nulls(%s, NULL::\"char\"))";
+
   private final Session session;
+  private final PromotedTables outline;
   private final TableShards tableShards;
   private final OwnerRights rights;
   private final ShardLogins logins;
 
-  ForeignTables(Session session, TableShards tableShards, OwnerRights rights, ShardLogins logins) {
+  ForeignTables(
+      Session session,
+      PromotedTables outline,
+      TableShards tableShards,
+      OwnerRights rights,
+      ShardLogins logins) {
+    this.outline = outline;
     this.session = session;
     this.tableShards = tableShards;
     this.rights = rights;
@@ -51,6 +68,15 @@ final class ForeignTables implements TableConversion {
             .map(Column::name)
             .findFirst()
             .orElse(Sql.name(table.name()));
+    List<Table> descendants =
+        outline.rowsOf(table.id()).stream()
+            .filter(each -> each.id() != table.id())
+            .distinct()
+            .toList();
+    String key =
+        only.isPresent()
+            ? "LIST ((" + any + " IS NULL))"
+            : "HASH (" + TableShards.hashed(table) + ")";
     List<String> sql = new ArrayList<>();
     sql.add(
         rights.create(
@@ -59,25 +85,51 @@ final class ForeignTables implements TableConversion {
                 .formatted(
                     relation.name(),
                     String.join(", ", columns),
-                    only.isPresent()
-                        ? "LIST ((" + any + " IS NULL))"
-                        : "HASH (" + TableShards.hashed(table) + ")")));
-    int count = tableShards.shard().count();
-    for (int shard = only.orElse(0); shard <= only.orElse(count - 1); shard++) {
+                    descendants.isEmpty() ? key : PARENTS_KEY.formatted(any))));
+    TableLayout layout = new TableLayout(table);
+    int number = 0;
+    for (Table descendant : descendants) {
+      for (int shard : shardsOf(descendant)) {
+        number++;
+        String bound = "%s FOR VALUES IN (%d)".formatted(relation.name(), -number);
+        sql.add(partition(layout.name("child" + number), bound, descendant, shard));
+      }
+    }
+    String own = relation.name();
+    if (!descendants.isEmpty() && only.isEmpty()) {
+      own = "tidemark." + layout.name("own");
       sql.add(
-          "CREATE FOREIGN TABLE tidemark.%s PARTITION OF %s %s SERVER %s OPTIONS (schema_name %s, table_name %s)"
-              .formatted(
-                  new TableLayout(table).name("on" + shard),
-                  relation.name(),
-                  only.isPresent()
-                      ? "DEFAULT"
-                      : "FOR VALUES WITH (MODULUS %d, REMAINDER %d)".formatted(count, shard),
-                  logins.serverFor(table, shard),
-                  Sql.literal(table.schema()),
-                  Sql.literal(table.name())));
-      sql.add(PrivateObjects.relation("tidemark." + new TableLayout(table).name("on" + shard)));
+          "CREATE TABLE %s PARTITION OF %s DEFAULT PARTITION BY %s"
+              .formatted(own, relation.name(), key));
+      sql.add(PrivateObjects.relation(own));
+    }
+    for (int shard : shardsOf(table)) {
+      String bound =
+          only.isPresent()
+              ? "DEFAULT"
+              : "FOR VALUES WITH (MODULUS %d, REMAINDER %d)"
+                  .formatted(tableShards.shard().count(), shard);
+      sql.add(partition(layout.name("on" + shard), own + " " + bound, table, shard));
     }
     return String.join(";\n", sql);
+  }
+
+  private List<Integer> shardsOf(Table table) {
+    return tableShards
+        .onlyShard(table)
+        .map(List::of)
+        .orElseGet(() -> IntStream.range(0, tableShards.shard().count()).boxed().toList());
+  }
+
+  private String partition(String name, String parentAndBound, Table rows, int shard) {
+    return "CREATE FOREIGN TABLE tidemark.%s PARTITION OF %s SERVER %s OPTIONS (schema_name %s, table_name %s); %s"
+        .formatted(
+            name,
+            parentAndBound,
+            logins.serverFor(rows, shard),
+            Sql.literal(rows.schema()),
+            Sql.literal(rows.name()),
+            PrivateObjects.relation("tidemark." + name));
   }
 
   @Override

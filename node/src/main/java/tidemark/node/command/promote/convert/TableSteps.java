@@ -16,6 +16,7 @@ import tidemark.node.command.promote.convert.Definitions.Relation;
 
 /** The steps that put tables in the place of Tidemark's views, and later let writers in. */
 record TableSteps(
+    PromotedRole role,
     PromotedTables outline,
     TableConversion home,
     OwnerRights rights,
@@ -176,8 +177,10 @@ record TableSteps(
     } else if (home instanceof ForeignTables) {
       steps.leaveOut(
           "that %s inherits from %s".formatted(child.name(), parent.name()),
-          "a table that is spread over shards cannot inherit");
+          "a table that is spread over shards cannot inherit. The parent shows the child's rows, but changes them without the child's triggers");
       return Optional.empty();
+    } else if (role == PromotedRole.SHARD) {
+      return Optional.empty(); // See ForeignTables.
     }
     return Optional.of(
         asOwner.apply("ALTER TABLE %s INHERIT %s".formatted(child.name(), parent.name())));
