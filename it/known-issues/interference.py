@@ -29,6 +29,19 @@ def set_unlogged_fails_in_a_security_definer_procedure(rig):
     assert not (error := attempt(connect(rig.source.uri.replace("postgres@", "job@"), "SELECT"), "CALL load()")), error
 
 
+@expected_to_fail("set-unlogged-fails-or-locks-early", fails_with="55000")
+@case()
+def set_unlogged_fails_in_an_old_snapshot(rig):
+    """SET UNLOGGED fails if its table was published after the snapshot, and another transaction has locked the publication."""
+    rig.follow("CREATE UNLOGGED TABLE staging (id int PRIMARY KEY)")
+    with contextlib.closing(left_open(rig, "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1")) as old:
+        rig.source.sql("ALTER TABLE staging SET LOGGED")
+        assert until(lambda: rig.source.sql("SELECT pubname FROM pg_publication_tables WHERE tablename = 'staging'"), 120)
+        locks = "".join(f"; COMMENT ON PUBLICATION {name} IS NULL" for name, in rig.source.sql("SELECT pubname FROM pg_publication"))
+        with contextlib.closing(left_open(rig, "BEGIN" + locks)):
+            assert not (error := attempt(old, "ALTER TABLE staging SET UNLOGGED")), error
+
+
 @expected_to_fail("set-unlogged-fails-or-locks-early", fails_with="55P03")
 @case()
 def table_locked_before_its_statement(rig):
