@@ -13,6 +13,7 @@ Fixed. Lost data.
 - The operator's permission is used up when the resync begins. So if nothing tells that a restored request is old, the first copies are filled again, but a copy that was fed after the original resync is kept.
 
 **What it does not cover.** A backup from between the command and the start of the resync still has the permission. That matters if the data directory is lost or restored too, and every other copy is away.
+A restore of the source after the command was [a bug of its own](a-restore-during-a-resync-overwrote-the-second-site.md).
 
 **Cost.** If the first copy is from before the last resync, and its server restarts between a new command and the start of that resync, the request is dropped with a warning. Repeat it. A column in the copies' format.
 

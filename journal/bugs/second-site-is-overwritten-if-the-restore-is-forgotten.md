@@ -22,6 +22,7 @@ A copy that nothing vouches for "may hold WAL that the source has lost", and wai
 To keep the whole list on the source would have taken DDL there at every failover of capture.
 
 **What it does not cover.** [A node that is restored with its memory](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md).
+Later fixes closed [a gap during a resync](a-lost-directory-during-a-resync-forgot-the-restore.md), and narrowed [a stop that this one caused](an-old-replica-without-a-directory-waited-for-an-operator.md).
 
 **Cost.** If ZooKeeper's data and the first copy are both lost, a copy that has taken no frame of the last attempt waits for an operator, although there may have been no restore. So does one that has missed 1,000 attempts.
 With an old ZooKeeper, apply waits for the first copy's duplicate. Each start or takeover of capture writes two more records to ZooKeeper and one more note on the source; not measured. A sequence on the source, and a column in the copies' format.

@@ -3,6 +3,7 @@ package tidemark.core.capture;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -34,7 +35,8 @@ public record Admissions(List<Admission> list) {
    * @param commits the same for the commits alone, which is more exact
    */
   public record Limits(Lsn read, Lsn commits) {
-    private static final Limits UNLIMITED = new Limits(Lsn.MAX, Lsn.MAX);
+    public static final Limits UNLIMITED = new Limits(Lsn.MAX, Lsn.MAX);
+    public static final Limits NOTHING = new Limits(Lsn.ZERO, Lsn.ZERO);
 
     private Limits min(Limits other) {
       return new Limits(read.min(other.read), commits.min(other.commits));
@@ -51,11 +53,21 @@ public record Admissions(List<Admission> list) {
     /** It accepted another run, or the source for new queues. */
     RESTARTED,
     /** An operator has given up whatever came before. */
-    RESYNCED
+    RESYNCED,
+    /** A resync has gone on with another run. Nobody has given up what that may have lost. */
+    INTERRUPTED
   }
 
-  /** Stands for the attempts from {@code since} on. That is one, unless the list was full. */
-  public record Admission(long since, long attempt, Kind kind, Limits limits) {
+  /**
+   * Stands for the attempts from {@code since} on. That is one, unless the list was full.
+   *
+   * @param run names the run of the source's server that it accepted; empty if that is not known
+   */
+  public record Admission(long since, long attempt, Kind kind, Limits limits, String run) {
+    public Admission {
+      run = Objects.requireNonNullElse(run, "");
+    }
+
     private boolean hasAccepted() {
       return kind != Kind.BEGUN && kind != Kind.FORGOTTEN;
     }
@@ -63,17 +75,20 @@ public record Admissions(List<Admission> list) {
     /** Of two entries for one attempt, the first that has accepted the source counts. */
     private Admission or(Admission other) {
       Admission better = hasAccepted() || kind.compareTo(other.kind) >= 0 ? this : other;
-      return new Admission(Math.min(since, other.since), attempt, better.kind, better.limits);
+      return new Admission(
+          Math.min(since, other.since), attempt, better.kind, better.limits, better.run);
     }
 
     /** Judges both's copies as strictly as either did. */
     private Admission foldInto(Admission next) {
       if (kind == Kind.BEGUN && next.kind == Kind.BEGUN) {
-        return new Admission(since, next.attempt, Kind.BEGUN, limits);
+        return new Admission(since, next.attempt, Kind.BEGUN, limits, "");
       }
       boolean isGap = kind == Kind.FORGOTTEN || next.kind == Kind.FORGOTTEN;
-      Limits lowest = isGap ? new Limits(Lsn.ZERO, Lsn.ZERO) : limits.min(next.limits);
-      return new Admission(since, next.attempt, Kind.RESTARTED, lowest);
+      Limits lowest = isGap ? Limits.NOTHING : limits.min(next.limits);
+      boolean isInterrupted = kind == Kind.INTERRUPTED || next.kind == Kind.INTERRUPTED;
+      return new Admission(
+          since, next.attempt, isInterrupted ? Kind.INTERRUPTED : Kind.RESTARTED, lowest, next.run);
     }
   }
 
@@ -92,25 +107,59 @@ public record Admissions(List<Admission> list) {
   }
 
   public Admissions begun(long attempt) {
-    return with(attempt, Kind.BEGUN, Limits.UNLIMITED);
+    return with(attempt, Kind.BEGUN, Limits.UNLIMITED, "");
   }
 
   /** The source has noted this attempt as the last that accepted it; zero if none has. */
   public Admissions noted(long attempt) {
-    return attempt == 0 ? this : with(attempt, Kind.FORGOTTEN, Limits.UNLIMITED);
+    return attempt == 0 ? this : with(attempt, Kind.FORGOTTEN, Limits.UNLIMITED, "");
   }
 
-  public Admissions accepted(long attempt, Limits limits, boolean hasRestarted) {
-    return with(attempt, hasRestarted ? Kind.RESTARTED : Kind.CONTINUED, limits);
+  public Admissions accepted(long attempt, Limits limits, boolean hasRestarted, String run) {
+    return with(attempt, hasRestarted ? Kind.RESTARTED : Kind.CONTINUED, limits, run);
   }
 
-  public Admissions resynced(long attempt) {
+  public Admissions resynced(long attempt, String run) {
     return with(
-        new Admissions(List.of(new Admission(0, attempt, Kind.RESYNCED, Limits.UNLIMITED))));
+        new Admissions(List.of(new Admission(0, attempt, Kind.RESYNCED, Limits.UNLIMITED, run))));
   }
 
-  private Admissions with(long attempt, Kind kind, Limits limits) {
-    return with(new Admissions(List.of(new Admission(attempt, attempt, kind, limits))));
+  public Admissions interrupted(long attempt, Limits limits, String run) {
+    return with(attempt, Kind.INTERRUPTED, limits, run);
+  }
+
+  /** Whether the last attempt that accepted the source saw another run of its server. */
+  public boolean hasAcceptedAnotherRun(String run) {
+    return list.stream()
+        .filter(Admission::hasAccepted)
+        .reduce((earlier, later) -> later)
+        .filter(last -> !last.run().equals(run))
+        .isPresent();
+  }
+
+  /**
+   * For judging alone: without the gaps since an attempt accepted this run of the source's server.
+   * They hide no restore, unless the server came back with its memory.
+   */
+  public Admissions withoutGapsIn(String run) {
+    long first =
+        list.stream()
+            .filter(it -> !run.isEmpty() && it.run().equals(run))
+            .mapToLong(Admission::attempt)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return new Admissions(
+        list.stream()
+            .map(
+                it ->
+                    it.kind() == Kind.FORGOTTEN && it.attempt() > first
+                        ? new Admission(it.since(), it.attempt(), Kind.BEGUN, it.limits(), "")
+                        : it)
+            .toList());
+  }
+
+  private Admissions with(long attempt, Kind kind, Limits limits, String run) {
+    return with(new Admissions(List.of(new Admission(attempt, attempt, kind, limits, run))));
   }
 
   /**
@@ -165,7 +214,11 @@ public record Admissions(List<Admission> list) {
    */
   public boolean hasRestartAfter(long attempt) {
     return after(attempt)
-        .anyMatch(it -> it.kind() == Kind.RESTARTED || it.kind() == Kind.FORGOTTEN);
+        .anyMatch(
+            it ->
+                it.kind() == Kind.RESTARTED
+                    || it.kind() == Kind.FORGOTTEN
+                    || it.kind() == Kind.INTERRUPTED);
   }
 
   /**
@@ -194,7 +247,7 @@ public record Admissions(List<Admission> list) {
 
   private Stream<Admission> after(long attempt) {
     return list.stream().anyMatch(it -> it.kind() == Kind.RESYNCED && it.attempt() > attempt)
-        ? Stream.empty()
+        ? list.stream().filter(each -> each.kind() == Kind.INTERRUPTED)
         : list.stream().filter(each -> each.attempt() > attempt);
   }
 }

@@ -12,11 +12,11 @@ class AdmissionsTest {
   /** Attempt 10 began at the first start, 20 after a restore to 800, and 30 after a restart. */
   private static final Admissions RESTORED =
       Admissions.NONE
-          .accepted(10, limits(8, 8), false)
+          .accepted(10, limits(8, 8), false, "")
           .noted(10)
-          .accepted(20, limits(880, 800), true)
+          .accepted(20, limits(880, 800), true, "")
           .noted(20)
-          .accepted(30, limits(8000, 8000), true);
+          .accepted(30, limits(8000, 8000), true, "");
 
   @Test
   void aChannelIsJudgedByTheFirstAdmissionThatItMissed() {
@@ -37,12 +37,12 @@ class AdmissionsTest {
 
   @Test
   void anAttemptThatIsAdmittedAgainKeepsItsFirstLimits() {
-    assertThat(RESTORED.noted(20).accepted(20, limits(8000, 8000), true)).isEqualTo(RESTORED);
+    assertThat(RESTORED.noted(20).accepted(20, limits(8000, 8000), true, "")).isEqualTo(RESTORED);
   }
 
   @Test
   void anOldDuplicateDoesNotUndoTheOperatorsResync() {
-    Admissions resynced = RESTORED.resynced(40).completedBy(RESTORED);
+    Admissions resynced = RESTORED.resynced(40, "").completedBy(RESTORED);
     assertThat(lostAbove(resynced, 15, 808)).isEmpty();
     assertThat(resynced.noted(50).canJudge(15)).isTrue();
     assertThat(resynced.canJudge(45)).isFalse();
@@ -53,15 +53,15 @@ class AdmissionsTest {
     assertThat(RESTORED.hasRestartAfter(20)).isTrue();
     assertThat(RESTORED.hasRestartAfter(0)).isTrue();
     assertThat(RESTORED.hasRestartAfter(30)).isFalse();
-    assertThat(Admissions.NONE.accepted(10, limits(8, 8), false).hasRestartAfter(0)).isFalse();
-    assertThat(RESTORED.resynced(40).hasRestartAfter(20)).isFalse();
+    assertThat(Admissions.NONE.accepted(10, limits(8, 8), false, "").hasRestartAfter(0)).isFalse();
+    assertThat(RESTORED.resynced(40, "").hasRestartAfter(20)).isFalse();
   }
 
   @Test
   void theBoundForgetsNoRestore() {
     Admissions many = RESTORED;
     for (int restart = 0; restart < Admissions.MOST; restart++) {
-      many = many.accepted(100 + restart, limits(8000, 8000), true);
+      many = many.accepted(100 + restart, limits(8000, 8000), true, "");
     }
     assertThat(many.list()).hasSize(Admissions.MOST);
     assertThat(lostAbove(many, 15, 808)).isPresent();
@@ -77,10 +77,10 @@ class AdmissionsTest {
   void anAttemptThatOnlyTheSourceRemembersHidesWhatCameBefore() {
     Admissions forgotten =
         Admissions.NONE
-            .accepted(10, limits(8, 8), false)
+            .accepted(10, limits(8, 8), false, "")
             .begun(20)
             .noted(20)
-            .accepted(30, limits(8000, 8000), true);
+            .accepted(30, limits(8000, 8000), true, "");
     assertThat(forgotten.canJudge(10)).isFalse();
     assertThat(forgotten.canJudge(20)).isTrue();
     assertThat(forgotten.completedBy(RESTORED)).isEqualTo(RESTORED);
@@ -88,7 +88,7 @@ class AdmissionsTest {
 
   @Test
   void aRestoreCountsThoughItWasNotTheNextAdmissionAndTheServerSeemsTheSame() {
-    assertThat(lostAbove(RESTORED.accepted(40, limits(400, 400), false), 10, 408)).isPresent();
+    assertThat(lostAbove(RESTORED.accepted(40, limits(400, 400), false, ""), 10, 408)).isPresent();
   }
 
   @Test
@@ -105,9 +105,36 @@ class AdmissionsTest {
   @Test
   void aDuplicateOfALostHistoryVouchesForNoAttemptOfIt() {
     Admissions lost =
-        Admissions.NONE.accepted(10, limits(8, 8), false).accepted(90, limits(80, 80), false);
+        Admissions.NONE
+            .accepted(10, limits(8, 8), false, "")
+            .accepted(90, limits(80, 80), false, "");
     assertThat(RESTORED.completedBy(lost)).isEqualTo(RESTORED);
     assertThat(Admissions.NONE.begun(100).completedBy(lost).canJudge(90)).isTrue();
+  }
+
+  @Test
+  void theOperatorHasNotGivenUpWhatTheSourceLostDuringTheResync() {
+    Admissions resynced = RESTORED.resynced(40, "monday");
+    assertThat(resynced.hasAcceptedAnotherRun("monday")).isFalse();
+    assertThat(resynced.begun(45).hasAcceptedAnotherRun("tuesday")).isTrue();
+    Admissions many = resynced.interrupted(50, limits(8800, 8800), "tuesday");
+    for (int restart = 0; restart < Admissions.MOST; restart++) {
+      many = many.accepted(100 + restart, limits(9900, 9900), true, "later");
+    }
+    assertThat(lostAbove(many, 30, 9000)).contains(new Lsn(8800));
+    assertThat(lostAbove(many, 30, 8800)).isEmpty();
+    assertThat(lostAbove(many.resynced(9000, "later"), 30, 9000)).isEmpty();
+  }
+
+  @Test
+  void aGapIsWithinARunOnlyIfThatWasAcceptedBeforeIt() {
+    Admissions gap =
+        Admissions.NONE
+            .accepted(10, limits(8, 8), false, "monday")
+            .noted(20)
+            .accepted(30, limits(8000, 8000), true, "tuesday");
+    assertThat(gap.withoutGapsIn("monday").canJudge(10)).isTrue();
+    assertThat(gap.withoutGapsIn("tuesday").canJudge(10)).isFalse();
   }
 
   private static Optional<Lsn> lostAbove(Admissions all, long attempt, long commit) {

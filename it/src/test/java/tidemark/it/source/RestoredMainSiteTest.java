@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.capture.Admissions;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.Copies;
@@ -30,6 +31,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
+import tidemark.node.Json;
 
 /** The source and the first replica go back together, so neither tells of the restore. */
 class RestoredMainSiteTest {
@@ -261,6 +263,127 @@ class RestoredMainSiteTest {
 
   @SideBySide
   @Test
+  void theSecondSiteKeepsItThoughTheDirectoryIsLostDuringTidemarksOwnResync() throws SQLException {
+    try (TwoSites sites = new TwoSites()) {
+      Replication replication = sites.replication;
+      replication.run().kill();
+      whileStopped(Disk::keepImage, sites.server);
+      replication.run().restart();
+      awaitRelease(replication);
+      replication.run().kill();
+      whileStopped(Disk::keepImage, sites.sourceServer);
+      sites.directory().keepImage();
+      replication.run().restart();
+      replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
+      sites.awaitOnSecondSite("1", "2");
+      sites.restoreMainSite();
+      // As if the images were snapshots of running servers, and one attempt had gone on.
+      String list = "SELECT list FROM tidemark_data.admissions";
+      long listed = Json.read(replication.replica().value(list), Admissions.class).lastAccepted();
+      sites.changeCursors("attempt = %s WHERE attempt > 0".formatted(listed));
+      sites.source.execute("SELECT setval(oid, %d)".formatted(listed) + ATTEMPT);
+      sites.farServer.stop();
+      sites.directory().erase();
+      overtake(sites.source);
+      try (OpenTransaction unused =
+          OpenTransaction.on(sites.source, "BEGIN; SELECT pg_current_xact_id()")) {
+        replication.run().restart();
+        sites.awaitSlotCreation();
+        replication.run().kill();
+      }
+      sites.directory().erase();
+      replication.run().restart();
+      replication.assertSame();
+      sites.farServer.restart();
+
+      sites.assertLeftAlone(LOST);
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldReplicaWithoutADirectoryWaitsOnlyIfTheSourceHasRestarted(boolean hasRestarted) {
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer();
+        Replication replication =
+            Replication.between(createSource(sourceServer, TABLE), server.createDatabase("copy"))) {
+      replication.catchUp();
+      replication.assertSameAfter("INSERT INTO t VALUES (2)");
+      String accepted = "SELECT FROM tidemark_data.admissions WHERE list LIKE '%CONTINUED%'";
+      eventually(() -> assertThat(replication.replica().rows(accepted)).hasSize(1));
+      replication.run().kill();
+      whileStopped(Disk::keepImage, server);
+      if (hasRestarted) {
+        sourceServer.stop();
+        sourceServer.restart();
+      }
+      replication.run().restart();
+      awaitRelease(replication);
+      replication.run().kill();
+      new Disk(replication.cluster().dataFolder("run")).erase();
+      whileStopped(Disk::restoreImage, server);
+      replication.run().restart();
+
+      String goesOn = "so all tables are copied again";
+      eventually(
+          () -> assertThat(replication.run().log()).containsPattern(MAY_BE_LOST + "|" + goesOn));
+      assertThat(replication.run().log()).contains(hasRestarted ? MAY_BE_LOST : goesOn);
+      if (hasRestarted) {
+        finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+      }
+      replication.assertSameAfter("INSERT INTO t VALUES (3)");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResyncGivesUpNothingThatTheSourceLosesLater(boolean isRestored) throws SQLException {
+    try (TwoSites sites = new TwoSites()) {
+      Replication replication = sites.replication;
+      sites.goAheadOfAnImage();
+      try (OpenTransaction unused =
+          OpenTransaction.on(sites.source, "BEGIN; SELECT pg_current_xact_id()")) {
+        finish(replication.cluster().command("resync", "--all", "--yes", "--no-wait"), 0);
+        sites.awaitSlotCreation();
+        replication.run().kill();
+      }
+      whileStopped(isRestored ? Disk::restoreImage : disk -> {}, sites.sourceServer);
+      overtake(sites.source);
+      sites.forgetLog();
+      replication.run().restart();
+      replication.assertSame();
+
+      if (isRestored) {
+        sites.assertLeftAlone(LOST);
+        finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+        sites.awaitOnSecondSite("1", "404");
+      } else {
+        sites.awaitOnSecondSite("1", "2", "404");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void norWhatItLosesBetweenTheCommandAndTheResync() {
+    try (TwoSites sites = new TwoSites()) {
+      Replication replication = sites.replication;
+      sites.goAheadOfAnImage();
+      replication.run().kill();
+      finish(replication.cluster().command("resync", "--all", "--yes", "--no-wait"), 0);
+      whileStopped(Disk::restoreImage, sites.sourceServer);
+      overtake(sites.source);
+      replication.run().restart();
+      replication.assertSame();
+
+      sites.assertLeftAlone(LOST);
+    }
+  }
+
+  @SideBySide
+  @Test
   void aResyncIsRefusedWhileTheLastRunHasASiteThatTheFileLacks() throws IOException {
     try (TwoSites sites = new TwoSites();
         Scratch scratch = Scratch.create("removed")) {
@@ -365,6 +488,17 @@ class RestoredMainSiteTest {
     }
   }
 
+  /** Until the slot on the source's disk is beyond every earlier image of the replica. */
+  private static void awaitRelease(Replication replication) {
+    replication.assertSameAfter("UPDATE t SET k = k");
+    String released = "SELECT restart_lsn >= '%s' %s".formatted(replication.sourceLsn(), OURS);
+    eventually(
+        () -> {
+          replication.source().execute("CHECKPOINT", "UPDATE t SET k = k");
+          assertThat(replication.source().value(released)).isEqualTo("t");
+        });
+  }
+
   private static void whileStopped(Consumer<Disk> action, Postgres... servers) {
     List.of(servers).forEach(Postgres::stop);
     for (Postgres server : servers) {
@@ -405,6 +539,17 @@ class RestoredMainSiteTest {
 
     String log() {
       return replication.run().log().substring(logged);
+    }
+
+    void forgetLog() {
+      logged = replication.run().log().length();
+    }
+
+    void awaitSlotCreation() {
+      String waiting =
+          "SELECT FROM pg_stat_activity WHERE query ILIKE '%CREATE%REPLICATION_SLOT%'"
+              + " AND wait_event = 'transactionid'";
+      eventually(() -> assertThat(source.rows(waiting)).isNotEmpty());
     }
 
     long notedAttempt() {

@@ -115,8 +115,9 @@ public final class ClusterBootstrap {
       if (resync.filter(FullResyncRequest::byOperator).isPresent()) {
         long attempt = StoredAdmissions.nextAttempt(zooKeeper, leadership, lastFeeding(scope));
         if (config.source() instanceof DatabaseUri) {
+          String run = FullResyncRequest.sourceRun(installation.session());
           Admissions resynced =
-              StoredAdmissions.update(zooKeeper, leadership, all -> all.resynced(attempt));
+              StoredAdmissions.update(zooKeeper, leadership, all -> all.resynced(attempt, run));
           resync = Optional.of(resync.get().spend(installation.session(), resynced));
         }
       } else if (resync.isEmpty() && whole.isEmpty()) {
@@ -234,6 +235,9 @@ public final class ClusterBootstrap {
     }
     leadership.write(BegunSync.PATH, new BegunSync(id, attempt));
     forgetLostPast(scope, loaders.values());
+    if (resync.isPresent()) {
+      recordInterruption(scope, installation, previous, zooKeeper, leadership);
+    }
     notes.obstacle("creating the slot, which waits for the source's open transactions to end");
     LOG.info("creating a replication slot on {}", config.source());
     Source.Snapshot snapshot =
@@ -257,6 +261,44 @@ public final class ClusterBootstrap {
       FullResyncRequest.fulfil(target.installation().session());
     }
     return setup;
+  }
+
+  /** The source may be restored during a resync. The new snapshot removes all that tells of it. */
+  private void recordInterruption(
+      Scope parent,
+      Installation first,
+      Optional<Setup> previous,
+      ZooKeeperSession zooKeeper,
+      Leadership leadership)
+      throws Exception {
+    try (Scope scope = parent.own(new Scope())) {
+      String run = source.started(scope);
+      if (StoredAdmissions.read(zooKeeper).hasAcceptedAnotherRun(run)) {
+        Admissions.Limits limits =
+            previous.isPresent() ? limitsOf(scope, previous.get()) : Admissions.Limits.NOTHING;
+        long attempt = StoredAdmissions.nextAttempt(zooKeeper, leadership, 0);
+        StoredAdmissions.update(
+            zooKeeper, leadership, known -> known.interrupted(attempt, limits, run));
+      }
+      StoredAdmissions.saveAmidResync(first.session(), StoredAdmissions.read(zooKeeper));
+    }
+  }
+
+  /** How much the source still has of what was read for the set-up that is being replaced. */
+  private Admissions.Limits limitsOf(Scope scope, Setup previous) throws SQLException {
+    Source.Slot slot = previous.slot();
+    if (source.installations(scope).stream()
+        .filter(found -> found.replicator().equals(previous.id()))
+        .anyMatch(
+            found -> new Source.Slot(slot.system(), found.name()).attempt() > slot.attempt())) {
+      return Admissions.Limits.UNLIMITED; // It is from after the resync began.
+    }
+    Optional<SourceNotes> noted = source.notes(scope, slot);
+    return noted.isEmpty()
+        ? Admissions.Limits.NOTHING
+        : new Admissions.Limits(
+            noted.get().read(SourceNotes.Note.READ_LIMIT),
+            noted.get().read(SourceNotes.Note.COMMIT_LIMIT));
   }
 
   private static String newId() {
@@ -461,6 +503,7 @@ public final class ClusterBootstrap {
       wal.checkContinues(fingerprint, released);
       // For the copies that are away: the notes go with the slot.
       long noted = wal.notedAttempt();
+      String run = wal.incarnation().started();
       long attempt = StoredAdmissions.nextAttempt(zooKeeper, leadership, noted);
       Admissions admissions =
           StoredAdmissions.update(
@@ -468,12 +511,21 @@ public final class ClusterBootstrap {
               leadership,
               known ->
                   wal.limits()
-                      .map(limits -> known.noted(noted).accepted(attempt, limits, true))
+                      .map(limits -> known.noted(noted).accepted(attempt, limits, true, run))
                       .orElse(known));
+      Optional<SourceNotes> sourceNotes = source.notes(scope, earlier.slot());
+      boolean allHadApplied =
+          sourceNotes.isPresent()
+              && !sourceNotes.get().read(SourceNotes.Note.RELEASED).covers(released);
       for (Copy copy : firstCopies(config)) {
+        Installation each = Installation.open(scope, copy.uri(), "check");
+        // It was not away, then, but has come back from a backup.
+        boolean hasGoneBack =
+            allHadApplied && Setup.on(each).isPresent() && !each.applied().covers(released);
         StoredAdmissions.checkNotLost(
-            admissions, copy, Installation.open(scope, copy.uri(), "check"), earlier);
+            hasGoneBack ? admissions.withoutGapsIn(run) : admissions, copy, each, earlier);
       }
+      StoredAdmissions.saveAmidResync(first.session(), admissions);
     }
     new FullResync(config).check(first.session(), Lsn.ZERO);
     FullResyncRequest.make(first.session());

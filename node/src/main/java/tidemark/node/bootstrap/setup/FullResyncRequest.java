@@ -41,11 +41,17 @@ public record FullResyncRequest(boolean byOperator, Lsn floor, Optional<Setup> p
   }
 
   /** Records the command's request. This is idempotent. */
-  public static void makeByOperator(Session copy, Lsn floor) throws SQLException {
+  public static void makeByOperator(Session copy, Lsn floor, String sourceRun) throws SQLException {
     copy.call(
-        "UPDATE %s SET requested = true, by_operator = true, floor = greatest(floor, ?), made_in = %s"
+        "UPDATE %s SET requested = true, by_operator = true, floor = greatest(floor, ?), made_in = %s, source_run = ?"
             .formatted(TABLE, HERE),
-        floor.bits());
+        floor.bits(),
+        sourceRun);
+  }
+
+  /** The run of the source's server that the command saw. Empty if that is not known. */
+  static String sourceRun(Session copy) throws SQLException {
+    return copy.text("SELECT coalesce(source_run, '') FROM " + TABLE);
   }
 
   /** Records a request of Tidemark's own. This is idempotent. */

@@ -112,6 +112,11 @@ public final class StoredAdmissions {
         setup.queues());
   }
 
+  /** For a first copy that is in a resync, and so belongs to no queues. */
+  static void saveAmidResync(Session copy, Admissions admissions) throws SQLException {
+    copy.call("UPDATE tidemark_data.admissions SET list = ?", Json.write(admissions));
+  }
+
   /**
    * Comes before a copy is attached to the queues. Until it takes a frame, it counts as fed by
    * {@code attempt}.

@@ -70,6 +70,7 @@ final class FullResyncRun {
       }
       new ClonedReplicaCheck(config, Source.of(config)).checkUnlessFed(new Installation(first));
       new FullResync(config).check(first, queued);
+      String sourceRun = sourceRun(scope);
       if (status().isEmpty() && isPauseNoted(scope, first)) {
         throw new ProblemException(
             "the replica is paused", "", "Start Tidemark, and run \"tidemark resume\" first.");
@@ -77,9 +78,18 @@ final class FullResyncRun {
       confirmation.ask(
           "Replace all the replica's rows with the source's? Readers are refused until that is done, and the replica needs room for both.",
           "nothing was changed");
-      FullResyncRequest.makeByOperator(first, queued);
+      FullResyncRequest.makeByOperator(first, queued, sourceRun);
     } catch (SQLException e) {
       throw new ProblemException(List.of(replica.cannotUse(e)));
+    }
+  }
+
+  private String sourceRun(Scope scope) {
+    Source source = Source.of(config);
+    try {
+      return source.started(scope);
+    } catch (SQLException e) {
+      throw new ProblemException(List.of(source.cannotUse(e)));
     }
   }
 

@@ -90,6 +90,16 @@ final class PostgresSource implements Source {
   }
 
   @Override
+  public String started(Scope scope) throws SQLException {
+    try (Scope checking = scope.own(new Scope())) {
+      return database
+          .open(checking, "check")
+          .withNetworkTimeout(NETWORK_TIMEOUT)
+          .text(PostgresWal.STARTED);
+    }
+  }
+
+  @Override
   public Snapshot snapshot(Scope scope, String replicator, int attempt) throws SQLException {
     Session session = database.open(scope, "setup");
     SourceObjects.removeEarlier(session, replicator, attempt);

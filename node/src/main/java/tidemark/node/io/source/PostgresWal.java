@@ -25,7 +25,7 @@ import tidemark.node.io.source.objects.SourceObjects;
  */
 final class PostgresWal implements Source.Wal {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresWal.class);
-  private static final String STARTED = "SELECT pg_postmaster_start_time()::text";
+  static final String STARTED = "SELECT pg_postmaster_start_time()::text";
 
   private record Position(int timeline, Lsn flushed) {}
 

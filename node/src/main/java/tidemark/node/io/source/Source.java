@@ -247,6 +247,11 @@ public interface Source {
    */
   boolean hasHistory(Scope scope, String slot, Lsn snapshot) throws SQLException;
 
+  /** As {@link Incarnation#started}, but takes no walsender. Empty if there is no such server. */
+  default String started(Scope scope) throws SQLException {
+    return "";
+  }
+
   /** Makes a slot for this attempt at the initial sync, and removes those of earlier ones. */
   Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException, SQLException;
 

@@ -147,7 +147,14 @@ final class SourceDivergenceCheck {
     StoredAdmissions.update(
         zooKeeper,
         leadership,
-        known -> known.noted(noted).accepted(attemptNumber, limits, isAnotherRun && noted != 0));
+        known ->
+            known
+                .noted(noted)
+                .accepted(
+                    attemptNumber,
+                    limits,
+                    isAnotherRun && noted != 0,
+                    wal.incarnation().started()));
     wal.noteAttempt(attemptNumber);
   }
 
