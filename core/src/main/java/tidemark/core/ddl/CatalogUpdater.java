@@ -297,7 +297,7 @@ final class CatalogUpdater {
       change(state, known);
       return;
     }
-    boolean named = state.isDescribed() && state.has(Flag.OWN_CLASS);
+    boolean named = state.has(Flag.OWN_CLASS) && !state.name().isEmpty();
     if (named) {
       Table table = draft.relations.get(state.id());
       draft.relations.put(state.id(), table.named(schemaOf(state), state.name()));

@@ -76,7 +76,10 @@ public record RelationState(
     UNREPLICABLE_CHILD,
     /** It is gone, excluded, or of a kind that is not replicated. */
     NOT_REPLICATED,
-    /** It exists, but is newer than the snapshot or could not be read. */
+    /**
+     * It exists, but is newer than the snapshot or could not be read. With {@link Flag#OWN_CLASS},
+     * its name and schema are known as well.
+     */
     INVISIBLE
   }
 

@@ -74,6 +74,24 @@ class TriggerReportsTest {
     }
   }
 
+  /** Printing the column's default needs a lock that is taken, so the description fails. */
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", OLD_SNAPSHOT})
+  void aTableThatCannotBeDescribedIsClosedUnderItsNewName(String begin) throws SQLException {
+    try (WatchedSource source =
+            WatchedSource.on(
+                server,
+                "CREATE SCHEMA other; CREATE TABLE pair (n int); CREATE TABLE a (id int PRIMARY KEY)",
+                "INSERT INTO a VALUES (1); ALTER TABLE a ADD p pair DEFAULT '(1)'");
+        OpenTransaction locker = OpenTransaction.on(source.database(), "BEGIN; LOCK pair");
+        OpenTransaction renamer = OpenTransaction.on(source.database(), begin)) {
+      renamer.execute("ALTER TABLE a RENAME TO b; ALTER TABLE b SET SCHEMA other; COMMIT");
+      locker.execute("ROLLBACK");
+      assertThat(source.isClosed("other.b")).isTrue();
+      assertThat(source.catalog().nameOf(source.oid("other.b"))).isEqualTo("other.b");
+    }
+  }
+
   /** The second command writes no row of the table's but one in pg_inherits. */
   @Test
   void inheritingFromATableWithoutColumnsIsReportedAfterOtherDdl() throws SQLException {

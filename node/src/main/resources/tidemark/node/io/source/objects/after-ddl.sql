@@ -238,8 +238,17 @@ BEGIN
       _described_types := {name}.describe_types(_roots || _types);
     END IF;
   EXCEPTION WHEN OTHERS THEN
-    _relations := (SELECT json_agg(json_build_object('id', id::int4, 'kind', 'INVISIBLE',
-      'parents', ARRAY(SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = id))) FROM unnest(_examined) id);
+    -- The command may be a rename, and readers must find the closed table under its new name.
+    SELECT json_agg(
+        json_build_object(
+          'id', id::int4, 'kind', 'INVISIBLE', 'schema_id', own.relnamespace::int4, 'name', own.relname,
+          'parents', ARRAY(SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = id),
+          'flags', CASE WHEN own.relname IS NOT NULL THEN ARRAY['OWN_CLASS'] END))
+    INTO _relations
+    FROM unnest(_examined) id
+    LEFT JOIN LATERAL (
+      SELECT relname, relnamespace FROM pg_class c
+      WHERE c.oid = id AND id = ANY (_exclusive) AND {is_own_row} AND {has_latest_name} LIMIT 1) own ON true;
     _described_types := NULL;
   END;
 
