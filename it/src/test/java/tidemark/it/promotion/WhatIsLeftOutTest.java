@@ -10,8 +10,12 @@ import static tidemark.it.promotion.Promotions.whatIsLeftOut;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.function.UnaryOperator;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -19,6 +23,7 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.command.promote.PromotionReport;
@@ -99,6 +104,42 @@ class WhatIsLeftOutTest {
             all.assertThat(refusal(replica, "INSERT INTO pay VALUES (2, NULL)")).isEqualTo("23502");
             all.assertThat(replica.value(REVOKED)).isEqualTo("f|f|f");
           });
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"V18", "V17"})
+  void aHeadKeepsATableWhoseVirtualColumnHasACast(Postgres.Version shards) {
+    Database source = Servers.newDatabase(Postgres.Version.V18);
+    source.execute(
+        """
+        CREATE TABLE loan (id int PRIMARY KEY, amount numeric(12, 2), fee numeric(12, 2) GENERATED ALWAYS AS (amount / 3) NOT NULL);
+        CREATE TABLE part (LIKE loan INCLUDING ALL) PARTITION BY RANGE (id); CREATE TABLE rest PARTITION OF part DEFAULT;
+        INSERT INTO loan VALUES (1, 5); INSERT INTO part VALUES (1, 5)
+        """);
+    try (Site site =
+            Site.startEach(
+                "main",
+                new Site.Layout(2, 1, 1, false),
+                i -> Servers.small(i == 0 ? Postgres.Version.V18 : shards));
+        Replication replication = Replication.between(source, site, UnaryOperator.identity())) {
+      replication.catchUp();
+
+      PromotionReport report = promote(replication.cluster());
+
+      boolean kept = shards == Postgres.Version.V18;
+      assertThat(whatIsLeftOut(report)).allMatch(what -> !kept && what.contains("fee"));
+      assertThat(report.leftOut().isEmpty()).isEqualTo(kept);
+      Database head = replication.replica();
+      for (String table : List.of("loan", "part")) {
+        head.execute(
+            "INSERT INTO %1$s VALUES (2, 7); UPDATE %1$s SET amount = 10 WHERE id = 1"
+                .formatted(table));
+        assertThat(head.rows("TABLE " + table + " ORDER BY id"))
+            .isEqualTo(
+                kept ? List.of("1|10.00|3.33", "2|7.00|2.33") : List.of("1|10.00", "2|7.00"));
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -77,11 +78,18 @@ public final class Site implements AutoCloseable {
   }
 
   public static Site start(String name, Layout layout, Supplier<Postgres> newServer) {
+    return startEach(name, layout, index -> newServer.get());
+  }
+
+  /** {@code newServer} is given the server's place in {@link #servers()}. */
+  public static Site startEach(String name, Layout layout, IntFunction<Postgres> newServer) {
     Site site = new Site(name, layout);
     List<CompletableFuture<Server>> starting =
         IntStream.range(0, layout.servers())
             .mapToObj(
-                i -> CompletableFuture.supplyAsync(() -> site.open(i, newServer.get()), OWN_THREAD))
+                i ->
+                    CompletableFuture.supplyAsync(
+                        () -> site.open(i, newServer.apply(i)), OWN_THREAD))
             .toList();
     try {
       CompletableFuture.allOf(starting.toArray(CompletableFuture<?>[]::new)).join();

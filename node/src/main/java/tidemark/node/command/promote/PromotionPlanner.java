@@ -149,9 +149,14 @@ final class PromotionPlanner {
         "tidemark.consistent_lsn()",
         "CREATE OR REPLACE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE RETURN '%s'::pg_lsn"
             .formatted(lsn));
+    boolean virtual = ConversionPlanner.hasVirtualColumns(server.session());
+    for (SiteServer copy : chosen.copies()) {
+      virtual &= ConversionPlanner.hasVirtualColumns(copy.session());
+    }
     TableShards tableShards =
         new TableShards(plan, (server.isHead() ? chosen.copies().get(0) : server).shard());
-    new ConversionPlanner(server.session(), role, promotedTables, tableShards, logins, steps)
+    new ConversionPlanner(
+            server.session(), role, promotedTables, tableShards, virtual, logins, steps)
         .plan(lastWhole);
     if (role == PromotedRole.SHARD) {
       logins.createOn(server.shard(), steps);

@@ -58,6 +58,7 @@ public final class ConversionPlanner {
       PromotedRole role,
       PromotedTables promotedTables,
       TableShards tableShards,
+      boolean allHaveVirtualColumns,
       ShardLogins logins,
       ConversionSteps steps)
       throws SQLException {
@@ -69,7 +70,7 @@ public final class ConversionPlanner {
     rights = new OwnerRights(promotedTables, OwnerRights.trustedRoles(session));
     TableConversion tableConversion =
         role == PromotedRole.HEAD
-            ? new ForeignTables(session, promotedTables, tableShards, rights, logins)
+            ? new ForeignTables(promotedTables, tableShards, allHaveVirtualColumns, rights, logins)
             : new LocalTables(session, tableShards);
     sharedSchemas = new SharedSchemas(session, promotedTables);
     standIns = new StandIns(session, promotedTables, steps);
@@ -82,7 +83,7 @@ public final class ConversionPlanner {
     indexes = new IndexSteps(session, promotedTables, wanted, rights, steps);
   }
 
-  static boolean hasVirtualColumns(Session session) throws SQLException {
+  public static boolean hasVirtualColumns(Session session) throws SQLException {
     return session.connection().getMetaData().getDatabaseMajorVersion() >= VIRTUAL_COLUMNS_SINCE;
   }
 

@@ -105,6 +105,10 @@ public record Definitions(List<Item> items) {
       return name + " " + type;
     }
 
+    Column asStored() {
+      return new Column(number, name, type, notNull, generated, false);
+    }
+
     String declaration() {
       return generated.isEmpty()
           ? plain()

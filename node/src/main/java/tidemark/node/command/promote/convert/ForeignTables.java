@@ -1,6 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import tidemark.core.routing.PartitionHash;
 import tidemark.core.schema.Table;
-import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.Definitions.Column;
 import tidemark.node.command.promote.convert.Definitions.Relation;
@@ -30,27 +28,27 @@ final class ForeignTables implements TableConversion {
    */
   private static final String PARENTS_KEY = "LIST (num_nulls(%s, NULL::\"char\"))";
 
-  private final Session session;
   private final PromotedTables outline;
   private final TableShards tableShards;
+  private final boolean allHaveVirtualColumns;
   private final OwnerRights rights;
   private final ShardLogins logins;
 
   ForeignTables(
-      Session session,
       PromotedTables outline,
       TableShards tableShards,
+      boolean allHaveVirtualColumns,
       OwnerRights rights,
       ShardLogins logins) {
     this.outline = outline;
-    this.session = session;
     this.tableShards = tableShards;
+    this.allHaveVirtualColumns = allHaveVirtualColumns;
     this.rights = rights;
     this.logins = logins;
   }
 
   @Override
-  public String make(Relation relation, Table table, ConversionSteps steps) throws SQLException {
+  public String make(Relation relation, Table table, ConversionSteps steps) {
     List<String> columns = new ArrayList<>();
     for (Column column : relation.columns()) {
       columns.addAll(declare(column, table));
@@ -133,13 +131,16 @@ final class ForeignTables implements TableConversion {
   }
 
   @Override
-  public List<String> declare(Column column, Table member) throws SQLException {
+  public List<String> declare(Column column, Table member) {
     if (routesRows(column, member)) {
       return List.of(column.plain());
     }
-    return column.virtual() && !ConversionPlanner.hasVirtualColumns(session)
-        ? List.of()
-        : List.of(column.declaration());
+    if (column.virtual() && !allHaveVirtualColumns) {
+      return List.of();
+    }
+    // A virtual column may call only built-in functions, which a head's casts are not (see
+    // unsent-coercions.sql). A foreign table stores nothing, and reads the shard's column.
+    return List.of(column.asStored().declaration());
   }
 
   /**
