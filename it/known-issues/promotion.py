@@ -168,3 +168,25 @@ def promoted_head_swaps_day_and_month_in_an_aggregate(rig):
         answer = ask(reader, """SET DateStyle = German; SET enable_partitionwise_aggregate = on; SET enable_hashagg = off; SET enable_sort = off;
             SELECT count(*) FILTER (WHERE due < '2020-02-03') FROM loans GROUP BY id IS NULL""")
     assert answer == [(0,)], f"day and month are swapped: {answer}"
+
+
+@expected_to_fail("a-promoted-head-changes-rows-one-by-one", fails_with="the head gives 23505")
+@case(shards=2, config='channels = 4\nplan."public.rank" = "0"')
+def promoted_head_checks_a_deferrable_key_after_each_row(rig):
+    """The sum is cast to the column's scale, so the statement is not sent whole."""
+    rig.follow("CREATE TABLE rank (id int PRIMARY KEY, pos numeric(6, 0) UNIQUE DEFERRABLE); INSERT INTO rank VALUES (1, 1), (2, 2), (3, 1000), (4, 999)")
+    promote(rig)
+    error = attempt(rig.replica, "UPDATE rank SET pos = pos + 1")
+    assert error is None, f"the head gives {error}"
+
+
+@expected_to_fail("a-promoted-head-changes-rows-one-by-one", fails_with="another row gives 55P03")
+@case(shards=2, config='channels = 4\nplan."public.a" = "0"')
+def promoted_head_locks_rows_that_it_does_not_change(rig):
+    """The shard is asked for all rows, FOR UPDATE."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 1), (2, 2)")
+    promote(rig)
+    with contextlib.closing(session(rig.replica)) as writer, contextlib.closing(connect(rig.copies[0])) as shard:
+        ask(writer, "BEGIN; UPDATE a SET n = 0 WHERE n * 1.0 = 2")
+        got = attempt(shard, "SELECT id FROM public.a WHERE id = 1 FOR UPDATE NOWAIT")
+    assert got == [(1,)], f"another row gives {got}"

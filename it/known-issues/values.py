@@ -82,6 +82,14 @@ def cidr_column_loses_its_cast(rig):
     rig.same("SELECT count(*) FROM a WHERE widened(net) = '10.1.0.0/8'")
 
 
+@expected_to_fail("a-promoted-head-changes-rows-one-by-one", fails_with=r"source \[\(1,\)\], replica 42P22")
+@case(shards=2)
+def default_collation_conflicts_on_a_head(rig):
+    """The head's copy of the default collation does not give way to another."""
+    rig.follow("""CREATE TABLE a (id int PRIMARY KEY, x name COLLATE "default", y text COLLATE "POSIX"); INSERT INTO a VALUES (1, 'a', 'b')""")
+    rig.same("SELECT (x < y)::int FROM a", seconds=120)
+
+
 @expected_to_fail("xml-loses-its-declaration", fails_with=r"source .*<\?xml.*, replica \[\('<a/>',\)\]")
 @case()
 def xml_keeps_its_declaration(rig):

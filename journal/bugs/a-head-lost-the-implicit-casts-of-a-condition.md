@@ -14,6 +14,7 @@ A cast of a constant is folded beforehand, so look-ups are still sent. [Two ways
 
 **Cost.** A condition, join key or aggregate with a cast of a column is computed on the head, which fetches the rows for it, also under `fan_out` and on a promoted head. Not measured.
 A head's `pg_catalog` has some 130 functions and a collation of Tidemark's, which stay. No index there can use an operator class of `char(n)` for `varchar` or `text`.
-A subquery's column with `COLLATE "default"` conflicts with a column that has another collation (42P22), where the source lets that one win.
+On a promoted head, [a change with a cast goes row by row](a-promoted-head-changes-rows-one-by-one.md): its condition can lock every row, and a deferrable key can give 23505.
+A table's or subquery's column with `COLLATE "default"` conflicts with a column that has another collation (42P22), where the source lets that one win.
 
 **Test.** `ForeignScansTest.aCastOrCollationThatWouldNotBePrintedIsNotLost`
