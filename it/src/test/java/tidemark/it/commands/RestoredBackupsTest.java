@@ -66,6 +66,14 @@ class RestoredBackupsTest {
             .contains(refusal);
         assertThat(finish(second.cluster().command("check"), 2)).contains(refusal);
 
+        // So looks a replica that has moved, while it is rebuilt. Only a node can tell them apart.
+        second.run().kill();
+        second.replica().execute("UPDATE tidemark_data.setup SET setup = NULL");
+        assertThat(finish(second.cluster().command("check"), 0)).doesNotContain(refusal);
+        int logged = second.run().log().length();
+        second.run().restart();
+        eventually(() -> assertThat(second.run().log().substring(logged)).contains(refusal));
+
         original.assertSameAfter("INSERT INTO t VALUES (2)");
         assertThat(source.rows(SLOTS)).containsExactly(slot);
       }

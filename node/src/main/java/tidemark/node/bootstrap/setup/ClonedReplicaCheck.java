@@ -14,10 +14,13 @@ import tidemark.node.io.source.objects.SourceObjects;
  * drop that slot while the original's is reading it.
  */
 public record ClonedReplicaCheck(Config config, Source source) {
-  /** For a command. A replica that is being fed is the original, even if it has moved. */
+  /**
+   * For a command. A replica that is being fed is the original, even if it has moved. One that is
+   * being built may be.
+   */
   public void checkUnlessFed(Installation first) {
     try {
-      if (first.stored().isPresent() && !first.isBeingFed()) {
+      if (first.stored().flatMap(Installation.Stored::setup).isPresent() && !first.isBeingFed()) {
         check(first);
       }
     } catch (SQLException e) {
