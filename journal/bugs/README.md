@@ -18,6 +18,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
 | Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
 | Wrong answer | [After a lost source, a promotion leaves out a table that was partitioned by an expression in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
+| Wrong answer | [On a promoted head, `ONLY` finds no rows, a parent fires the wrong triggers, and an aggregate can misread a date](promoted-head-differs-from-a-table.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Wrong answer | [The consistent LSN goes back if the source, the replica and the data directory are all restored](lsn-goes-back-when-everything-is-restored.md) |
 | Wrong answer | [Types that are kept as text compare and sort as text](types-kept-as-text-compare-as-text.md) |
@@ -53,6 +54,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A machine that restarts with the only node and the replica refuses readers while the source is down](restarted-machine-stays-closed-while-the-source-is-down.md) |
 | Stall | [A moved row that a rebuild has skipped closes its table, if the next rebuild cannot begin](skipped-moved-row-closes-its-table-if-no-rebuild-begins.md) |
 | Stall | [A note that is reset just before the source restarts stops replication](note-that-is-reset-before-a-restart-stops-replication.md) |
+| Stall | [A promoted head changes rows one by one if the statement has a cast, and a head's `COLLATE "default"` conflicts](a-promoted-head-changes-rows-one-by-one.md) |
 | Stall | [A read through a head hangs if its copy freezes](read-hangs-on-a-frozen-copy.md) |
 | Stall | [A restarted site that has all that was published stays closed while capture is down](restarted-site-stays-closed-while-capture-is-down.md) |
 | Stall | [A table that one copy has closed is resynced, and refuses, though another copy has it](table-refuses-though-the-spare-copy-has-it.md) |
@@ -83,6 +85,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A copy was rebuilt from a peer that was behind it](copy-was-rebuilt-from-a-peer-that-was-behind-it.md) |
 | Lost data | [A failure to read a table was taken for a stale generated value](failure-to-read-was-taken-for-a-stale-generated-value.md) |
 | Lost data | [A full disk ruined ZooKeeper's log, and acknowledged frames were lost at the next restart](a-full-disk-ruined-zookeepers-log.md) |
+| Lost data | [A head's promotion left out a table whose virtual column has a cast](a-heads-promotion-left-out-a-table-with-a-virtual-column.md) |
 | Lost data | [A left-out table's list of changes did not say which row had got a new key](list-of-missed-changes-did-not-pair-a-moved-row.md) |
 | Lost data | [A left-out table's list of changes lacked a `TRUNCATE`, and the rows after it](list-of-missed-changes-lacked-a-truncate.md) |
 | Lost data | [A planned promotion lost acknowledged commits, and said that it had all](planned-promotion-lost-acknowledged-commits.md) |
@@ -90,6 +93,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A promotion picked the copy on which a table was closed](promotion-picked-the-copy-that-lacked-a-table.md) |
 | Lost data | [A rebuild took from a waiting site the state in which every table was whole](rebuild-took-a-waiting-sites-whole-state.md) |
 | Lost data | [A replication connection went on writing to the source after a planned promotion](replication-connection-wrote-after-a-promotion.md) |
+| Lost data | [A restore of the source during `resync --all` overwrote the second site](a-restore-during-a-resync-overwrote-the-second-site.md) |
 | Lost data | [A restored source was copied again unasked](restored-source-was-copied-again-unasked.md) |
 | Lost data | [A resumed promotion said that it had all rows, though the source had taken writes again](resumed-promotion-claimed-commits-that-it-lacked.md) |
 | Lost data | [A resync discarded a table's published rows before it had new ones](a-resync-discarded-published-rows.md) |
@@ -97,6 +101,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A second `resync --all` left the shards with former states that did not fit together](a-second-resync-left-the-shards-with-different-states.md) |
 | Lost data | [A second site could be promoted from a source that was stopped for the first](second-site-was-promoted-from-a-stopped-source.md) |
 | Lost data | [A second site that was away during a restore was overwritten if the record of the restore was lost](second-site-is-overwritten-if-the-restore-is-forgotten.md) |
+| Lost data | [A second site was overwritten if the data directory was lost during Tidemark's own resync](a-lost-directory-during-a-resync-forgot-the-restore.md) |
 | Lost data | [A source before 15.13, 16.9 or 17.5 left out a newly published table's changes](unpatched-source-loses-a-tables-changes.md) |
 | Lost data | [A superuser could commit DDL on the old source after a planned promotion](superuser-could-run-ddl-on-the-old-source.md) |
 | Lost data | [A superuser could still commit on the old source after a planned promotion](superuser-can-write-on-the-old-source.md) |
@@ -114,6 +119,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [Capture stood in for the source's synchronous standby](capture-stood-in-for-a-synchronous-standby.md) |
 | Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
 | Lost data | [On a copy that was built from its peer, the list of a left-out table's changes had half of the closing transaction](copy-from-a-peer-listed-half-of-the-closing-transaction.md) |
+| Lost data | [On a promoted head, a change of one row of a parent changed rows of its children too](promoted-head-changed-a-childs-row-with-its-parents.md) |
 | Lost data | [Shards that changed places in the file were emptied](shards-that-changed-places-in-the-file-were-emptied.md) |
 | Lost data | [The head of a waiting site could publish an LSN that no copy had](waiting-head-published-what-no-copy-had.md) |
 | Lost data | [The later changes of a table that a promotion left out were thrown away](later-changes-of-a-left-out-table-were-thrown-away.md) |
@@ -122,6 +128,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [Two bad disks at once lost acknowledged frames](two-bad-disks-lose-acknowledged-frames.md) |
 | Lost data | [Two bad disks at once lost the frames of a site that lagged far behind](two-bad-disks-lose-frames-behind-a-stalled-site.md) |
 | Lost data | [With `[existing]` servers, a lost frame could not be read from the source again](existing-bookies-could-lose-frames-whose-wal-was-gone.md) |
+| Lost data | [With a spare copy, a waiting site was promoted without its closed table after `resync --all`](spare-that-a-resync-left-behind-hid-the-whole-state.md) |
 | Wrong answer | [`fan_out` swapped day and month for a reader with a German `DateStyle`](fan-out-swapped-day-and-month.md) |
 | Wrong answer | [`FROM ONLY` showed the children's rows](only-showed-the-childrens-rows.md) |
 | Wrong answer | [`FROM ONLY` showed the children's rows after a quote, in a policy, and in some functions](only-was-missed-after-a-quote.md) |
@@ -200,6 +207,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A table whose rename failed on the replica was said not to exist](table-whose-rename-fails-is-denied.md) |
 | Wrong answer | [A table's name was denied for a moment after an unreported swap](a-name-was-denied-between-two-looks.md) |
 | Wrong answer | [A table's name was denied for a moment when an older table took it unreported](a-name-was-denied-when-an-older-table-took-it.md) |
+| Wrong answer | [A table's new name was denied for a moment when the trigger could not describe it](a-rename-was-lost-when-the-description-failed.md) |
 | Wrong answer | [A temporary type hid a table's rewrite and its drop](a-temporary-type-hid-a-tables-rewrite-and-drop.md) |
 | Wrong answer | [A type that was in use could go with a temporary object unseen](a-type-can-come-to-rest-on-a-temporary-object.md) |
 | Wrong answer | [A user's object on the replica answered for a new table of that name](users-object-answers-for-a-new-table.md) |
@@ -369,8 +377,10 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A rebuild of all shards that was cut short went on with one](rebuild-of-all-shards-that-was-cut-short-went-on-with-one.md) |
 | Stop | [A renamed range type stopped `resync --all`, if the replica's role was no superuser](renamed-range-type-stops-a-plain-roles-resync.md) |
 | Stop | [A replica and a node that both returned empty waited for an operator](replica-and-node-that-returned-empty-waited-for-an-operator.md) |
+| Stop | [A replica from a backup waited for an operator if the data directory was lost too](an-old-replica-without-a-directory-waited-for-an-operator.md) |
 | Stop | [A replica with a disk from before the queues were rebuilt ended the node at every start](replica-from-before-the-queues-ended-the-node.md) |
 | Stop | [A restart behind a large transaction filled the bookie's disk, and replication stopped](a-restart-filled-the-bookies-disk.md) |
+| Stop | [A restored head could not redefine a view whose column asks for the default collation](a-restored-head-could-not-redefine-a-view.md) |
 | Stop | [A rolled-back `DROP` stopped capture after a restart](a-rolled-back-drop-stopped-capture-after-a-restart.md) |
 | Stop | [A schema of more than some 85,000 columns stopped capture for good](catalog-outgrows-a-znode.md) |
 | Stop | [A second Tidemark on a restored replica took or dropped the slot of the original](a-restored-replica-took-the-slot-of-the-original.md) |
@@ -532,6 +542,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [A promotion dropped lesser options without a word](promotion-dropped-lesser-options-silently.md) |
 | Status | [A promotion fenced another state than the one that it had named](a-promotion-fenced-another-state-than-it-had-named.md) |
 | Status | [A promotion listed a table that it had as left out](promotion-listed-a-table-that-it-had-as-left-out.md) |
+| Status | [A replica that had moved was taken for a clone while it was being rebuilt](a-moved-replica-was-taken-for-a-clone-during-its-rebuild.md) |
 | Status | [A resync dropped a user's index on the storage](resync-drops-a-users-index.md) |
 | Status | [A site was not ready after its head had left a frozen copy](not-ready-after-the-head-had-left-a-frozen-copy.md) |
 | Status | [A site was ready while every reader of a locked table timed out](site-was-ready-while-readers-timed-out-on-a-lock.md) |
