@@ -57,6 +57,7 @@ class UsersOwnDataTest {
                         .rows(
                             "SELECT viewname FROM pg_views WHERE schemaname = 'tidemark_unsupported'"))
                 .isEmpty();
+            next.awaitOpen();
           }
         });
   }
