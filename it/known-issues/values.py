@@ -72,6 +72,23 @@ def restored_view_loses_its_cast(rig):
     rig.same("SELECT count(*) FROM thirds")
 
 
+@expected_to_fail("a-head-can-still-lose-an-implicit-cast", fails_with=r"the restored head counts \[\(0,\)\]")
+@case(shards=2)
+def restored_promoted_head_loses_its_cast(rig):
+    """Nothing makes the copies of the casts again."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY, branch varchar(8)); INSERT INTO a VALUES (1, 'B1')")
+    code, said = rig.command("promote", "--yes")
+    assert code == 0, said
+    query = "SELECT count(*) FROM public.a WHERE branch = 'B1'::char(8)"
+    assert rig.replica.sql(query) == [(1,)], "the set-up has failed: the head is wrong before the restore"
+    dump, restored = rig.folder / "dump", rig.replica.uri.rsplit("/", 1)[0] + "/restored"
+    rig.replica.sql("CREATE DATABASE restored")
+    for command in ((f"{PGBIN}/pg_dump", "-f", dump, rig.replica.uri), ("psql", restored, "-v", "ON_ERROR_STOP=1", "-f", dump)):
+        subprocess.run(command, check=True, capture_output=True)
+    with contextlib.closing(connect(restored)) as head:
+        assert (got := ask(head, query)) == [(1,)], f"the restored head counts {got}"
+
+
 @expected_to_fail("a-head-can-still-lose-an-implicit-cast", fails_with=r"source \[\(1,\)\], replica \[\(0,\)\]")
 @case(shards=2)
 def cidr_column_loses_its_cast(rig):

@@ -9,7 +9,7 @@ The table had a column `name COLLATE "default"`, or such a one of a domain with 
 
 **Cause.** The restore gave the column the built-in collation. Once Tidemark had made its copy of that, no name led to it, and [without the clause](a-head-could-not-redefine-a-view-with-text.md) the type's own collation won.
 
-**Fix.** At each connection, such columns of Tidemark's views and foreign tables get the copy, as on a head that was never restored (`unsent-coercions.sql`).
+**Fix.** At each connection, such columns of Tidemark's views, foreign tables and their parents get the copy, as on a head that was never restored (`unsent-coercions.sql`).
 
 **Cost.** One scan of `pg_attribute` when Tidemark connects to a head. Not measured.
 

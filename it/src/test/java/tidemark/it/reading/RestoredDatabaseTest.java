@@ -156,7 +156,7 @@ class RestoredDatabaseTest {
   void aRestoredHeadFollowsATableWhoseColumnAsksForTheDefaultCollation(@TempDir Path folder)
       throws IOException, InterruptedException {
     String dump = "--file=" + folder.resolve("dump");
-    Site.Layout layout = new Site.Layout(1, 1, 1, false);
+    Site.Layout layout = new Site.Layout(2, 1, 1, false);
     try (Site site = Site.start(layout, () -> Servers.small(Postgres.Version.V15));
         Replication replication = stopped(site)) {
       Database head = replication.replica();
@@ -176,6 +176,7 @@ class RestoredDatabaseTest {
       run(folder, Tools.require("psql").toString(), "--no-psqlrc", dump, head.uri());
       replication.run().restart();
 
+      replication.assertSameAfter("UPDATE odd SET b = 1");
       replication.assertSameAfter("ALTER TABLE odd ADD c int");
       replication.assertSameAfter("ALTER TABLE odd DROP b");
       assertThat(head.rows("SELECT a FROM own WHERE a < 'b' ORDER BY a")).containsExactly("a");
