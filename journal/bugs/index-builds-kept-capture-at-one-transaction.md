@@ -10,6 +10,6 @@ Fixed. Stall.
 
 **Fix.** It is ended only while the queues are full.
 
-**Cost.** An index build can wait for as long as one transaction takes to send, as it can [for a sync](index-build-waits-for-a-sync-that-is-reading.md).
+**Cost.** An index build can wait for as long as one transaction takes to send, or the queues do not answer (read, not run), as it can [for a sync](index-build-waits-for-a-sync-that-is-reading.md).
 
 **Test.** `BacklogTest.anIndexBuildDoesNotEndAWalsenderThatIsMerelySlow`

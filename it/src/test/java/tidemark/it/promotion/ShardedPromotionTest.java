@@ -2,6 +2,7 @@ package tidemark.it.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.refusal;
@@ -279,6 +280,41 @@ class ShardedPromotionTest {
       }
       head.execute("TRUNCATE past");
       assertThat(head.value("SELECT count(*) FROM ledger")).isEqualTo("20");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aParentsConstraintsAreNotTakenForItsChildrens() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        """
+        CREATE TABLE ledger (id int PRIMARY KEY, v int NOT NULL NO INHERIT, code text UNIQUE);
+        CREATE TABLE past (PRIMARY KEY (id)) INHERITS (ledger);
+        INSERT INTO ledger VALUES (1, 1, 'c'); INSERT INTO past VALUES (101, NULL, 'c')
+        """);
+    Map<String, String> plan = Map.of("public.ledger", "0-3", "public.past", "0-3");
+    try (Pairing.Running running =
+        Pairing.OLD_TO_NEW_SHARDS.start(source, cluster -> cluster.plan(plan))) {
+      Database head = running.replication().replica();
+      running.replication().catchUp();
+      promote(running.replication().cluster());
+
+      assertSoftly(
+          softly -> {
+            softly
+                .assertThat(head.rows("SELECT id FROM ledger WHERE v IS NULL"))
+                .containsExactly("101");
+            softly
+                .assertThat(refusal(head, "INSERT INTO ledger VALUES (2, NULL)"))
+                .isEqualTo("23502");
+            head.execute("DELETE FROM ledger WHERE id = 101");
+            for (int id = 3; id < 9; id++) {
+              softly
+                  .assertThat(refusal(head, "INSERT INTO ledger VALUES (%d, 1, 'c')".formatted(id)))
+                  .isEqualTo("23505");
+            }
+          });
     }
   }
 

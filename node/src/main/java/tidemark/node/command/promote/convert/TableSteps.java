@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
@@ -210,10 +211,12 @@ record TableSteps(
   /** Children first: a parent passes NOT NULL on, and would scan those that lack it. */
   void forbidNulls(List<Relation> family) {
     for (Relation relation : Lists.reverse(family)) {
-      forbidNulls(relation);
+      Set<String> nullable = nullableBelow(relation, family);
+      forbidNulls(relation, nullable);
       // Each has a step of its own, since this server may lack the column.
       relation.columns().stream()
           .filter(column -> column.notNull() && column.virtual())
+          .filter(column -> !nullable.contains(column.name()))
           .forEach(
               column ->
                   steps
@@ -224,6 +227,20 @@ record TableSteps(
                               relation.owner(), setNotNull(relation, List.of(column.name()))))
                       .of(relation.owner()));
     }
+  }
+
+  /**
+   * A head's planner would take a parent's NOT NULL for its descendants' too. So where one of them
+   * allows nulls, only the shards enforce it.
+   */
+  private Set<String> nullableBelow(Relation parent, List<Relation> family) {
+    List<Integer> members = outline.rowsOf(parent.owner()).stream().map(Table::id).toList();
+    return family.stream()
+        .filter(member -> home instanceof ForeignTables && members.contains(member.owner()))
+        .flatMap(member -> member.columns().stream())
+        .filter(column -> !column.notNull())
+        .map(Column::name)
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -253,10 +270,11 @@ record TableSteps(
    * Key columns are known to have no nulls. If the others are not, a check keeps new nulls out of
    * them until the old rows have been scanned, which does not hold up readers or writers.
    */
-  private void forbidNulls(Relation relation) {
+  private void forbidNulls(Relation relation, Set<String> nullable) {
     Map<Boolean, List<String>> proven =
         relation.columns().stream()
             .filter(column -> column.notNull() && !column.virtual())
+            .filter(column -> !nullable.contains(column.name()))
             .collect(
                 Collectors.partitioningBy(
                     column -> steps.constraintsAreProven() || isInEveryKey(relation, column),

@@ -4,6 +4,8 @@ BEGIN
   IF tg_op = 'TRUNCATE' THEN
     TRUNCATE tidemark.{name};
     RETURN NULL;
+  ELSIF tg_table_schema = 'tidemark' AND tg_table_name ^@ 'child' THEN
+    RETURN NULL; -- A descendant's row is not in its parent's index; see ForeignTables.
   ELSIF tg_op = 'UPDATE' AND tidemark.digest_of(ROW({old})) = tidemark.digest_of(ROW({new})) THEN
     RETURN NULL;
   END IF;
