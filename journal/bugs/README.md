@@ -17,6 +17,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A promotion misses a `setval` of the source's last second](promotion-misses-a-setval-of-the-last-second.md) |
 | Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
 | Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
+| Wrong answer | [After a lost source, a promotion lacks a view on a table that was just renamed, and a new partition's defaults](promotion-misses-a-view-and-a-default-after-unread-ddl.md) |
 | Wrong answer | [After a lost source, a promotion leaves out a table that was partitioned by an expression in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
 | Wrong answer | [On a promoted head, `ONLY` finds no rows, a parent fires the wrong triggers, and an aggregate can misread a date](promoted-head-differs-from-a-table.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
@@ -33,11 +34,13 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
 | Stop | [A node that is cut off from the databases alone keeps its role](node-cut-off-from-its-databases-keeps-its-role.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
+| Stop | [A promotion of a replica older than 18 can leave out a parent that has a virtual column](promotion-to-17-trips-over-a-parents-virtual-column.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A reader's prepared statement fails for good after a type is altered](prepared-statement-fails-after-a-type-is-replaced.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
+| Stop | [A table stays closed if only a virtual column names a user's collation](a-virtual-columns-collation-is-not-followed.md) |
 | Stop | [A table with a virtual column stays closed if a user's operator class tells apart equal values of its key](key-with-a-users-operator-class-beside-a-virtual-column.md) |
 | Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
 | Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
@@ -89,6 +92,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A left-out table's list of changes did not say which row had got a new key](list-of-missed-changes-did-not-pair-a-moved-row.md) |
 | Lost data | [A left-out table's list of changes lacked a `TRUNCATE`, and the rows after it](list-of-missed-changes-lacked-a-truncate.md) |
 | Lost data | [A planned promotion lost acknowledged commits, and said that it had all](planned-promotion-lost-acknowledged-commits.md) |
+| Lost data | [A promoted head took a parent's `NOT NULL` and unique index for its children's](a-promoted-head-took-a-parents-constraints-for-its-childrens.md) |
 | Lost data | [A promotion of a waiting site chose a copy that lacked the whole state](promotion-chose-a-copy-without-the-whole-state.md) |
 | Lost data | [A promotion picked the copy on which a table was closed](promotion-picked-the-copy-that-lacked-a-table.md) |
 | Lost data | [A rebuild took from a waiting site the state in which every table was whole](rebuild-took-a-waiting-sites-whole-state.md) |
