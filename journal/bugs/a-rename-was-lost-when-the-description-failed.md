@@ -13,7 +13,6 @@ A lock on the table whose row type a column's default has does the same in any i
 **Fix.** The report now has the name and schema of each table whose `pg_class` row the transaction wrote under an exclusive lock (`after-ddl.sql`), and `CatalogUpdater` takes them over.
 The description still fails in both cases, and the tables are resynced.
 
-**Cost.** One index probe for each table, only if a description fails. Such a report does not say whether a table is selected, so it can carry the name of an excluded one,
-and a table that is renamed out of the selection stays on the replica, closed, until the next comparison.
+**Cost.** One index probe for each table, only if a description fails. A table that is renamed out of the selection stays on the replica, closed and [under its old name](a-failed-description-gave-a-table-an-excluded-name.md), until the next comparison.
 
 **Test.** `TriggerReportsTest#aTableThatCannotBeDescribedIsClosedUnderItsNewName`

@@ -10,6 +10,9 @@ Open. Stop.
 - A user's view on the replica read a partitioned table. It gave 42P01 afterwards, and was not listed.
 - A partitioned table without partitions was listed as left out, with a syntax error at `VIRTUAL`.
 
+A head over a shard with 17 does the same if a user's view reads the virtual column: the table is listed as left out, and refuses readers. For a head with 18, which is what was run, that came with
+[the fix for virtual columns with a cast](a-heads-promotion-left-out-a-table-with-a-virtual-column.md); before, the table could be read but took no `INSERT`.
+
 No row was seen to be lost.
 
 **Cause.** Inferred from the symptoms: the view that a user's view depends on is redefined over the new table with all its columns, also the one that was left out.

@@ -92,6 +92,24 @@ class TriggerReportsTest {
     }
   }
 
+  /** On the replica, an excluded name may be that of a user's own table. */
+  @Test
+  void aTableThatCannotBeDescribedTakesNoExcludedName() throws SQLException {
+    try (WatchedSource source =
+            WatchedSource.on(
+                server,
+                "CREATE TABLE pair (n int); CREATE TABLE a (id int PRIMARY KEY)",
+                "INSERT INTO a VALUES (1); ALTER TABLE a ADD p pair DEFAULT '(1)'",
+                "CREATE TABLE b (id int PRIMARY KEY)");
+        OpenTransaction locker = OpenTransaction.on(source.database(), "BEGIN; LOCK pair");
+        OpenTransaction renamer = OpenTransaction.on(source.database(), OLD_SNAPSHOT)) {
+      renamer.execute("LOCK a; ALTER TABLE b RENAME TO left_out; COMMIT");
+      locker.execute("ROLLBACK");
+      assertThat(source.isClosed("a")).isTrue();
+      assertThat(source.catalog().tables()).noneMatch(table -> table.name().equals("left_out"));
+    }
+  }
+
   /** The second command writes no row of the table's but one in pg_inherits. */
   @Test
   void inheritingFromATableWithoutColumnsIsReportedAfterOtherDdl() throws SQLException {

@@ -248,7 +248,8 @@ BEGIN
     FROM unnest(_examined) id
     LEFT JOIN LATERAL (
       SELECT relname, relnamespace FROM pg_class c
-      WHERE c.oid = id AND id = ANY (_exclusive) AND {is_own_row} AND {has_latest_name} LIMIT 1) own ON true;
+      WHERE c.oid = id AND id = ANY (_exclusive) AND {is_own_row} AND {has_latest_name}
+        AND {name}.is_selected(c.oid) LIMIT 1) own ON true;
     _described_types := NULL;
   END;
 
