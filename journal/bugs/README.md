@@ -207,6 +207,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A stale ZooKeeper read could let the gate believe a deposed capture](stale-zookeeper-read-let-the-gate-believe-a-deposed-capture.md) |
 | Wrong answer | [A subquery or a cursor through a head lost rows, with no fault](a-subquery-through-a-head-lost-rows.md) |
 | Wrong answer | [A table that the replica could not create in any form lost its grants, and users' views denied it](absent-table-lost-its-grants.md) |
+| Wrong answer | [A table that the trigger could not describe took an excluded name on the replica](a-failed-description-gave-a-table-an-excluded-name.md) |
 | Wrong answer | [A table that was made while its schema joined the selection was unknown](a-table-made-while-its-schema-joins-the-selection-is-unknown.md) |
 | Wrong answer | [A table whose rename failed on the replica was said not to exist](table-whose-rename-fails-is-denied.md) |
 | Wrong answer | [A table's name was denied for a moment after an unreported swap](a-name-was-denied-between-two-looks.md) |
