@@ -6,6 +6,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
+| Lost data | [A dump with a former view does not restore](a-dump-with-a-former-view-does-not-restore.md) |
 | Lost data | [A second site is overwritten if the source and the node are restored with the node's memory](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md) |
 | Lost data | [A superuser can still use sequences and large objects on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
 | Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
