@@ -70,23 +70,3 @@ def update_from_the_widest_table_fails(rig):
     assert attempt(rig.replica, "WITH w AS MATERIALIZED (SELECT id FROM wide) UPDATE mine SET id = 1 FROM w RETURNING 1") == [(1,)]
     answer = attempt(rig.replica, "UPDATE mine SET id = 1 FROM wide WHERE wide.id = mine.id RETURNING 1")
     assert answer == [(1,)], f"the update gives {answer}"
-
-
-@expected_to_fail("a-dump-with-a-former-view-does-not-restore", fails_with=r'the restore fails: .*"tidemark_retired_views\.former_\w+" does not exist')
-@case()
-def dump_with_a_former_view_does_not_restore(rig):
-    """The view that a user's view stays on, once a column is dropped, names itself."""
-    rig.follow("CREATE TABLE t (id int PRIMARY KEY, z int); INSERT INTO t VALUES (1, 1)")
-    rig.replica.sql("CREATE VIEW own AS SELECT id FROM t")
-    rig.source.sql("ALTER TABLE t DROP z")
-    rig.same("TABLE t", seconds=60)
-    code, said = rig.command("promote", "--yes")
-    assert code == 0, said
-    assert rig.replica.sql("TABLE own") == [(1,)], "the set-up has failed: the view is wrong before the restore"
-    dump, restored = rig.folder / "dump", rig.replica.uri.rsplit("/", 1)[0] + "/restored"
-    rig.replica.sql("CREATE DATABASE restored")
-    subprocess.run([f"{PGBIN}/pg_dump", "-f", dump, rig.replica.uri], check=True, capture_output=True)
-    done = subprocess.run(["psql", restored, "-v", "ON_ERROR_STOP=1", "-f", dump], capture_output=True, text=True)
-    assert done.returncode == 0, f"the restore fails: {' '.join(done.stderr.split())}"
-    with contextlib.closing(connect(restored)) as copy:
-        assert ask(copy, "TABLE public.own") == [(1,)]

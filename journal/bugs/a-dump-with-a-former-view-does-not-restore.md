@@ -1,6 +1,6 @@
 # A dump with a former view does not restore
 
-Open. Lost data.
+Fixed. Lost data.
 
 **Found by.** A tester of the fixes for a head's casts, who restored a dump of a promoted head.
 
@@ -10,8 +10,8 @@ That happens on a head and on a single server, before and after a promotion. The
 
 **Cause.** Such objects stay on [a former view](../../docs/schema-changes.md#your-own-views), which passes itself to `still_permitted()` as a `regclass` constant (`former-definition.sql`). A dump creates it in one statement, before that name exists.
 
-**What was tried.** Nothing: it was found too late. The view could pass its name as text, for the function to look up in `pg_class`.
+**Fix.** The view passes its name, which the function looks up in `pg_class`.
 
-**How to avoid it.** Back up by files. Or drop those objects and create them again before the dump. After a promotion, drop the views in `tidemark_retired_views` too.
+**Cost.** A snapshot from before the column's drop gets 40001 from such a view.
 
-**Test.** `dump_with_a_former_view_does_not_restore` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `PartialDumpTest.aWholeDumpWithAFormerViewCanBeRestored`

@@ -11,6 +11,6 @@ And deleting a child's row through the parent took the parent's equal value out 
 
 **Fix.** Where a descendant allows nulls, only the shards have the parent's `NOT NULL`. The trigger that keeps the index passes over descendants' rows.
 
-**Cost.** The head shows such a column as nullable, so it cannot be an identity column there.
+**Cost.** The head shows such a column as nullable, and [cannot have it as an identity column](a-parents-identity-hid-a-childs-null.md).
 
 **Test.** `ShardedPromotionTest.aParentsConstraintsAreNotTakenForItsChildrens`

@@ -81,6 +81,38 @@ class PartialDumpTest {
     }
   }
 
+  /** A user's view stays on a former view once a column is dropped. */
+  @SideBySide
+  @Test
+  void aWholeDumpWithAFormerViewCanBeRestored() {
+    Database source = Servers.newDatabase();
+    source.execute(ITEMS);
+    try (Scratch scratch = Scratch.create("dump");
+        Postgres server = Servers.small(Postgres.Version.V15);
+        Replication replication = Replication.between(source, server.createDatabase("copy"))) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute("CREATE VIEW mine AS SELECT k FROM items");
+      replication.assertSameAfter("ALTER TABLE items DROP v");
+      assertThat(replica.rows("TABLE mine")).isNotEmpty();
+
+      Database restored = server.createDatabase("restored");
+      String file = scratch.folder().resolve("dump.sql").toString();
+      List<String> dump = List.of(Tools.require("pg_dump").toString(), "-f", file, replica.uri());
+      finish(ChildProcess.start(scratch, "pg_dump", dump), 0);
+      List<String> restore =
+          List.of(
+              Tools.require("psql").toString(),
+              "-v",
+              "ON_ERROR_STOP=1",
+              "-f",
+              file,
+              restored.uri());
+      finish(ChildProcess.start(scratch, "psql", restore), 0);
+      assertThat(restored.value("SELECT 'mine'::regclass")).isEqualTo("mine");
+    }
+  }
+
   private static ChildProcess dump(Scratch scratch, Database database, String choice) {
     List<String> command = new ArrayList<>(List.of(Tools.require("pg_dump").toString()));
     command.addAll(List.of(choice.split(" ", -1)));

@@ -210,6 +210,10 @@ public final class ConversionPlanner {
         steps.leaveOut(
             statement.subject(),
             "refreshing it would run another role's code with Tidemark's rights; refresh it yourself if you trust that role");
+      } else if (stage == Stage.IDENTITY && tables.forbidsChildrensNulls(statement)) {
+        steps.leaveOut(
+            statement.subject(),
+            "a head cannot have an identity column in which a child allows nulls");
       } else {
         ConversionPhase phase =
             stage == Stage.REFRESH ? ConversionPhase.REFRESH : ConversionPhase.CONVERT;

@@ -211,7 +211,7 @@ record TableSteps(
   /** Children first: a parent passes NOT NULL on, and would scan those that lack it. */
   void forbidNulls(List<Relation> family) {
     for (Relation relation : Lists.reverse(family)) {
-      Set<String> nullable = nullableBelow(relation, family);
+      Set<String> nullable = nullableBelow(relation.owner(), family);
       forbidNulls(relation, nullable);
       // Each has a step of its own, since this server may lack the column.
       relation.columns().stream()
@@ -229,12 +229,18 @@ record TableSteps(
     }
   }
 
+  /** Whether the statement sets NOT NULL on a column that is {@link #nullableBelow}. */
+  boolean forbidsChildrensNulls(Definitions.Statement statement) {
+    return nullableBelow(statement.owner(), outline.all(Relation.class)).stream()
+        .anyMatch(column -> statement.sql().contains(" ALTER " + column + " SET NOT NULL;"));
+  }
+
   /**
    * A head's planner would take a parent's NOT NULL for its descendants' too. So where one of them
    * allows nulls, only the shards enforce it.
    */
-  private Set<String> nullableBelow(Relation parent, List<Relation> family) {
-    List<Integer> members = outline.rowsOf(parent.owner()).stream().map(Table::id).toList();
+  private Set<String> nullableBelow(int parent, List<Relation> family) {
+    List<Integer> members = outline.rowsOf(parent).stream().map(Table::id).toList();
     return family.stream()
         .filter(member -> home instanceof ForeignTables && members.contains(member.owner()))
         .flatMap(member -> member.columns().stream())

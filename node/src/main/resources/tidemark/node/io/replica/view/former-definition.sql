@@ -21,7 +21,8 @@ SELECT format(
       'FROM tidemark_retired_views.missing_table(%1$L, %2$L) WHERE tidemark_retired_views.missing_table(%1$L, %2$L)',
       table_name, relation)
     ELSE format(
-      'FROM %1$s WHERE (SELECT tidemark_retired_views.still_permitted(%2$L, %1$L, %3$L))', successor, former,
+      'FROM %1$s WHERE (SELECT tidemark_retired_views.still_permitted(%2$L, %1$L, %3$L))', successor,
+      (SELECT relname FROM pg_class WHERE oid = former),
       ARRAY(
         SELECT attnum FROM unnest(names) WITH ORDINALITY kept(name, place)
         LEFT JOIN pg_attribute ON attrelid = successor AND attname = name::name ORDER BY place)) END)

@@ -39,12 +39,17 @@ END $$;
 
 -- A former view keeps the privileges that it had, so a later REVOKE on its successor has to be checked for. A view reads
 -- it with its owner's. A function, a policy or a view with security_invoker reads it with the current user's.
--- "columns" has the successor's number for each of the former view's columns.
-CREATE FUNCTION tidemark_retired_views.still_permitted(former regclass, successor regclass, columns int2[]) RETURNS bool
+-- "columns" has the successor's number for each of the former view's columns. That view passes its name, since no dump
+-- of one that has its own OID as a constant could be restored.
+CREATE FUNCTION tidemark_retired_views.still_permitted(former_name name, successor regclass, columns int2[]) RETURNS bool
   LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   revoked record;
+  former oid := (SELECT oid FROM pg_class WHERE (relname, relnamespace) = (former_name, 'tidemark_retired_views'::regnamespace));
 BEGIN
+  IF former IS NULL THEN
+    RAISE 'the table has just been changed' USING ERRCODE = '40001', HINT = 'Try again, in a new transaction.';
+  END IF;
   SELECT reader, pg_describe_object(d.classid, d.objid, 0) AS object INTO revoked
   FROM pg_depend d,
     coalesce(
