@@ -6,7 +6,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
-| Lost data | [A dump with a former view does not restore](a-dump-with-a-former-view-does-not-restore.md) |
 | Lost data | [A second site is overwritten if the source and the node are restored with the node's memory](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md) |
 | Lost data | [A superuser can still use sequences and large objects on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
 | Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
@@ -87,6 +86,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A closed table stopped the promotion of a former state, behind the fence](a-closed-table-stopped-the-promotion-of-a-former-state.md) |
 | Lost data | [A commit that waited for a named standby was acknowledged once the setting matched capture](a-commit-that-waited-for-a-standby-was-acknowledged.md) |
 | Lost data | [A copy was rebuilt from a peer that was behind it](copy-was-rebuilt-from-a-peer-that-was-behind-it.md) |
+| Lost data | [A dump with a former view does not restore](a-dump-with-a-former-view-does-not-restore.md) |
 | Lost data | [A failure to read a table was taken for a stale generated value](failure-to-read-was-taken-for-a-stale-generated-value.md) |
 | Lost data | [A full disk ruined ZooKeeper's log, and acknowledged frames were lost at the next restart](a-full-disk-ruined-zookeepers-log.md) |
 | Lost data | [A head's promotion left out a table whose virtual column has a cast](a-heads-promotion-left-out-a-table-with-a-virtual-column.md) |
@@ -125,6 +125,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
 | Lost data | [On a copy that was built from its peer, the list of a left-out table's changes had half of the closing transaction](copy-from-a-peer-listed-half-of-the-closing-transaction.md) |
 | Lost data | [On a promoted head, a change of one row of a parent changed rows of its children too](promoted-head-changed-a-childs-row-with-its-parents.md) |
+| Lost data | [On a promoted head, a parent's identity column hid a child's null](a-parents-identity-hid-a-childs-null.md) |
 | Lost data | [Shards that changed places in the file were emptied](shards-that-changed-places-in-the-file-were-emptied.md) |
 | Lost data | [The head of a waiting site could publish an LSN that no copy had](waiting-head-published-what-no-copy-had.md) |
 | Lost data | [The later changes of a table that a promotion left out were thrown away](later-changes-of-a-left-out-table-were-thrown-away.md) |
