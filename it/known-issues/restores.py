@@ -172,3 +172,60 @@ def a_clone_can_still_pass_for_the_original(rig):
         if not rig.settled(150):
             raise TimeoutError(rig.log())
     assert original in rig.source.sql(slots), "the original's slot is gone"
+
+
+def keep_image(folder):
+    subprocess.run(["cp", "-a", folder, f"{folder}.old"], check=True)
+
+
+def put_image_back(folder):
+    shutil.rmtree(folder)
+    os.rename(f"{folder}.old", folder)
+
+
+@expected_to_fail("some-old-disks-need-an-operator", fails_with="the replica waits for an operator")
+@case(Cluster, **SINGLE)
+def old_node_and_old_replica_need_an_operator(rig):
+    """The data directory and the replica return to one backup. The source has gone on."""
+    folders = rig.folder / "tidemark-data", rig.replica.folder
+    rig.follow()
+    rig.kill()
+    rig.replica.stop()
+    for folder in folders:
+        keep_image(folder)
+    rig.replica.start()
+    rig.start()
+    rig.goes_on()
+    end = rig.source.sql("SELECT pg_current_wal_lsn()")[0][0]
+
+    def released():
+        rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+        return rig.source.sql(f"SELECT bool_and(confirmed_flush_lsn > '{end}') FROM pg_replication_slots")[0][0]
+    assert eventually(released, 180), "the set-up has failed: the slot stays"
+    rig.kill()
+    rig.replica.stop()
+    for folder in folders:
+        put_image_back(folder)
+    rig.replica.start()
+    rig.start()
+    assert rig.caught_up(45), "the replica waits for an operator"
+
+
+@expected_to_fail("some-old-disks-need-an-operator", fails_with="the replica waits for an operator")
+@case(Cluster, **SINGLE)
+def replica_from_before_a_fresh_start_needs_an_operator(rig):
+    """Both return empty, so Tidemark starts afresh. Then the replica returns to a backup from before that."""
+    rig.follow()
+    rig.kill()
+    rig.replica.stop()
+    keep_image(rig.replica.folder)
+    shutil.rmtree(rig.folder / "tidemark-data")
+    rig.replica.wipe()
+    rig.start()
+    assert rig.caught_up(180), "the set-up has failed: no fresh start"
+    rig.kill()
+    rig.replica.stop()
+    put_image_back(rig.replica.folder)
+    rig.replica.start()
+    rig.start()
+    assert rig.caught_up(45), "the replica waits for an operator"

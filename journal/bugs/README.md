@@ -46,6 +46,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
 | Stop | [Some queries that need a real table are refused](queries-that-need-a-table-are-refused.md) |
 | Stop | [Superusers on a head can take all connections of a copy](superusers-on-a-head-take-the-connections-of-a-copy.md) |
+| Stop | [Two kinds of old disk keep the replica closed until an operator acts](some-old-disks-need-an-operator.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a sync or `verify` that is reading rows](index-build-waits-for-a-sync-that-is-reading.md) |
 | Harm to the source | [`SET UNLOGGED` and `SET EXPRESSION` can fail, or lock their table early](set-unlogged-fails-or-locks-early.md) |
