@@ -10,6 +10,6 @@ Fixed. Lost data.
 
 **Fix.** On a head, that step is left out if a descendant allows nulls in the column, and the report says so.
 
-**Cost.** Inserts through that head have to give the column a value, until you give it a default.
+**Cost.** Inserts through that head have to give the column a value, until you give it a default. Its sequence is left out, and so is any other default that uses it; the report lists them.
 
 **Test.** `ShardedPromotionTest.aParentsIdentityHidesNoNullOfItsChild`

@@ -96,6 +96,7 @@ class PartialDumpTest {
       replication.assertSameAfter("ALTER TABLE items DROP v");
       assertThat(replica.rows("TABLE mine")).isNotEmpty();
 
+      finish(replication.cluster().command("promote", "--yes"), 0);
       Database restored = server.createDatabase("restored");
       String file = scratch.folder().resolve("dump.sql").toString();
       List<String> dump = List.of(Tools.require("pg_dump").toString(), "-f", file, replica.uri());
@@ -109,7 +110,8 @@ class PartialDumpTest {
               file,
               restored.uri());
       finish(ChildProcess.start(scratch, "psql", restore), 0);
-      assertThat(restored.value("SELECT 'mine'::regclass")).isEqualTo("mine");
+      assertThat(restored.rows("TABLE mine"))
+          .containsExactlyInAnyOrderElementsOf(source.rows("SELECT k FROM items"));
     }
   }
 

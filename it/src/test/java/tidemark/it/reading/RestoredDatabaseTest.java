@@ -174,6 +174,9 @@ class RestoredDatabaseTest {
           .execute("DROP DATABASE bank WITH (FORCE)");
       site.heads().get(0).postgres().createDatabase("bank");
       run(folder, Tools.require("psql").toString(), "--no-psqlrc", dump, head.uri());
+      // A dump has the database's settings only with --create. Without this one, reads may be
+      // refused.
+      head.execute("ALTER DATABASE bank SET default_transaction_isolation = 'repeatable read'");
       replication.run().restart();
 
       replication.assertSameAfter("UPDATE odd SET b = 1");
