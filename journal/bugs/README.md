@@ -38,6 +38,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A reader's prepared statement fails for good after a type is altered](prepared-statement-fails-after-a-type-is-replaced.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
+| Stop | [A second site that missed the last capture needs an operator once the node and the first copy are lost](second-site-needs-an-operator-once-the-records-are-lost.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
 | Stop | [A table stays closed if only a virtual column names a user's collation](a-virtual-columns-collation-is-not-followed.md) |
