@@ -246,4 +246,5 @@ def second_site_that_missed_a_capture_needs_an_operator(rig):
     rig.far.start()
     rig.start()
     assert rig.reaches(rig.replica, 200), f"the set-up has failed: {rig.log()[-3000:]}"
-    assert rig.reaches(rig.far, 45), "the second site waits for an operator"
+    assert eventually(lambda: "may hold WAL" in rig.log() or rig.reaches(rig.far, 1), 200), "the set-up has failed: no verdict"
+    assert rig.reaches(rig.far, 20), "the second site waits for an operator"

@@ -194,3 +194,20 @@ def renamed_collation_closes_a_parent(rig):
     rig.source.sql("ALTER COLLATION mine RENAME TO yours")
     rig.source.sql("CREATE TABLE two PARTITION OF loans FOR VALUES IN (2); INSERT INTO loans VALUES (2, 'b')")
     opens_with_its_collation(rig, 2)
+
+
+@expected_to_fail("a-restored-head-loses-its-isolation-level", fails_with="readers get read committed")
+@case(shards=2)
+def restored_head_loses_its_isolation_level(rig):
+    """A dump without --create lacks the database's settings, and Tidemark does not set them again."""
+    rig.follow("CREATE TABLE a (id int PRIMARY KEY)")
+    dump = rig.folder / "dump"
+    subprocess.run(["env", "PGOPTIONS=-c tidemark.allow_partial_dump=on", f"{PGBIN}/pg_dump", "-f", dump, rig.replica.uri], check=True)
+    rig.kill()
+    for command in (("psql", rig.copies[0], "-c", "DROP DATABASE postgres (FORCE)", "-c", "CREATE DATABASE postgres"),
+                    ("psql", rig.replica.uri, "-f", dump)):
+        subprocess.run([*command, "-v", "ON_ERROR_STOP=1"], check=True, capture_output=True)
+    rig.start()
+    assert rig.caught_up(120), "the set-up has failed: the head does not open"
+    (level,), = rig.replica.sql("SHOW default_transaction_isolation")
+    assert level == "repeatable read", f"readers get {level}"

@@ -56,6 +56,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [DDL on the source waits for a lock on the signing secret](ddl-waits-for-a-lock-on-the-secret.md) |
 | Harm to the source | [The slot of a node and a replica that were both lost keeps the source's WAL](slot-of-a-lost-node-and-replica-keeps-wal.md) |
 | Harm to the source | [Without a superuser, a user's `ENABLE ALWAYS` event trigger fires for Tidemark's commands](users-event-trigger-fires-for-tidemarks-commands.md) |
+| Stall | [A head that is restored from a dump refuses some reads](a-restored-head-loses-its-isolation-level.md) |
 | Stall | [A machine that restarts with the only node and the replica refuses readers while the source is down](restarted-machine-stays-closed-while-the-source-is-down.md) |
 | Stall | [A moved row that a rebuild has skipped closes its table, if the next rebuild cannot begin](skipped-moved-row-closes-its-table-if-no-rebuild-begins.md) |
 | Stall | [A note that is reset just before the source restarts stops replication](note-that-is-reset-before-a-restart-stops-replication.md) |

@@ -83,8 +83,9 @@ class PartialDumpTest {
 
   /** A user's view stays on a former view once a column is dropped. */
   @SideBySide
-  @Test
-  void aWholeDumpWithAFormerViewCanBeRestored() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWholeDumpWithAFormerViewCanBeRestored(boolean promoted) {
     Database source = Servers.newDatabase();
     source.execute(ITEMS);
     try (Scratch scratch = Scratch.create("dump");
@@ -96,7 +97,9 @@ class PartialDumpTest {
       replication.assertSameAfter("ALTER TABLE items DROP v");
       assertThat(replica.rows("TABLE mine")).isNotEmpty();
 
-      finish(replication.cluster().command("promote", "--yes"), 0);
+      if (promoted) {
+        finish(replication.cluster().command("promote", "--yes"), 0);
+      }
       Database restored = server.createDatabase("restored");
       String file = scratch.folder().resolve("dump.sql").toString();
       List<String> dump = List.of(Tools.require("pg_dump").toString(), "-f", file, replica.uri());
@@ -110,8 +113,11 @@ class PartialDumpTest {
               file,
               restored.uri());
       finish(ChildProcess.start(scratch, "psql", restore), 0);
-      assertThat(restored.rows("TABLE mine"))
-          .containsExactlyInAnyOrderElementsOf(source.rows("SELECT k FROM items"));
+      assertThat(restored.value("SELECT 'mine'::regclass")).isEqualTo("mine");
+      if (promoted) {
+        assertThat(restored.rows("TABLE mine"))
+            .containsExactlyInAnyOrderElementsOf(source.rows("SELECT k FROM items"));
+      }
     }
   }
 
