@@ -23,6 +23,7 @@ import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.source.MonotonicCommitClock;
+import tidemark.node.io.source.ReleaseLimit;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.SourceNotes;
 import tidemark.node.io.source.WalFingerprint;
@@ -60,6 +61,7 @@ final class SourceDivergenceCheck {
   private final TimedLsn resume;
   private final TimedLsn queued;
   private final MonotonicCommitClock commitClock;
+  private final ReleaseLimit releaseLimit = new ReleaseLimit();
   private final SingleWalsenderHint hint = new SingleWalsenderHint();
   private final CountDownLatch admitted = new CountDownLatch(1);
   private volatile Optional<VerifiedSourceRecord> lastVerified;
@@ -70,9 +72,7 @@ final class SourceDivergenceCheck {
    */
   private Optional<Refusal> refusal = Optional.empty();
 
-  private Optional<WalFingerprint.KnownCommit> awaited = Optional.empty();
   private Optional<WalFingerprint.KnownCommit> passedOn = Optional.empty();
-  private Lsn releasable = Lsn.ZERO;
 
   SourceDivergenceCheck(
       Config config,
@@ -213,13 +213,7 @@ final class SourceDivergenceCheck {
    * commit from which the next check could start. For the reader's thread.
    */
   Lsn releasable(TimedLsn gate) {
-    if (gate.micros() <= recordedCommit().commit().micros()) {
-      releasable = gate.lsn();
-    } else if (awaited.isEmpty() || gate.covers(awaited.get().commit())) {
-      releasable = releasable.max(awaited.map(WalFingerprint.KnownCommit::after).orElse(Lsn.ZERO));
-      awaited = commitClock.latestUnadjusted();
-    }
-    return releasable;
+    return releaseLimit.advance(gate, recordedCommit(), commitClock.latestUnadjusted());
   }
 
   /**

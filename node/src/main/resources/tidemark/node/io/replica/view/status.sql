@@ -31,7 +31,9 @@ CREATE VIEW tidemark.status AS
         'milliseconds',
         least(
           (n.document::json ->> 'lag_ms')::int8 * interval '1 ms' + (clock_timestamp() - n.posted_at),
-          clock_timestamp() - to_timestamp(nullif(c.micros, 0) / 1e6))) END AS lag,
+          -- A commit that is dated in the future has no age.
+          CASE WHEN to_timestamp(nullif(c.micros, 0) / 1e6) <= clock_timestamp()
+            THEN clock_timestamp() - to_timestamp(c.micros / 1e6) END)) END AS lag,
     (f.document ->> 'lag_bytes')::int8 AS lag_bytes,
     f.document #>> '{waiting_for,cause}' AS wait_cause,
     (f.document #>> '{waiting_for,channel}')::int AS wait_channel,
