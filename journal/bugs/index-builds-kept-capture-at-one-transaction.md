@@ -8,8 +8,8 @@ Fixed. Stall.
 
 **Cause.** A walsender that waits to send was taken for one that capture does not read. So does any that is faster than capture, or than the network.
 
-**Fix.** It is ended only while the queues are full.
+**Fix.** It is ended only while the queues are full, [or silent](index-build-waited-while-the-queues-did-not-answer.md).
 
-**Cost.** An index build can wait for as long as one transaction takes to send, or the queues do not answer (read, not run), as it can [for a sync](index-build-waits-for-a-sync-that-is-reading.md).
+**Cost.** An index build can wait for as long as one transaction takes to send, as it can [for a sync](index-build-waits-for-a-sync-that-is-reading.md).
 
 **Test.** `BacklogTest.anIndexBuildDoesNotEndAWalsenderThatIsMerelySlow`

@@ -20,6 +20,8 @@ import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
@@ -250,6 +252,42 @@ class BacklogTest {
 
       replica.restart();
       replication.assertSameAfter(WRITES);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anIndexBuildEndsAWalsenderThatWaitsForFrozenQueues() throws IOException {
+    try (Postgres server = Postgres.start(Pairing.OLD_TO_NEW.from, Map.of());
+        RewritingProxy proxy = new RewritingProxy(server.port())) {
+      Database source = create(server);
+      Database replica = Servers.newDatabase();
+      String uri = source.uri().replace(":" + server.port(), ":" + proxy.port());
+      LocalCluster cluster =
+          Replication.usual(LocalCluster.between(uri, replica))
+              .shape(ClusterShape.parse("queue,capture,coordination+gate+apply"))
+              .start();
+      try (Replication replication = new Replication(source, replica, cluster)) {
+        ChildProcess capture = cluster.node("capture1");
+        replication.catchUp();
+        capture.kill();
+        source.execute(
+            "INSERT INTO t (v) SELECT repeat('x', 150000) FROM generate_series(1, 1200)");
+        proxy.slowDownBulkAnswers(Duration.ofMillis(100));
+        capture.restart();
+        String stuck =
+            "SELECT pid FROM pg_stat_activity JOIN pg_replication_slots ON pid = active_pid"
+                + " WHERE NOT temporary AND wait_event = 'WalSenderWriteData' AND backend_xmin IS NOT NULL";
+        eventually(() -> assertThat(source.rows(stuck)).isNotEmpty());
+        cluster.node("queue1").pause();
+        proxy.slowDownBulkAnswers(Duration.ZERO);
+        eventually(() -> assertThat(capture.log()).contains("queues are not accepting frames"));
+
+        source.execute("SET statement_timeout = '60s'", "CREATE INDEX CONCURRENTLY ON n (v)");
+
+        cluster.node("queue1").resume();
+        replication.assertSameAfter(WRITES);
+      }
     }
   }
 

@@ -168,8 +168,8 @@ public final class SchemaProbe {
    * Gets out of the way of statements that wait for Tidemark. See {@link
    * SourceCatalog#unpublishRequested}.
    */
-  public void serveRequests(boolean queuesAreFull) throws SQLException {
-    session.call(END_BLOCKING_DECODER, objectsSchema, queuesAreFull);
+  public void serveRequests(boolean heldUpByQueues) throws SQLException {
+    session.call(END_BLOCKING_DECODER, objectsSchema, heldUpByQueues);
     try {
       catalog.unpublishRequested(checked());
     } catch (SQLException e) {

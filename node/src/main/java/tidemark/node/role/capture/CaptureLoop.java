@@ -36,6 +36,7 @@ import tidemark.node.io.queue.SpillArea;
 final class CaptureLoop {
   private static final long GAP_PER_FRAME_NANOS = 120_000;
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long SILENCE_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
@@ -72,6 +73,7 @@ final class CaptureLoop {
   private Lsn floor = Lsn.MAX;
 
   private TimedLsn lastFlush = TimedLsn.ZERO;
+  private long lastAcknowledgedNanos = System.nanoTime();
   private long lastCutNanos = System.nanoTime();
   private long lastHeartbeatNanos = lastCutNanos;
   private long lastReportNanos = lastCutNanos;
@@ -177,6 +179,7 @@ final class CaptureLoop {
   private synchronized long step(long now) {
     capture.spilled(spillArea.bytes());
     if (acknowledgements.drain(capture::acknowledged)) {
+      lastAcknowledgedNanos = now;
       TimedLsn lowest = capture.lowestWatermark();
       // Chunks move no watermark, yet the workers should stage them while the transaction is open.
       if (!lowestWatermark.covers(lowest) || now - lastReportNanos > MAX_WAIT_NANOS) {
@@ -256,6 +259,15 @@ final class CaptureLoop {
 
   synchronized Optional<Capture.Throttle> throttle() {
     return capture.throttle();
+  }
+
+  /** Whether reading has stopped for queues that are full or silent, and not merely slow. */
+  synchronized boolean isHeldUpByQueues() {
+    boolean silent = System.nanoTime() - lastAcknowledgedNanos > SILENCE_NANOS;
+    return capture
+        .throttle()
+        .filter(why -> silent || why == Capture.Throttle.QUEUES_FULL)
+        .isPresent();
   }
 
   synchronized long unacknowledgedBytes() {

@@ -11,7 +11,6 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.capture.Capture;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
@@ -181,7 +180,7 @@ final class SchemaComparison {
   }
 
   private void serveRequests(SchemaProbe probe) throws SQLException {
-    probe.serveRequests(captureLoop.throttle().equals(Optional.of(Capture.Throttle.QUEUES_FULL)));
+    probe.serveRequests(captureLoop.isHeldUpByQueues());
   }
 
   private static boolean isWithin(Duration time, long sinceNanos) {
