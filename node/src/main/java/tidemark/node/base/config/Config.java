@@ -194,9 +194,24 @@ public record Config(
   }
 
   public Config withSites(List<Site> others) {
+    return withDatabases(source, others);
+  }
+
+  /** With the passwords that {@code file} has for the same databases and users. */
+  public Config withPasswordsFrom(Config file) {
+    List<DatabaseUri> servers =
+        file.sites.stream().flatMap(site -> site.servers().stream()).toList();
+    return withDatabases(
+        source instanceof DatabaseUri ours && file.source instanceof DatabaseUri its
+            ? ours.withPasswordFrom(List.of(its))
+            : source,
+        sites.stream().map(site -> site.withUris(uri -> uri.withPasswordFrom(servers))).toList());
+  }
+
+  private Config withDatabases(SourceUri otherSource, List<Site> otherSites) {
     return new Config(
-        source,
-        others,
+        otherSource,
+        otherSites,
         channels,
         captures,
         plan,

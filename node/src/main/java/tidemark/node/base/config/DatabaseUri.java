@@ -111,6 +111,20 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
     return all;
   }
 
+  /**
+   * With the password that one of the others has for the same database and user. One from {@code
+   * PGPASSWORD} does not count: it may be meant for another of the operator's connections.
+   */
+  DatabaseUri withPasswordFrom(List<DatabaseUri> others) {
+    Map<String, String> all = new HashMap<>(keywords);
+    others.stream()
+        .filter(other -> isSameDatabase(other) && user().equals(other.user()))
+        .map(other -> other.keywords.get("password"))
+        .filter(password -> password != null && !password.equals(System.getenv("PGPASSWORD")))
+        .forEach(password -> all.put("password", password));
+    return new DatabaseUri(Map.copyOf(all));
+  }
+
   /** The file that the keyword names, or else the usual one in the user's home if that exists. */
   public Optional<Path> sslFile(String keyword, String usualName) {
     return Optional.ofNullable(keywords.get(keyword))

@@ -2,6 +2,7 @@ package tidemark.node.base.config;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tidemark.core.routing.Shard;
 
@@ -35,6 +36,18 @@ public record Site(
 
   Site waitingForClosedTables(boolean waits) {
     return new Site(name, heads, copies, waits);
+  }
+
+  Site withUris(UnaryOperator<DatabaseUri> change) {
+    return new Site(
+        name,
+        heads.stream().map(change).toList(),
+        copies.stream()
+            .map(
+                it ->
+                    new Copy(name, it.shard(), it.index(), change.apply(it.uri()), it.behindHead()))
+            .toList(),
+        waitsForClosedTables);
   }
 
   /** Where readers connect. */

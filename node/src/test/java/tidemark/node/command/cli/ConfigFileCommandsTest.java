@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.role.DataDir;
 
 /** A configuration file that runs a replicator is enough for the other commands too. */
 class ConfigFileCommandsTest {
@@ -37,6 +43,34 @@ class ConfigFileCommandsTest {
 
     assertThat(CommandLine.populateCommand(new CertsCommand(), "--config=" + file).call()).isZero();
     assertThat(folder.resolve("certs/node-worker.pem")).exists();
+  }
+
+  @Test
+  void aPasswordInTheFileReplacesThatOfTheLastRun() throws IOException {
+    String settings =
+        """
+        source = 'postgresql://t:%1$s@db1/ledger'
+        [sites.main]
+        heads = ['postgresql://t:%1$s@head/ledger']
+        shards = [['postgresql://t:%1$s@a/ledger', 'postgresql://%2$s@b/ledger', 'postgresql://%3$s@c/ledger']]
+        """;
+    Path file = folder.resolve("tidemark.toml");
+    Files.writeString(file, settings.formatted("old", "t:old", "t:old"));
+    Path directory = folder.resolve(DataDir.DEFAULT);
+    try (DataDir run = new DataDir(directory)) {
+      run.saveRun(
+          ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE)
+              .withMembers(List.of(DataDir.member(directory, 7100))));
+    }
+    Files.writeString(file, settings.formatted("new", "t", "other:new"));
+
+    Config found =
+        CommandLine.populateCommand(new ReplicatorOptions(), "--config=" + file).config();
+
+    assertThat(((DatabaseUri) found.source()).keywords()).containsEntry("password", "new");
+    assertThat(found.site("main").servers())
+        .extracting(server -> server.user() + ":" + server.keywords().get("password"))
+        .containsExactly("t:new", "t:new", "t:old", "t:old");
   }
 
   private Path write(String settings) throws IOException {

@@ -1,0 +1,15 @@
+# Commands used the password of the last `run`, though the file had a new one
+
+Fixed. Stop.
+
+**Found by.** A tester of this round's fixes.
+
+**How it showed.** The replica's password was changed, there and in the file, while `run` was stopped. `promote --source-lost --config` failed to log in, and its hint was to put the right password in the URI.
+
+**Cause.** The file was only compared with `run.json`, whose URIs were then used.
+
+**Fix.** A password in the file replaces the stored one of the same database and user (`Config.withPasswordsFrom`).
+
+**Cost.** None. With `--data-dir` alone, or a password that is not in the file, a stored one is still used until `run` has been started again.
+
+**Test.** `ConfigFileCommandsTest.aPasswordInTheFileReplacesThatOfTheLastRun`
