@@ -8,7 +8,7 @@ Fixed. Status.
 
 **Cause.** Whatever the reading had and the catalog lacked was taken for an excluded table.
 
-**Fix.** A reading notes which tables are published. If it has missed a drop, such a table is named in a note as dropped, and is not listed. Of any other, such as a partitioned one, the list then says that it may have been dropped.
+**Fix.** A reading notes which tables are published. If it has missed a drop, such a table is named in a note as dropped, and is not listed. Of any other the list then says that it may have been dropped.
 
 **Cost.** A new list in the stored definitions. After such a drop, a table that only another Tidemark replicates is in that note too, and not in the list.
 

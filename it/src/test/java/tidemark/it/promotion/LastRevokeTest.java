@@ -327,6 +327,31 @@ class LastRevokeTest {
 
   @SideBySide
   @Test
+  void norIsADroppedParent() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA
+                + """
+                ; CREATE TABLE orders (k int) PARTITION BY RANGE (k);
+                CREATE TABLE low PARTITION OF orders DEFAULT PARTITION BY RANGE (k);
+                CREATE TABLE lowest PARTITION OF low DEFAULT;
+                CREATE TABLE stays (k int) PARTITION BY RANGE (k); CREATE TABLE goes PARTITION OF stays DEFAULT
+                """)) {
+      PromotionReport report = promoteAfterUnread(replication, "DROP TABLE orders, goes");
+
+      assertThat(whatIsLeftOut(report)).noneMatch(what -> what.startsWith("table "));
+      assertThat(report.notes())
+          .filteredOn(note -> note.contains("dropped"))
+          .singleElement()
+          .asString()
+          .contains("public.orders", "public.low,", "public.goes")
+          .doesNotContain("stays");
+      assertThat(replication.replica().rows("TABLE stays")).isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
   void anOldBoundThatCannotBeReplacedIsListed() throws SQLException {
     try (Replication replication =
         Replication.of(

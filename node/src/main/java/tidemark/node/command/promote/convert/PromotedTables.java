@@ -1,7 +1,9 @@
 package tidemark.node.command.promote.convert;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -295,7 +297,14 @@ public final class PromotedTables {
         definitions.all(Placement.class).stream()
             .filter(Placement::published)
             .map(Placement::owner)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    // A partitioned table is published through its partitions.
+    for (Deque<Integer> below = new ArrayDeque<>(published); !below.isEmpty(); ) {
+      Relation each = read.get(below.remove());
+      if (each != null && !each.bound().isEmpty()) {
+        each.parents().stream().filter(published::add).forEach(below::add);
+      }
+    }
     return absent()
         .filter(each -> age == Age.BEFORE_A_DROP && published.contains(each.owner()))
         .filter(each -> !catalog.source().relations().containsKey(each.owner()));
