@@ -166,6 +166,9 @@ final class PromoteCommand implements Callable<Integer> {
       confirm(String.join("\n", former.get().notes()));
       return former.get();
     }
+    if (!sourceLost) {
+      Promotion.checkNoResyncIsPending(given.orElseThrow().replica());
+    }
     promotion.previewWarnings(withQueues).forEach(System.err::println);
     if (!withQueues) {
       confirm("No queues are left: what has not reached the replica will be lost.");

@@ -17,6 +17,7 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.setup.FullResyncRequest;
 import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.ShardLogins;
@@ -27,6 +28,8 @@ import tidemark.node.io.source.objects.SourceAccess;
 
 /** One attempt at promoting a site. It resumes from wherever an earlier one stopped. */
 public final class Promotion {
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(5);
+
   private final Scope scope;
   private final ProgressListener listener;
   private final ReachableServers reachable;
@@ -114,6 +117,27 @@ public final class Promotion {
             .formatted(lsn);
     goesBack = true;
     return Optional.of(PromotionInputs.ofLostSource(Lsn.ZERO, List.of(note), 0));
+  }
+
+  /** The drain would set it off, and leave it half done. None begins while this copy is away. */
+  public static void checkNoResyncIsPending(DatabaseUri firstCopy) {
+    boolean pending;
+    try (Scope asking = new Scope()) {
+      pending =
+          FullResyncRequest.on(
+                  Database.replica(firstCopy)
+                      .open(asking, "check")
+                      .withNetworkTimeout(CHECK_TIMEOUT))
+              .isPresent();
+    } catch (SQLException e) {
+      return;
+    }
+    if (pending) {
+      throw new ProblemException(
+          "a resync of all tables has been requested",
+          "Nothing was changed.",
+          "Start Tidemark, resume it if it is paused, and promote once that resync is done.");
+    }
   }
 
   /** What the operator should know before agreeing. Fails if the site cannot be promoted. */

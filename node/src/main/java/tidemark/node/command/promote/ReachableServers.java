@@ -109,6 +109,11 @@ final class ReachableServers {
   Best best(Lsn floor) throws SQLException {
     Map<SiteServer, SiteServer.Published> heads = published();
     Map<SiteServer, CopyContents> copies = contents();
+    if (absent.isEmpty() && heads.size() == servers.size()) {
+      throw lacking(
+          "the head %s knows no copies".formatted(servers.get(0).uri()),
+          "Name the head that was last active with --replica, or give the cluster file with --config.");
+    }
     int count = copies.keySet().stream().mapToInt(c -> c.shard().count()).max().orElse(1);
     List<SiteServer> furthest =
         IntStream.range(0, count).mapToObj(shard -> furthest(copies, shard, count)).toList();

@@ -66,7 +66,9 @@ final class ReplicationDrain {
     checkNotBehind(source);
     source.checkCanStop();
     listener.say("catching up with the source, which is still taking writes");
-    awaitWithResyncs(source.endOfWal());
+    Lsn first = source.endOfWal();
+    to(first, Optional.of(new StartWatch(System.nanoTime())));
+    awaitWithResyncs(first);
     // Again, since a gate may not have known at first where the queues end.
     checkNotBehind(source);
     source.checkIsRead(slot);
@@ -278,18 +280,26 @@ final class ReplicationDrain {
   }
 
   private void to(Lsn target) throws SQLException, InterruptedException {
+    to(target, Optional.empty());
+  }
+
+  /** With {@code start}, nodes that are still starting count as making progress too. */
+  private void to(Lsn target, Optional<StartWatch> start)
+      throws SQLException, InterruptedException {
     List<?> last = List.of();
+    Optional<Status> status = Optional.empty();
     long movedNanos = System.nanoTime();
     for (long reportedNanos = movedNanos; ; Thread.sleep(POLL_MILLIS)) {
       ReachableServers.Best best = reachable.best(target);
       Lsn resolved = best.resolved().lsn();
       long now = System.nanoTime();
+      boolean isStarting = start.isPresent() && !start.get().hasStalled(status, now);
       if (resolved.covers(target)) {
         return;
       } else if (!last.equals(List.of(resolved, best.work()))) {
         last = List.of(resolved, best.work());
         movedNanos = now;
-      } else if (now - movedNanos > STALL_TIMEOUT.toNanos()) {
+      } else if (!isStarting && now - movedNanos > STALL_TIMEOUT.toNanos()) {
         throw new ProblemException(
             "the replica is stalled at %s, and has not reached %s".formatted(resolved, target),
             reason(),
@@ -297,7 +307,8 @@ final class ReplicationDrain {
       }
       if (now - reportedNanos > REPORT_NANOS) {
         reportedNanos = now;
-        endPause(StatusClient.ask(config));
+        status = StatusClient.ask(config);
+        endPause(status);
         listener.say("  at %s of %s. %s".formatted(resolved, target, reason()));
       }
     }
