@@ -14,4 +14,4 @@ and only a denial makes capture replace the queues.
 
 **Cost.** The garbage collector makes a synced write that a checkpoint made before.
 
-**Test.** `PatchedLedgerStorageTest.theEntriesOfARemovedEntryLogAreDeniedAtOnce`. The case that showed it failed in one of two runs before, and in none of eight afterwards.
+**Test.** `PatchedLedgerStorageTest.theEntriesOfARemovedEntryLogAreDeniedAtOnce`, and on real processes `OldDiskTest.anOldCoordinationNodeMayListLedgersThatTheBookieHasJustRemoved`. The case that showed it failed in one of two runs before, and in none of eight afterwards.

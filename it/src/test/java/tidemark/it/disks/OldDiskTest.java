@@ -1,6 +1,12 @@
 package tidemark.it.disks;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import tidemark.lab.StartsEarly;
@@ -49,6 +55,30 @@ class OldDiskTest {
       run.start("queue1", "queue3", "capture1");
       run.until(() -> misled.getAsBoolean() || waits.getAsBoolean());
       run.start("queue2");
+
+      run.awaitReplicated(100);
+      run.assertNothingLost();
+    }
+  }
+
+  /** The bookie is killed as soon as an entry log is gone, before its next checkpoint. */
+  @Test
+  void anOldCoordinationNodeMayListLedgersThatTheBookieHasJustRemoved() throws IOException {
+    try (LoadedCluster run = new LoadedCluster("queue+capture+gate+apply,coordination", "32MB")) {
+      run.awaitReleased(300);
+      run.kill("queue1");
+      run.snapshot("coordination1");
+      Path log = run.cluster.dataFolder("queue1").resolve("queue/ledgers/current/0.log");
+      assertThat(log).exists();
+      run.start("queue1");
+      await()
+          .atMost(LoadedCluster.TIMEOUT.multipliedBy(2))
+          .pollInterval(Duration.ofMillis(5))
+          .until(() -> Files.notExists(log));
+      run.kill("queue1", "coordination1");
+      run.rollBack("coordination1");
+
+      run.start("coordination1", "queue1");
 
       run.awaitReplicated(100);
       run.assertNothingLost();
