@@ -135,41 +135,6 @@ def promotion_keeps_an_old_bound_of_a_users_type(rig):
     assert bound == "FOR VALUES IN ('(open)', '(held)')", f"the partition has the bound {bound}"
 
 
-@expected_to_fail("promoted-head-differs-from-a-table", fails_with="ONLY finds")
-@case(shards=2)
-def only_finds_no_row_on_a_promoted_head(rig):
-    """The table has no children."""
-    rig.follow("CREATE TABLE loans (id int PRIMARY KEY); INSERT INTO loans VALUES (1)")
-    promote(rig)
-    assert (answer := rig.replica.sql("SELECT count(*) FROM ONLY loans")) == [(1,)], f"ONLY finds {answer}"
-
-
-@expected_to_fail("promoted-head-differs-from-a-table", fails_with="the triggers that fired")
-@case(shards=2)
-def promoted_head_fires_the_parents_trigger_for_a_childs_row(rig):
-    """The row is changed through the parent."""
-    rig.follow("""CREATE TABLE ledger (id int PRIMARY KEY, note text); CREATE TABLE past (PRIMARY KEY (id)) INHERITS (ledger);
-        INSERT INTO past VALUES (1);
-        CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.note := new.note || tg_name; RETURN new; END';
-        CREATE TRIGGER parent BEFORE UPDATE ON ledger FOR EACH ROW EXECUTE FUNCTION sign();
-        CREATE TRIGGER child BEFORE UPDATE ON past FOR EACH ROW EXECUTE FUNCTION sign()""")
-    promote(rig)
-    answer = rig.replica.sql("UPDATE ledger SET note = '' RETURNING note")
-    assert answer == [("child",)], f"the triggers that fired are {answer}"
-
-
-@expected_to_fail("promoted-head-differs-from-a-table", fails_with="day and month")
-@case(shards=2, config='channels = 4\nplan."public.loans" = "0"')
-def promoted_head_swaps_day_and_month_in_an_aggregate(rig):
-    """The reader groups by the key that the head's table is partitioned by, and lets the shard do that."""
-    rig.follow("CREATE TABLE loans (id int PRIMARY KEY, due date); INSERT INTO loans SELECT k, '2020-02-15' FROM generate_series(1, 2000) k")
-    promote(rig)
-    with contextlib.closing(session(rig.replica)) as reader:
-        answer = ask(reader, """SET DateStyle = German; SET enable_partitionwise_aggregate = on; SET enable_hashagg = off; SET enable_sort = off;
-            SELECT count(*) FILTER (WHERE due < '2020-02-03') FROM loans GROUP BY id IS NULL""")
-    assert answer == [(0,)], f"day and month are swapped: {answer}"
-
-
 @expected_to_fail("a-promoted-head-changes-rows-one-by-one", fails_with="the head gives 23505")
 @case(shards=2, config='channels = 4\nplan."public.rank" = "0"')
 def promoted_head_checks_a_deferrable_key_after_each_row(rig):

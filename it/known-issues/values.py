@@ -53,52 +53,6 @@ def users_operator_class_tells_numbers_apart(rig):
         time.sleep(0.1)
 
 
-@expected_to_fail("a-head-can-still-lose-an-implicit-cast", fails_with=r"source \[\(1,\)\], replica \[\(0,\)\]")
-@case(shards=2)
-def restored_view_loses_its_cast(rig):
-    """A restore makes the view with the built-in cast, which postgres_fdw leaves out."""
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY, total numeric); INSERT INTO a VALUES (1, 1)")
-    for server in (rig.source, rig.replica):
-        server.sql("CREATE DOMAIN cents AS numeric(12, 2); CREATE VIEW thirds AS SELECT id FROM a WHERE (total / 3)::cents = 0.33")
-    assert rig.replica.sql("TABLE thirds"), "the set-up has failed: the view is wrong before the restore"
-    dump = rig.folder / "dump"
-    subprocess.run(["env", "PGOPTIONS=-c tidemark.allow_partial_dump=on", f"{PGBIN}/pg_dump", "-f", dump, rig.replica.uri], check=True)
-    rig.kill()
-    for command in (("psql", rig.copies[0], "-c", "DROP DATABASE postgres (FORCE)", "-c", "CREATE DATABASE postgres"),
-                    ("psql", rig.replica.uri, "-f", dump)):
-        subprocess.run([*command, "-v", "ON_ERROR_STOP=1"], check=True, capture_output=True)
-    rig.start()
-    assert rig.caught_up(120), "the set-up has failed: the head does not open"
-    rig.same("SELECT count(*) FROM thirds")
-
-
-@expected_to_fail("a-head-can-still-lose-an-implicit-cast", fails_with=r"the restored head counts \[\(0,\)\]")
-@case(shards=2)
-def restored_promoted_head_loses_its_cast(rig):
-    """Nothing makes the copies of the casts again."""
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY, branch varchar(8)); INSERT INTO a VALUES (1, 'B1')")
-    code, said = rig.command("promote", "--yes")
-    assert code == 0, said
-    query = "SELECT count(*) FROM public.a WHERE branch = 'B1'::char(8)"
-    assert rig.replica.sql(query) == [(1,)], "the set-up has failed: the head is wrong before the restore"
-    dump, restored = rig.folder / "dump", rig.replica.uri.rsplit("/", 1)[0] + "/restored"
-    rig.replica.sql("CREATE DATABASE restored")
-    for command in ((f"{PGBIN}/pg_dump", "-f", dump, rig.replica.uri), ("psql", restored, "-v", "ON_ERROR_STOP=1", "-f", dump)):
-        subprocess.run(command, check=True, capture_output=True)
-    with contextlib.closing(connect(restored)) as head:
-        assert (got := ask(head, query)) == [(1,)], f"the restored head counts {got}"
-
-
-@expected_to_fail("a-head-can-still-lose-an-implicit-cast", fails_with=r"source \[\(1,\)\], replica \[\(0,\)\]")
-@case(shards=2)
-def cidr_column_loses_its_cast(rig):
-    """The shard is sent set_masklen(net, 8), and takes the function for cidr."""
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY, net cidr); INSERT INTO a VALUES (1, '10.1.0.0/16')")
-    for server in (rig.source, rig.replica):
-        server.sql("CREATE FUNCTION widened(x inet) RETURNS inet IMMUTABLE RETURN set_masklen(x, 8)")
-    rig.same("SELECT count(*) FROM a WHERE widened(net) = '10.1.0.0/8'")
-
-
 @expected_to_fail("a-promoted-head-changes-rows-one-by-one", fails_with=r"source \[\(1,\)\], replica 42P22")
 @case(shards=2)
 def default_collation_conflicts_on_a_head(rig):
@@ -194,20 +148,3 @@ def renamed_collation_closes_a_parent(rig):
     rig.source.sql("ALTER COLLATION mine RENAME TO yours")
     rig.source.sql("CREATE TABLE two PARTITION OF loans FOR VALUES IN (2); INSERT INTO loans VALUES (2, 'b')")
     opens_with_its_collation(rig, 2)
-
-
-@expected_to_fail("a-restored-head-loses-its-isolation-level", fails_with="readers get read committed")
-@case(shards=2)
-def restored_head_loses_its_isolation_level(rig):
-    """A dump without --create lacks the database's settings, and Tidemark does not set them again."""
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY)")
-    dump = rig.folder / "dump"
-    subprocess.run(["env", "PGOPTIONS=-c tidemark.allow_partial_dump=on", f"{PGBIN}/pg_dump", "-f", dump, rig.replica.uri], check=True)
-    rig.kill()
-    for command in (("psql", rig.copies[0], "-c", "DROP DATABASE postgres (FORCE)", "-c", "CREATE DATABASE postgres"),
-                    ("psql", rig.replica.uri, "-f", dump)):
-        subprocess.run([*command, "-v", "ON_ERROR_STOP=1"], check=True, capture_output=True)
-    rig.start()
-    assert rig.caught_up(120), "the set-up has failed: the head does not open"
-    (level,), = rig.replica.sql("SHOW default_transaction_isolation")
-    assert level == "repeatable read", f"readers get {level}"

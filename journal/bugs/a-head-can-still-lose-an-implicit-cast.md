@@ -1,18 +1,20 @@
-# A head can still lose an implicit cast in a restored view, or of a `cidr` column
+# A head still lost an implicit cast after a restore, or of a `cidr` column
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** A developer, while fixing [a-head-lost-the-implicit-casts-of-a-condition](a-head-lost-the-implicit-casts-of-a-condition.md).
 
-**How it showed.** A user's view on a head casts a column to a domain that rounds. The head is restored from a dump, and the view then finds no rows.
-And an SQL function that takes `inet`, and is inlined, gets the `cidr` variant of `set_masklen` on the shard.
-A dump of a *promoted* head, once restored, loses implicit casts in every query, since Tidemark never connects to it again. Back that head up by its files.
+**How it showed.** A user's view on a head casts a column to a domain that rounds. The head was restored from a dump, and the view then found no rows.
+A dump of a *promoted* head, once restored, lost implicit casts in every query, and the shards computed `age` in their own time zone.
+And an SQL function that takes `inet`, and is inlined, got the `cidr` variant of `set_masklen` or `abbrev` on the shard.
 
-**Cause.** A view keeps the casts that it was made with, and a restore makes it before Tidemark has replaced them. A dump spells out most casts, but not those inside a cast to a domain. `COLLATE "default"` in such a view is the built-in one too. The cast from `cidr` to `inet` has no function, and is not printed.
+**Cause.** A dump holds nothing of `pg_catalog`, where a head has its copies of the casts. A view keeps the casts that it was made with, and a restore made it before Tidemark had replaced them.
+To a promoted head, Tidemark never connects again. The cast from `cidr` to `inet` has no function, and is not printed.
 
-**What was tried.** The fix above, which runs at each connection and so repairs all that is parsed afterwards. A dump holds nothing of `pg_catalog`, and a restore runs no code of Tidemark's before it makes the views.
-To make the users' views again, Tidemark would parse their text as a superuser, against rule 17. The cast of `cidr` cannot get a function, since that type has no operator class but those of `inet`.
+**Fix.** The restore itself makes the copies, before the views and functions: one of Tidemark's domains has a default, and to read that runs a check which makes them (`unsent-coercions.sql`).
+On a promoted head, the refresh of a materialized view at the end of the restore labels the functions that must not be sent (`labels-in-dumps.sql`). The two functions of `inet` are now among those.
 
-**How to avoid it.** Create your views and `BEGIN ATOMIC` functions again once a restored head answers. Cast a `cidr` column explicitly.
+**Cost.** A restore of a head's dump changes `pg_catalog` in its database, and takes a superuser, as its foreign servers did before. After one with `--schema-only`, refresh `tidemark.functions_are_labelled` on a promoted head.
+A function that one of the users' types calls is restored with that type, which may be before the copies. No index on a head can use those two functions.
 
-**Test.** `restored_view_loses_its_cast`, `restored_promoted_head_loses_its_cast` and `cidr_column_loses_its_cast` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `RestoredDatabaseTest.aRestoredHeadLosesNoCast`, `ForeignScansTest.aCidrColumnThatIsPassedAsInetGetsTheFunctionsOfInet`

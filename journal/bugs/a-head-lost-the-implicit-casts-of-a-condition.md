@@ -10,7 +10,7 @@ two `int` columns as `numeric`, and for a cast to a domain that rounds. `ORDER B
 **Cause.** `postgres_fdw` prints none of these, so the shard read the text as another expression: an integer division, or a comparison in which trailing blanks count.
 
 **Fix.** It sends nothing that is not built in. So in a head's database the casts, and the collation `"default"`, are copies of the built-in ones (`unsent-coercions.sql`).
-A cast of a constant is folded beforehand, so look-ups are still sent. [Two ways around it are left](a-head-can-still-lose-an-implicit-cast.md).
+A cast of a constant is folded beforehand, so look-ups are still sent. [Two ways around it were closed later](a-head-can-still-lose-an-implicit-cast.md).
 
 **Cost.** A condition, join key or aggregate with a cast of a column is computed on the head, which fetches the rows for it, also under `fan_out` and on a promoted head. Not measured.
 A head's `pg_catalog` has some 130 functions and a collation of Tidemark's, which stay. No index there can use an operator class of `char(n)` for `varchar` or `text`.

@@ -1,6 +1,6 @@
-# A head that is restored from a dump refuses some reads
+# A head that was restored from a dump refused some reads
 
-Open. Stall.
+Fixed. Stall.
 
 **Found by.** A test of `RestoredDatabaseTest`, which failed now and then.
 
@@ -8,8 +8,9 @@ Open. Stall.
 
 **Cause.** A head's default isolation level is a setting of its database, made at the installation. A dump has it only with `--create`.
 
-**What was tried.** Nothing was built. The gate could set it at each connection, where the database has no such setting. The test sets it by hand.
+**Fix.** Tidemark sets it at each connection, before the head opens, unless the database has such a setting.
+The rest of what a dump lacks was already made again: a spare's `default_transaction_read_only`, the connection limit, and the role `tidemark_views`.
 
-**How to avoid it.** Dump with `--create`, or run `ALTER DATABASE ... SET default_transaction_isolation = 'repeatable read'`.
+**Cost.** `ALTER DATABASE ... RESET` of that setting lasts only until the next connection. A session that began before Tidemark reached the restored head keeps its level.
 
-**Test.** `restored_head_loses_its_isolation_level` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `RestoredDatabaseTest.aRestoredHeadGetsItsIsolationLevelAgainButKeepsAnOperators`

@@ -13,6 +13,6 @@ And `ledger` lacked a child's rows that were on a shard which had none of its ow
 On the head, a parent has its descendants' tables on the shards as further partitions, with bounds that no insert reaches and no condition excludes.
 
 **Cost.** A query of a parent has a foreign scan for each descendant and shard. On a shard itself, a parent shows only its own rows.
-[Triggers still differ](promoted-head-differs-from-a-table.md).
+[A change for which triggers would differ is refused](promoted-head-differs-from-a-table.md).
 
 **Test.** `ShardedPromotionTest.aParentReadsAndChangesJustTheRowsThatItDoesOnTheSource`

@@ -1,29 +1,27 @@
-# On a promoted head, `ONLY` finds no rows, a parent fires the wrong triggers, and an aggregate can misread a date
+# On a promoted head, `ONLY` found no rows, a parent fired the wrong triggers, and an aggregate could misread a date
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** A tester of the fix for [a-head-lost-the-implicit-casts-of-a-condition](a-head-lost-the-implicit-casts-of-a-condition.md) found the first.
 A developer, while fixing [promoted-head-changed-a-childs-row-with-its-parents](promoted-head-changed-a-childs-row-with-its-parents.md), found the others.
 
 **How it showed.**
 
-1. `SELECT ... FROM ONLY t` and `UPDATE ONLY t` find no rows, for any table.
-2. A child's row that is changed through its parent gets the parent's row triggers, and not the child's. So it also escapes the child's unique indexes across shards, which triggers keep.
-3. With `enable_partitionwise_aggregate = on` and `DateStyle = German`, an aggregate that a shard computes takes 3 February for 2 March. It has to group by the whole key that the head's table is partitioned by. With that setting off, as it is by default, the answer is right.
+1. `SELECT ... FROM ONLY t` and `UPDATE ONLY t` found no rows, for any table.
+2. A child's row that was changed through its parent got the parent's row triggers, and not the child's. So it also escaped the child's unique indexes across shards, which triggers keep.
+3. With `enable_partitionwise_aggregate = on` and `DateStyle = German`, an aggregate that a shard computed took 3 February for 2 March.
 
 **Cause.** Each table on the head is partitioned, and its partitions are foreign tables. Such a table has no rows of its own, and its partitions get its row triggers.
-The third is [as in `fan_out`](fan-out-swapped-day-and-month.md), but here no function of ours sees the query.
+The third is [as in `fan_out`](fan-out-swapped-day-and-month.md).
 
-**What was tried.** Other kinds of relation, by hand on a promoted head:
+**Fix.** The first two are refused with 0A000, and the third is answered (`promoted-head.sql`). Each table has extended statistics on an expression, which the planner folds whenever it opens the table.
+That runs [the search for `ONLY`](only-was-missed-after-a-quote.md), and turns `enable_partitionwise_aggregate` off for the transaction if a shard would misread the reader's styles.
+A trigger refuses to change a child's row through its parent if either has a row trigger for that change. An update passes the child's index across shards if it leaves its columns alone.
+`TRUNCATE` of a parent is refused if a descendant has such an index, or a trigger for it.
 
-- A plain table with foreign children also has no rows under `ONLY`.
-- A view ignores `ONLY`, and a foreign table would pass it over. But PostgreSQL refuses row security on either (42809), so the source's policies would be lost.
-- A partitioned table cannot inherit (42809), so a child cannot bring its own triggers to its parent.
+No other kind of relation makes the first two right. A plain table with foreign children also has no rows under `ONLY`, a view or a foreign table cannot have row security, and a partitioned table cannot inherit.
 
-For the third, a shard would have to read constants in each reader's style, and a foreign server has one set of options for all. That was not built.
+**Cost.** Every plan pays for the search, about 1 ms for each table on a busy machine. As before a promotion, it can also find `ONLY` in a string or comment. A materialized view with `ONLY` is left unfilled, and the report lists it.
+Through a parent, a child's rows are changed one by one and with all their columns, so a deferrable key is checked after each, and an update fails if only the child generates one of the columns.
 
-**How to avoid it.** Leave `ONLY` out, change a child's rows under the child's name, and leave that setting off. Or promote a single server.
-
-**Cost.** None: nothing was changed.
-
-**Test.** `only_finds_no_row_on_a_promoted_head`, `promoted_head_fires_the_parents_trigger_for_a_childs_row` and `promoted_head_swaps_day_and_month_in_an_aggregate` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `PromotedHeadTest`

@@ -212,6 +212,28 @@ class ForeignScansTest {
     }
   }
 
+  /** The cast is not printed, and a shard has functions of these names for cidr too. */
+  @SideBySide
+  @Test
+  void aCidrColumnThatIsPassedAsInetGetsTheFunctionsOfInet() {
+    try (Sharded sharded =
+        Sharded.of(
+            "CREATE TABLE nets (id int PRIMARY KEY, net cidr); INSERT INTO nets VALUES (1, '10.1.0.0/16')")) {
+      sharded.replication().assertSame();
+      sharded
+          .head()
+          .execute(
+              "CREATE FUNCTION widened(x inet) RETURNS inet IMMUTABLE RETURN set_masklen(x, 8)",
+              "CREATE FUNCTION short(x inet) RETURNS text IMMUTABLE RETURN abbrev(x)");
+      for (String condition :
+          List.of("widened(net) = '10.1.0.0/8'", "short(net) = '10.1.0.0/16'")) {
+        assertThat(sharded.head().rows("SELECT id FROM nets WHERE " + condition))
+            .as(condition)
+            .containsExactly("1");
+      }
+    }
+  }
+
   @SideBySide
   @Test
   void aFanOutReadsConstantsInTheReadersStyles() throws SQLException {

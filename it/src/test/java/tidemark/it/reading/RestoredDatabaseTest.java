@@ -25,6 +25,7 @@ import tidemark.lab.rig.Site;
 
 /** A database that is replaced by its backup, with no restart, answers only on a gate's word. */
 class RestoredDatabaseTest {
+  private static final Site.Layout TWO_SHARDS = new Site.Layout(2, 1, 1, false);
   private static final String STOP_WORKERS =
       """
       CREATE FUNCTION stop() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
@@ -174,9 +175,6 @@ class RestoredDatabaseTest {
           .execute("DROP DATABASE bank WITH (FORCE)");
       site.heads().get(0).postgres().createDatabase("bank");
       run(folder, Tools.require("psql").toString(), "--no-psqlrc", dump, head.uri());
-      // A dump has the database's settings only with --create. Without this one, reads may be
-      // refused.
-      head.execute("ALTER DATABASE bank SET default_transaction_isolation = 'repeatable read'");
       replication.run().restart();
 
       replication.assertSameAfter("UPDATE odd SET b = 1");
@@ -185,6 +183,91 @@ class RestoredDatabaseTest {
       assertThat(head.rows("SELECT a FROM own WHERE a < 'b' ORDER BY a")).containsExactly("a");
       replication.assertSameAfter("DROP TABLE odd");
     }
+  }
+
+  /** A dump without --create has no settings of the database. */
+  @SideBySide
+  @Test
+  void aRestoredHeadGetsItsIsolationLevelAgainButKeepsAnOperators(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String show = "SHOW default_transaction_isolation";
+    try (Site site = Site.start(TWO_SHARDS, () -> Servers.small(Postgres.Version.V15));
+        Replication replication = stopped(site)) {
+      Database head = replication.replica();
+      replaceByItsDump(site.heads().get(0), folder);
+      replication.run().restart();
+      replication.assertSameAfter("UPDATE items SET v = 1");
+      assertThat(head.value(show)).isEqualTo("repeatable read");
+
+      replication.run().kill();
+      head.execute("ALTER DATABASE bank SET default_transaction_isolation = serializable");
+      replication.run().restart();
+      replication.assertSameAfter("UPDATE items SET v = 2");
+      assertThat(head.value(show)).isEqualTo("serializable");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aRestoredHeadLosesNoCast(boolean promoted, @TempDir Path folder)
+      throws IOException, InterruptedException {
+    Database source = Servers.newDatabase(Postgres.Version.V15);
+    source.execute(
+        """
+        CREATE TABLE loans (id int PRIMARY KEY, total numeric, branch varchar(8), placed timestamptz, due timestamptz);
+        CREATE UNIQUE INDEX ON loans ((placed AT TIME ZONE 'UTC'));
+        INSERT INTO loans VALUES (1, 1, 'B1', '2026-03-10 00:00Z', '2026-04-09 00:00Z')
+        """);
+    try (Site site = Site.start(TWO_SHARDS, () -> Servers.small(Postgres.Version.V15));
+        Replication replication = Replication.between(source, site, cluster -> cluster)) {
+      Database head = replication.replica();
+      replication.assertSame();
+      head.execute(
+          """
+          CREATE DOMAIN cents AS numeric(12, 2);
+          CREATE VIEW thirds AS SELECT id FROM loans WHERE (total / 3)::cents = 0.33;
+          CREATE FUNCTION is_a_third(x numeric) RETURNS bool IMMUTABLE RETURN (x / 3)::cents = 0.33;
+          CREATE FUNCTION in_berlin() RETURNS SETOF int LANGUAGE sql SET TimeZone = 'Europe/Berlin'
+            AS 'SELECT id FROM loans WHERE age(due, placed) > ''30 days'' '
+          """);
+      if (promoted) {
+        finish(replication.cluster().command("promote", "--yes"), 0);
+      }
+      replication.run().kill();
+      replaceByItsDump(site.heads().get(0), folder);
+      if (!promoted) {
+        replication.run().restart();
+        replication.awaitOpen();
+      }
+
+      assertThat(
+              head.rows(
+                  """
+                  SELECT 'view' FROM thirds
+                  UNION ALL SELECT 'function' FROM loans WHERE is_a_third(total)
+                  UNION ALL SELECT 'query' FROM loans WHERE branch = 'B1'::char(8)
+                  UNION ALL SELECT 'time zone' FROM in_berlin()
+                  """))
+          .containsExactlyInAnyOrder("view", "function", "query", "time zone");
+    }
+  }
+
+  private static void replaceByItsDump(Site.Server head, Path folder)
+      throws IOException, InterruptedException {
+    String dump = "--file=" + folder.resolve("dump");
+    String uri = head.database().uri();
+    String partial = uri + "?options=-ctidemark.allow_partial_dump%3Don";
+    run(folder, Tools.require("pg_dump").toString(), dump, partial);
+    head.postgres().database("postgres").execute("DROP DATABASE bank WITH (FORCE)");
+    head.postgres().createDatabase("bank");
+    run(
+        folder,
+        Tools.require("psql").toString(),
+        "--no-psqlrc",
+        "--set=ON_ERROR_STOP=1",
+        dump,
+        uri);
   }
 
   /** The restore has just come to the markers, by which the copy lets the head in. */

@@ -97,6 +97,10 @@ final class PromotionPlanner {
         server.session().execute("BEGIN; " + Sql.load(getClass(), "step-functions.sql"));
         server.session().execute(OwnerCheck.runAsFunctions());
         server.session().execute(SourceNames.checkFunction());
+        if (server.isHead()) {
+          server.session().execute(Sql.load(getClass(), "promoted-head.sql"));
+          server.session().execute(HeadLayout.keepLabelsInDumps());
+        }
         server.session().execute(ReaderSchema.pinSearchPath());
         if (server.isHead()) {
           headLayout(setup).revertTo(server.session(), shown, lsn);

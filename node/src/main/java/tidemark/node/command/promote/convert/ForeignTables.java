@@ -28,6 +28,10 @@ final class ForeignTables implements TableConversion {
    */
   private static final String PARENTS_KEY = "LIST (num_nulls(%s, NULL::\"char\"))";
 
+  /** Triggers fire in the order of their names, and a user's may skip the row. */
+  private static final String GUARD_DESCENDANTS =
+      "CREATE TRIGGER \"!tm_descendants\" BEFORE %s ON %s FOR EACH %s EXECUTE FUNCTION tidemark.guard_descendants(%s)";
+
   private final PromotedTables outline;
   private final TableShards tableShards;
   private final boolean allHaveVirtualColumns;
@@ -85,13 +89,26 @@ final class ForeignTables implements TableConversion {
                     String.join(", ", columns),
                     descendants.isEmpty() ? key : PARENTS_KEY.formatted(any))));
     TableLayout layout = new TableLayout(table);
-    int number = 0;
+    sql.add(
+        "CREATE STATISTICS tidemark.%s ON (tidemark.not_only(%s)) FROM %s"
+            .formatted(layout.name("guard"), Sql.literal(layout.name("guard")), relation.name()));
+    List<String> remotes = new ArrayList<>();
     for (Table descendant : descendants) {
       for (int shard : shardsOf(descendant)) {
-        number++;
+        remotes.add(Sql.literal("tidemark." + new TableLayout(descendant).name("on" + shard)));
+        int number = remotes.size();
+        String name = layout.name("child" + number);
         String bound = "%s FOR VALUES IN (%d)".formatted(relation.name(), -number);
-        sql.add(partition(layout.name("child" + number), bound, descendant, shard));
+        sql.add(partition(name, bound, descendant, shard));
+        sql.add(
+            GUARD_DESCENDANTS.formatted(
+                "UPDATE OR DELETE", "tidemark." + name, "ROW", remotes.get(number - 1)));
       }
+    }
+    if (!remotes.isEmpty()) {
+      sql.add(
+          GUARD_DESCENDANTS.formatted(
+              "TRUNCATE", relation.name(), "STATEMENT", String.join(", ", remotes)));
     }
     String own = relation.name();
     if (!descendants.isEmpty() && only.isEmpty()) {

@@ -178,7 +178,7 @@ record TableSteps(
     } else if (home instanceof ForeignTables) {
       steps.leaveOut(
           "that %s inherits from %s".formatted(child.name(), parent.name()),
-          "a table that is spread over shards cannot inherit. The parent shows the child's rows, but changes them without the child's triggers");
+          "a table that is spread over shards cannot inherit. The parent shows the child's rows, but refuses a change of them for which either table has a trigger");
       return Optional.empty();
     } else if (role == PromotedRole.SHARD) {
       return Optional.empty(); // See ForeignTables.

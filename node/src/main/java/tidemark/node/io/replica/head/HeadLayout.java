@@ -37,8 +37,6 @@ import tidemark.node.io.replica.view.TableView;
  */
 public record HeadLayout(
     Site site, RoutingPlan plan, String replicator, long queues, Duration evictAfter) {
-  static final String UNSENT_COERCIONS = Sql.load(HeadLayout.class, "unsent-coercions.sql");
-
   public String install() {
     String servers =
         IntStream.range(0, site.shards()).mapToObj(this::server).collect(Collectors.joining("\n"));
@@ -71,7 +69,7 @@ public record HeadLayout(
     script.add(ReaderSchema.waiting());
     script.add(ReaderSchema.refusingGrants());
     script.add(ReaderSchema.pinSearchPath());
-    script.add(UNSENT_COERCIONS);
+    script.add(Sql.load(HeadLayout.class, "unsent-coercions.sql"));
     return String.join(";\n", script);
   }
 
@@ -82,6 +80,14 @@ public record HeadLayout(
         labelFunctionsThatFollowSettings("IMMUTABLE"),
         sql,
         labelFunctionsThatFollowSettings("STABLE"));
+  }
+
+  /** For a promotion, after which no gate connects. A restore refreshes the view at its end. */
+  public static String keepLabelsInDumps() {
+    return Sql.template(
+        HeadLayout.class,
+        "labels-in-dumps.sql",
+        Map.of("labels", Sql.literal(labelFunctionsThatFollowSettings("STABLE"))));
   }
 
   static String labelFunctionsThatFollowSettings(String volatility) {

@@ -132,9 +132,10 @@ public final class HeadSession {
     }
     Installation.requireReadable(session, "head");
     new HeadPlan(session, uri, layout.site().shards()).adopt(layout.plan());
-    // At each connection, since a dump has neither.
+    // At each connection, since a dump has none of these.
+    session.execute("SELECT tidemark_data.set_isolation_level()");
     session.execute(HeadLayout.labelFunctionsThatFollowSettings("STABLE"));
-    session.execute(HeadLayout.UNSENT_COERCIONS);
+    session.execute("SELECT tidemark.copy_coercions()");
     lags = session.queryBoolean("SELECT lags FROM tidemark_data.head");
     // Rebuilt queues restart the fencing tokens of leases, as on the shards. A lease must end
     // with that, since its epoch would equal their fence again.

@@ -21,8 +21,18 @@ CREATE TABLE tidemark_data.hidden_view (view regclass PRIMARY KEY, name name NOT
 
 -- Planning asks the shards for estimates, which fixes their snapshots. Under READ COMMITTED the head
 -- would then take a newer one to run the statement, with an LSN that the shards' do not reach.
+-- A dump lacks the setting, so this is not only for the installation. An operator's own choice stays.
+CREATE FUNCTION tidemark_data.set_isolation_level() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT EXISTS (
+    SELECT FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
+    WHERE datname = current_database() AND setrole = 0 AND setting ^@ 'default_transaction_isolation=') THEN
+    EXECUTE format('ALTER DATABASE %I SET default_transaction_isolation = %L', current_database(), 'repeatable read');
+  END IF;
+END $$;
 DO $$ BEGIN
-  EXECUTE format('ALTER DATABASE %I SET default_transaction_isolation = %L', current_database(), 'repeatable read');
+  EXECUTE format('ALTER DATABASE %I RESET default_transaction_isolation', current_database());
+  PERFORM tidemark_data.set_isolation_level();
 END $$;
 
 -- One row. "epoch" identifies the last period in which this head was the active one; the shards' fence must equal it.

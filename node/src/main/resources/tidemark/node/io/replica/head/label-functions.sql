@@ -9,7 +9,9 @@ BEGIN
     FROM unnest(ARRAY[
       'age(timestamptz, timestamptz)', 'timezone(text, timestamptz)', 'timezone(text, timestamp)',
       'date_trunc(text, timestamptz, text)', 'date_add(timestamptz, interval, text)',
-      'date_subtract(timestamptz, interval, text)', 'quote_ident(text)']) signature
+      'date_subtract(timestamptz, interval, text)', 'quote_ident(text)',
+      -- The cast of a cidr to inet is not printed, so a shard would call their namesakes for cidr.
+      'set_masklen(inet, int4)', 'abbrev(inet)']) signature
     -- From PostgreSQL 17 on, a JSON path can call time_tz().
     UNION ALL
     SELECT oid::regprocedure FROM pg_proc

@@ -1,7 +1,7 @@
 -- postgres_fdw leaves implicit casts and COLLATE "default" out of the text that it sends, so a shard would divide integers
 -- where the reader divides numerics. It sends nothing that is not built in. So a head's casts and its collation "default"
--- are copies of the built-in ones. Constants are still folded, and then sent. No dump has the copies.
-DO $$
+-- are copies of the built-in ones. Constants are still folded, and then sent.
+CREATE FUNCTION tidemark.copy_coercions() RETURNS bool LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   bootstrap regrole := 10::oid; -- DROP OWNED never takes this role's objects.
   coercion record;
@@ -53,4 +53,11 @@ BEGIN
     WHERE t.oid = atttypid AND c.oid = attrelid AND attcollation = 100 AND typcollation <> 100 AND relkind IN ('f', 'p', 'v')
       AND (nspname IN ('tidemark_data', 'tidemark_retired_views') OR tidemark.is_replicated_view(c.oid));
   END IF;
-END $$
+  RETURN true;
+END $$;
+REVOKE ALL ON FUNCTION tidemark.copy_coercions FROM PUBLIC;
+
+-- No dump has the copies, and a view keeps the casts that it was made with. But a restore makes types before functions and
+-- views, and to read this default is to run the check. So it makes the copies, here and in a restore.
+CREATE DOMAIN tidemark.copies_coercions AS bool CHECK (tidemark.copy_coercions());
+CREATE DOMAIN tidemark.coercions_are_copied AS tidemark.copies_coercions[] DEFAULT '{t}'
