@@ -2,10 +2,13 @@ package tidemark.core.controller;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import tidemark.core.Invariant;
+import tidemark.core.gate.CopyPhase;
 import tidemark.core.gate.RecoveryPolicy;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
@@ -98,9 +101,7 @@ final class CopyBuilder {
             && (!lookedAt.covers(cluster.watermarks().gate()) || copy.hasProblems());
     looked(step);
     if (copy.isEmpty() ? hasPeer(step) : stuck) {
-      start(
-          new RebuildAction.ReadFirstFrames(copy.name()),
-          step); // The copy may lack frames, and so may its peer.
+      start(readFirstFrames(), step); // The copy may lack frames, and so may its peer.
     } else if (copy.isEmpty()) {
       prepare(step);
     }
@@ -154,9 +155,7 @@ final class CopyBuilder {
 
   private void answered(RebuildEvent answer, Step step) {
     if (answer instanceof RebuildEvent.FirstFramesRead read) {
-      cluster.copies().stream()
-          .filter(each -> each.shard().equals(copy.shard()))
-          .forEach(each -> each.trimmedBelow(read.firstFrames()));
+      firstFramesRead(read.firstFrames());
       prepare(step);
     } else if (answer instanceof RebuildEvent.PlaceholdersCreated) {
       rebuild(step);
@@ -170,6 +169,37 @@ final class CopyBuilder {
     } else {
       timesGivenWay = 0;
       end(Optional.empty(), step);
+    }
+  }
+
+  private RebuildAction readFirstFrames() {
+    Map<Integer, Long> needed = new TreeMap<>();
+    List<Integer> channels = copy.channels();
+    channels.forEach(channel -> needed.put(channel, Long.MAX_VALUE));
+    for (CopyState each : cluster.copies()) {
+      if (each.shard().equals(copy.shard()) && each.cursors().isPresent()) {
+        for (int i = 0; i < channels.size(); i++) {
+          needed.merge(channels.get(i), each.cursors().get().frames().get(i), Math::min);
+        }
+      }
+    }
+    return new RebuildAction.ReadFirstFrames(
+        copy.name(),
+        needed,
+        IntStream.range(0, cluster.spec().channels())
+            .filter(channel -> !copy.shard().holds(channel))
+            .boxed()
+            .toList());
+  }
+
+  private void firstFramesRead(Map<Integer, Long> first) {
+    for (CopyState each : cluster.copies()) {
+      boolean mayPassForIntact =
+          each.site().equals(copy.site()) && each.phase() == CopyPhase.FOLLOWING;
+      if ((each.shard().equals(copy.shard()) || mayPassForIntact)
+          && first.keySet().containsAll(each.channels())) {
+        each.trimmedBelow(each.channels().stream().map(first::get).toList());
+      }
     }
   }
 

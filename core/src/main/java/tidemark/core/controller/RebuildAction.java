@@ -1,6 +1,7 @@
 package tidemark.core.controller;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * One step towards rebuilding a copy. The next comes only after its answer. Any may be answered by
@@ -13,8 +14,22 @@ public sealed interface RebuildAction extends Action {
    * Read which frame is the first in the queue of each of the copy's channels, and then confirm
    * that this term still lasts: a deposed gate knows only old queue positions, and would give up
    * copies that lack nothing. Answered by {@link RebuildEvent.FirstFramesRead}.
+   *
+   * @param needed by channel, the first frame that some copy of its shard has yet to finish
+   * @param others the channels of its site's other shards
    */
-  record ReadFirstFrames(String copy) implements RebuildAction {}
+  record ReadFirstFrames(String copy, Map<Integer, Long> needed, List<Integer> others)
+      implements RebuildAction {
+    /**
+     * Which channels to read besides. Whether a shard that lacks frames is rebuilt alone depends on
+     * whether the others have theirs.
+     */
+    public List<Integer> alsoToRead(Map<Integer, Long> first) {
+      return needed.keySet().stream().anyMatch(channel -> needed.get(channel) < first.get(channel))
+          ? others
+          : List.of();
+    }
+  }
 
   /**
    * If the database is empty, give it the tables' names, so that readers get SQLSTATE 40001 and not

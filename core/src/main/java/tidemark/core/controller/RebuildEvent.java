@@ -1,6 +1,5 @@
 package tidemark.core.controller;
 
-import java.util.List;
 import java.util.Map;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
@@ -10,8 +9,8 @@ import tidemark.core.log.TimedLsn;
 public sealed interface RebuildEvent extends Event {
   String copy();
 
-  /** One frame number for each of the copy's channels. */
-  record FirstFramesRead(String copy, List<Long> firstFrames) implements RebuildEvent {}
+  /** By channel, for those of the copy and any others that were read. */
+  record FirstFramesRead(String copy, Map<Integer, Long> firstFrames) implements RebuildEvent {}
 
   record PlaceholdersCreated(String copy) implements RebuildEvent {}
 

@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,14 +55,14 @@ final class CopyRebuild {
   }
 
   private void begin(RebuildAction action) {
-    if (action instanceof RebuildAction.ReadFirstFrames) {
+    if (action instanceof RebuildAction.ReadFirstFrames read) {
       gate.askZooKeeper(
           work,
           () -> {
             cluster.zooKeeper().gate.confirm(gate.term());
-            return copy.channels.stream()
-                .map(each -> gate.queues.of(each).begin().frames())
-                .toList();
+            Map<Integer, Long> first = firstFrames(read.needed().keySet());
+            first.putAll(firstFrames(read.alsoToRead(first)));
+            return first;
           },
           first -> gate.post(new RebuildEvent.FirstFramesRead(name, first)),
           this::fail);
@@ -81,6 +82,12 @@ final class CopyRebuild {
     } else {
       throw new IllegalStateException("the simulation cannot carry out " + action);
     }
+  }
+
+  private Map<Integer, Long> firstFrames(Collection<Integer> channels) {
+    Map<Integer, Long> first = new TreeMap<>();
+    channels.forEach(each -> first.put(each, gate.queues.of(each).begin().frames()));
+    return first;
   }
 
   private void fromPeer(CopyServer peer) {

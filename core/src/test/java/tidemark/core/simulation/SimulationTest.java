@@ -101,6 +101,12 @@ class SimulationTest {
     runOrFail(Scenario.Kind.REBUILDS, 1404);
   }
 
+  @Test
+  @DisabledIfSystemProperty(named = SEED, matches = ".+")
+  void theSeedThatLeavesANewGateWithShardsThatAllLackFramesKeepsEveryPromise() {
+    runOrFail(Scenario.Kind.REBUILDS, 11899);
+  }
+
   private static Simulation.Outcome runOrFail(Scenario.Kind kind, long seed) {
     Simulation.Outcome outcome = Simulation.run(kind, seed, Sabotage.NONE);
     if (outcome.failure().isPresent()) {

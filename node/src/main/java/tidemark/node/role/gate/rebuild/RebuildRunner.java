@@ -2,10 +2,12 @@ package tidemark.node.role.gate.rebuild;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import tidemark.core.controller.RebuildAction;
 import tidemark.core.controller.RebuildEvent;
@@ -68,11 +70,9 @@ public final class RebuildRunner {
   }
 
   private RebuildEvent run(RebuildAction action, Scope scope) throws Exception {
-    if (action instanceof RebuildAction.ReadFirstFrames) {
-      List<Long> first = new ArrayList<>();
-      for (int channel : copy.shard().channels(term.setup().channels())) {
-        first.add(QueueReader.firstFrame(term.zooKeeper(), channel));
-      }
+    if (action instanceof RebuildAction.ReadFirstFrames read) {
+      Map<Integer, Long> first = firstFrames(read.needed().keySet());
+      first.putAll(firstFrames(read.alsoToRead(first)));
       term.leadership().confirm();
       return new RebuildEvent.FirstFramesRead(copy.name(), first);
     } else if (action instanceof RebuildAction.CreatePlaceholders) {
@@ -104,6 +104,14 @@ public final class RebuildRunner {
           progress.track(scope, names, "the source"));
     }
     return new RebuildEvent.Finished(copy.name());
+  }
+
+  private Map<Integer, Long> firstFrames(Collection<Integer> channels) throws Exception {
+    Map<Integer, Long> first = new TreeMap<>();
+    for (int channel : channels) {
+      first.put(channel, QueueReader.firstFrame(term.zooKeeper(), channel));
+    }
+    return first;
   }
 
   /** The queues are kept for a rebuild, so one that hangs would stop every copy at their cap. */
