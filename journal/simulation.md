@@ -52,7 +52,7 @@ The invariants assume a reader who asks every server at every instant.
 |---|---|
 | `DurableOnce` | What was published stays applied, nothing is applied twice, and the source may not recycle WAL that is still needed |
 | `Whole` | Each copy at its own LSN, and each head at its LSN, shows the source's rows and table names |
-| `ClosedTables` | A table that was closed refuses until its rows are right again; a site that waits never shows an LSN with a closed table |
+| `ClosedTables` | A table that was closed refuses until its rows are right again; a site that waits never shows an LSN with a closed table; a moved row is taken for lost only if a fault has dropped one of its commit |
 | `Forward` | A copy's consistent LSN and its time never go back while it keeps its disk |
 | `ReadsNeverGoBack` | No server of a site answers with less than any has answered before, whatever happened to the disks |
 | `OneHeadServes` | Two heads never both get an answer from a copy. Both may hold a lease |

@@ -1,5 +1,6 @@
 package tidemark.core.apply;
 
+import java.util.Map;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,10 +16,10 @@ public record AwaitedRow(int table, long handover, Lsn commit) {
    * The old key's channel on one copy, at one instant.
    *
    * @param floor the copy has no state from before this LSN
-   * @param awaits the moved row that it has long been waiting for itself. At a barrier, those that
-   *     the other channels of its copy wait for, since it waits for them.
+   * @param awaits the handover that it has long been waiting for itself, with its commit. At a
+   *     barrier, those that the other channels of its copy wait for, since it waits for them.
    */
-  public record Sender(boolean hasSaved, Lsn applied, Lsn floor, List<Long> awaits) {}
+  public record Sender(boolean hasSaved, Lsn applied, Lsn floor, Map<Long, Lsn> awaits) {}
 
   /** The waiting channel on another copy of its own shard, at its own site. */
   public record Peer(boolean isBeingRebuilt, Lsn applied) {}
@@ -37,7 +38,8 @@ public record AwaitedRow(int table, long handover, Lsn commit) {
 
   /**
    * The row will never come if its sender is past the commit, or waits in a circle that leads back
-   * to this row. The source's changes have an order, so such a circle has lost a row.
+   * to this row. The source's changes have an order, so such a circle has lost a row. Only a circle
+   * within this commit counts: a row of an earlier one is judged by the channel that waits for it.
    *
    * @param senders for a handover, its sender on each copy that answers
    */
@@ -69,8 +71,9 @@ public record AwaitedRow(int table, long handover, Lsn commit) {
   }
 
   private boolean waitsForThis(Sender sender, LongFunction<List<Sender>> senders, Set<Long> seen) {
-    return sender.awaits().contains(handover)
-        || sender.awaits().stream()
+    return sender.awaits().containsKey(handover)
+        || sender.awaits().keySet().stream()
+            .filter(other -> sender.awaits().get(other).equals(commit))
             .filter(seen::add)
             .map(senders::apply)
             .filter(AwaitedRow::isMissing)

@@ -1,5 +1,6 @@
 package tidemark.core.apply;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -14,9 +15,9 @@ import tidemark.core.log.Lsn;
 import tidemark.core.routing.RoutingPlan;
 
 class AwaitedRowTest {
-  private static final Sender BEHIND = new Sender(false, new Lsn(5), Lsn.ZERO, List.of());
-  private static final Sender PAST = new Sender(false, new Lsn(10), Lsn.ZERO, List.of());
-  private static final Sender SAVED = new Sender(true, new Lsn(10), Lsn.ZERO, List.of());
+  private static final Sender BEHIND = new Sender(false, new Lsn(5), Lsn.ZERO, Map.of());
+  private static final Sender PAST = new Sender(false, new Lsn(10), Lsn.ZERO, Map.of());
+  private static final Sender SAVED = new Sender(true, new Lsn(10), Lsn.ZERO, Map.of());
   private static final AwaitedRow ROW = new AwaitedRow(7, 1, new Lsn(10));
 
   @Test
@@ -32,8 +33,20 @@ class AwaitedRowTest {
     assertThat(isLost(Map.of(1L, awaiting(2), 2L, awaiting(3), 3L, awaiting(1)))).isTrue();
     assertThat(isLost(Map.of(1L, awaiting(2), 2L, awaiting(3), 3L, awaiting(2)))).isFalse();
     assertThat(isLost(Map.of(1L, awaiting(2), 2L, List.of(PAST)))).isFalse();
-    Sender savedMeanwhile = new Sender(true, new Lsn(5), Lsn.ZERO, List.of(1L));
+    Sender savedMeanwhile = new Sender(true, new Lsn(5), Lsn.ZERO, Map.of(1L, ROW.commit()));
     assertThat(isLost(Map.of(1L, awaiting(2), 2L, List.of(savedMeanwhile)))).isFalse();
+  }
+
+  /** This channel's copy was filled from a snapshot between the two commits. */
+  @Test
+  void aRowIsNotLostBecauseItsSenderWaitsForOneThatThisChannelHasSkipped() {
+    Sender behind = new Sender(false, new Lsn(5), Lsn.ZERO, Map.of(2L, new Lsn(7)));
+    Sender rebuilt = new Sender(false, new Lsn(8), new Lsn(8), Map.of(1L, ROW.commit()));
+    Map<Long, List<Sender>> senders = Map.of(1L, List.of(behind), 2L, List.of(rebuilt));
+
+    assertThat(ROW.outlook(senders::get)).isEqualTo(AwaitedRow.Outlook.MAY_COME);
+    assertThat(new AwaitedRow(8, 2, new Lsn(7)).outlook(senders::get))
+        .isEqualTo(AwaitedRow.Outlook.BELOW_FLOOR);
   }
 
   @Test
@@ -44,7 +57,7 @@ class AwaitedRowTest {
 
   @Test
   void aRowThatARebuildHasSkippedIsLeftToTheGateHoweverLongThatRebuildTook() {
-    Sender rebuilt = new Sender(false, new Lsn(20), new Lsn(20), List.of());
+    Sender rebuilt = new Sender(false, new Lsn(20), new Lsn(20), Map.of());
     AwaitedRow.Outlook skipped = ROW.outlook(unused -> List.of(rebuilt));
     long hour = Duration.ofHours(1).toNanos();
     MovedRowWait wait = new MovedRowWait(0);
@@ -73,7 +86,7 @@ class AwaitedRowTest {
   }
 
   private static boolean givesUpSkippedRow(MovedRowWait wait, Peer peer, int second) {
-    Sender rebuilt = new Sender(false, new Lsn(20), new Lsn(20), List.of());
+    Sender rebuilt = new Sender(false, new Lsn(20), new Lsn(20), Map.of());
     return wait.givesUp(
         ROW.outlook(unused -> List.of(rebuilt), () -> List.of(peer)),
         Duration.ofSeconds(second).toNanos());
@@ -87,8 +100,9 @@ class AwaitedRowTest {
   }
 
   private static List<Sender> awaiting(long... handovers) {
-    return List.of(
-        new Sender(false, new Lsn(5), Lsn.ZERO, LongStream.of(handovers).boxed().toList()));
+    Map<Long, Lsn> awaits = new HashMap<>();
+    LongStream.of(handovers).forEach(each -> awaits.put(each, ROW.commit()));
+    return List.of(new Sender(false, new Lsn(5), Lsn.ZERO, awaits));
   }
 
   private static boolean isLost(Map<Long, List<Sender>> senders) {

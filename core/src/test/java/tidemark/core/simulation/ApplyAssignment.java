@@ -292,7 +292,11 @@ final class ApplyAssignment extends Node {
       return false;
     }
     AwaitedRow.Outlook outlook = row.get().outlook(this::senders, () -> peers(own.id));
-    copy.stage().await(own.id, own.row.commits(), row.get().handover());
+    Violation.unless(
+        outlook != AwaitedRow.Outlook.LOST || cluster.hasDroppedRowOf(row.get().commit()),
+        ClosedTables.class,
+        () -> "%s takes %s for lost, and no fault has dropped it".formatted(copy, row.get()));
+    copy.stage().await(own.id, own.row.commits(), row.get());
     boolean givesUp = own.rowWait.orElseThrow().givesUp(outlook, nanos());
     if (givesUp) {
       world.reach(Rare.MOVED_ROW_GIVEN_UP);

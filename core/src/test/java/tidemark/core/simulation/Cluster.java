@@ -432,6 +432,11 @@ final class Cluster {
     return recoveredGate;
   }
 
+  /** At any site, since a copy can be built from a peer at another. */
+  boolean hasDroppedRowOf(Lsn commit) {
+    return copies().stream().anyMatch(copy -> copy.stage().hasDroppedRowOf(commit));
+  }
+
   RebuildsEnd rebuildsEnd() {
     return rebuildsEnd;
   }

@@ -405,12 +405,13 @@ final class CopyServer extends Server {
   AwaitedRow.Sender sender(long handover) {
     int channel = Change.senderOf(handover);
     boolean atBarrier = stage.isAtBarrier(channel);
-    List<Long> awaits =
-        (atBarrier ? channels : List.of(channel))
-            .stream()
-                .flatMap(each -> stage.awaitedBy(each, progress.get(each).commits()).stream())
-                .toList();
-    world.reachIf(atBarrier && awaits.contains(handover), Rare.SENDER_WAITED_AT_BARRIER);
+    Map<Long, Lsn> awaits = new TreeMap<>();
+    for (int each : atBarrier ? channels : List.of(channel)) {
+      stage
+          .awaitedBy(each, progress.get(each).commits())
+          .ifPresent(row -> awaits.put(row.handover(), row.commit()));
+    }
+    world.reachIf(atBarrier && awaits.containsKey(handover), Rare.SENDER_WAITED_AT_BARRIER);
     return new AwaitedRow.Sender(
         stage.handedOver(handover).isPresent(), progress(channel).applied().lsn(), floor(), awaits);
   }

@@ -1,9 +1,12 @@
 package tidemark.core.simulation;
 
+import tidemark.core.apply.AwaitedRow;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tidemark.core.apply.StagedChanges;
@@ -26,7 +29,7 @@ final class StageTables implements StagedChanges {
 
   private record Handed(Tuple row, Lsn commit) {}
 
-  private record Awaited(long commits, long handover) {}
+  private record Awaited(long commits, AwaitedRow row) {}
 
   private record Quarantine(int table, Lsn since, Lsn until) {}
 
@@ -50,6 +53,9 @@ final class StageTables implements StagedChanges {
 
   /** How many channels must have come to a barrier. */
   private final int quorum;
+
+  /** The commits of which a fault has dropped a moved row. Not on the disk. */
+  private final Set<Lsn> dropped = new HashSet<>();
 
   private long dropsHandoversUntil;
 
@@ -113,19 +119,23 @@ final class StageTables implements StagedChanges {
   }
 
   /** {@code tidemark_data.awaited_row}. */
-  void await(int channel, long commits, long handover) {
+  void await(int channel, long commits, AwaitedRow row) {
     disk.begin();
-    disk.put(awaited, channel, new Awaited(commits, handover));
+    disk.put(awaited, channel, new Awaited(commits, row));
   }
 
-  Optional<Long> awaitedBy(int channel, long commits) {
+  Optional<AwaitedRow> awaitedBy(int channel, long commits) {
     return Optional.ofNullable(awaited.get(channel))
         .filter(row -> row.commits() == commits)
-        .map(Awaited::handover);
+        .map(Awaited::row);
   }
 
   void dropHandovers(int millis) {
     dropsHandoversUntil = world.now() + millis;
+  }
+
+  boolean hasDroppedRowOf(Lsn commit) {
+    return dropped.contains(commit);
   }
 
   void make(Step step) {
@@ -155,7 +165,10 @@ final class StageTables implements StagedChanges {
       applySchemaChange(schemaChangeStep);
     } else if (step instanceof LoseHandover lost) {
       disk.put(handovers, lost.handover(), new Handed(Tuple.of(List.of()), lost.commit()));
-    } else if (step instanceof HandOver over && world.now() >= dropsHandoversUntil) {
+    } else if (step instanceof HandOver over && world.now() < dropsHandoversUntil) {
+      dropped.add(over.commit());
+      world.trace(() -> "FAULT drops a moved row of the commit at " + over.commit());
+    } else if (step instanceof HandOver over) {
       RowId row = RowId.of(over.table().id(), over.key());
       DurableOnce.require(!handovers.containsKey(over.handover()), row, "is handed over twice");
       Handed handed = new Handed(row.with(rows.stored(row).values()), over.commit());

@@ -152,7 +152,8 @@ CREATE INDEX ON tidemark_data.fragment (name, start);
 CREATE TABLE tidemark_data.handover (handover int8 PRIMARY KEY, _tm_to int8 NOT NULL, columns text[] NOT NULL);
 
 -- The moved row that a channel has long been waiting for. It counts while "commits" is the channel's. See AwaitedRow.
-CREATE TABLE tidemark_data.awaited_row (channel int PRIMARY KEY, commits int8 NOT NULL, handover int8 NOT NULL);
+CREATE TABLE tidemark_data.awaited_row (channel int PRIMARY KEY, commits int8 NOT NULL, handover int8 NOT NULL,
+  commit_lsn int8 NOT NULL);
 
 -- The keys that a batch inserted, until it is published. With the undo tables, they name every row
 -- above the consistent LSN, so that going back to it needs no scan.

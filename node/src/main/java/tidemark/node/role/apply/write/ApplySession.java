@@ -46,9 +46,9 @@ public final class ApplySession implements StagedChanges {
 
   private static final String AWAIT =
       "INSERT INTO tidemark_data.awaited_row"
-          + " SELECT channel, commits, ? FROM tidemark_data.channel WHERE channel = ? AND commits = ?"
-          + " ON CONFLICT (channel) DO UPDATE SET commits = excluded.commits, handover = excluded.handover"
-          + " RETURNING true";
+          + " SELECT channel, commits, ?, ? FROM tidemark_data.channel WHERE channel = ? AND commits = ?"
+          + " ON CONFLICT (channel) DO UPDATE SET commits = excluded.commits, handover = excluded.handover,"
+          + " commit_lsn = excluded.commit_lsn RETURNING true";
 
   /** One session at a time has two connections. */
   private static final Semaphore RENEWING = new Semaphore(1);
@@ -278,7 +278,7 @@ public final class ApplySession implements StagedChanges {
                     .map(List::of)
                     .orElseGet(() -> movedRows.senders(handover)),
             () -> movedRows.peers(position.channel()));
-    if (!session.queryBoolean(AWAIT, row.handover(), position.channel(), position.commits())) {
+    if (!session.queryBoolean(AWAIT, row.handover(), row.commit().bits(), position.channel(), position.commits())) {
       throw new SQLException("another worker has taken over the channel", "TM001");
     }
     return outlook;

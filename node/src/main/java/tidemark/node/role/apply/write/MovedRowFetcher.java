@@ -99,9 +99,18 @@ public final class MovedRowFetcher implements AutoCloseable {
                 row.getBoolean(1),
                 new Lsn(row.getLong(2)),
                 new Lsn(row.getLong(3)),
-                List.of((Long[]) row.getArray(4).getArray())),
+                commitsByHandover((Object[]) row.getArray(4).getArray())),
         handover,
         Change.senderOf(handover));
+  }
+
+  private static Map<Long, Lsn> commitsByHandover(Object[] pairs) {
+    Map<Long, Lsn> commits = new HashMap<>();
+    for (Object each : pairs) {
+      Long[] pair = (Long[]) each;
+      commits.put(pair[0], new Lsn(pair[1]));
+    }
+    return commits;
   }
 
   /** That channel on the other shards' copies, as far as they answer. */

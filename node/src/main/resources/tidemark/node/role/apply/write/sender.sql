@@ -2,7 +2,7 @@
 SELECT EXISTS (SELECT FROM tidemark_data.handover WHERE handover = ?), applied_lsn,
   (SELECT collected FROM tidemark_data.shard),
   ARRAY(
-    SELECT handover FROM tidemark_data.awaited_row JOIN tidemark_data.channel waiter USING (channel, commits)
+    SELECT ARRAY[handover, commit_lsn] FROM tidemark_data.awaited_row JOIN tidemark_data.channel waiter USING (channel, commits)
     WHERE waiter.channel = sender.channel OR EXISTS (
       SELECT FROM tidemark_data.arrival own
       WHERE own.channel = sender.channel
