@@ -62,7 +62,7 @@ The invariants assume a reader who asks every server at every instant.
 | `NoNeededFrameTrimmed` | No frame is trimmed before every copy has it durably, unless that copy stood still for the give-up time, waited for a moved row, or lost its disk |
 | `AnswersAfterRestart` | A site that has what it published answers within 5 s of being up, whatever its backlog, if the gate or the copies have not restarted too |
 | `AnswersWhenCutOff` | So does a site with one server or one head that has lost the gate |
-| `RebuildsEnd` | Unless another disk is lost, no shard is filled from the source apart from the others twice before its site answers again |
+| `RebuildsEnd` | Unless another disk is lost, no shard is filled from the source apart from the others twice before its site answers again. A moved row that a fault drops excuses one more fill of the shard that waits for it, if no other was filled apart |
 | `IntactShardsStay` | In `SPARES`, where one spare copy is filled from the source beside a slow peer, no copy of another shard is emptied |
 | `CatchesUp` | After the faults every copy catches up, every table and site opens, and the queues and staging tables are empty |
 

@@ -14,7 +14,7 @@ then. Meanwhile the copy that waited held no frames. Once they were trimmed, its
 and now it was the one that owed rows. After ten seconds of that wait, [its channel also closed the table](wait-for-a-moved-row-has-no-end.md).
 
 **Fix.** While a rebuild has given a shard a floor that its site has not published, another shard that still has rows goes to the source only together with all others,
-or once by itself if that spares an intact third shard. So no shard is filled alone twice in a row. Floors are stored on the copies, and the rule needs nothing that a gate or an apply node remembers.
+or once by itself if that spares an intact third shard. So no shard is filled alone twice in a row, [unless all others are intact](intact-shards-were-refilled-with-one-that-lacked-frames.md). Floors are stored on the copies, and the rule needs nothing that a gate or an apply node remembers.
 The rebuild of all shards no longer waits for another build, and ends one that reads from a copy that it takes. A channel leaves a row from below its
 sender's floor to the gate for a minute, counted from when it first sees that (`MovedRowWait`), and only then closes the table.
 

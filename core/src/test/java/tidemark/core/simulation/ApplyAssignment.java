@@ -359,6 +359,10 @@ final class ApplyAssignment extends Node {
           awaitsRow
               ? own.rowWait.or(() -> Optional.of(new MovedRowWait(nanos())))
               : Optional.empty();
+      own.worker
+          .awaited()
+          .filter(row -> awaitsRow && cluster.hasDroppedRowOf(row.commit()))
+          .ifPresent(row -> cluster.rebuildsEnd().awaitsDroppedRow(copy, row.commit()));
       all &= same;
       if (!copy.holds(own.id, own.row)) {
         return false; // Its commit will tell it so.

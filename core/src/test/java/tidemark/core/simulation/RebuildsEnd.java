@@ -11,13 +11,26 @@ import tidemark.core.routing.Shard;
  * Shards do not rebuild each other in turn: unless another disk is lost, none is filled apart from
  * the others twice before its site has answered again. {@link CatchesUp} cannot show that, since
  * the turns end with the load.
+ *
+ * <p>A moved row that a fault drops is a loss too: the shard that waits for it can be given up at the
+ * cap before it closes the table. That excuses one more fill of that shard, and only if no other has
+ * been filled apart.
  */
 final class RebuildsEnd implements Promise {
+  private record Loss(Site site, Shard shard, Lsn commit) {}
+
+  private final Set<Loss> losses = new HashSet<>();
   private final Map<Site, Set<Shard>> filledApart = new HashMap<>();
   private final Map<Site, Lsn> lastFilled = new HashMap<>();
 
   void diskReplaced() {
     filledApart.clear();
+  }
+
+  void awaitsDroppedRow(CopyServer copy, Lsn commit) {
+    if (losses.add(new Loss(copy.site, copy.shard, commit))) {
+      filledApart.remove(copy.site, Set.of(copy.shard));
+    }
   }
 
   /** Called as each copy gets its rows, since it can lose them before the rebuild has ended. */

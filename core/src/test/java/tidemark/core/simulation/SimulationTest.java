@@ -107,6 +107,12 @@ class SimulationTest {
     runOrFail(Scenario.Kind.REBUILDS, 11899);
   }
 
+  @Test
+  @DisabledIfSystemProperty(named = SEED, matches = ".+")
+  void theSeedThatDropsAMovedRowJustAfterARebuildKeepsEveryPromise() {
+    runOrFail(Scenario.Kind.REBUILDS, 11375);
+  }
+
   private static Simulation.Outcome runOrFail(Scenario.Kind kind, long seed) {
     Simulation.Outcome outcome = Simulation.run(kind, seed, Sabotage.NONE);
     if (outcome.failure().isPresent()) {
