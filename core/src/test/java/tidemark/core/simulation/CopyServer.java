@@ -316,7 +316,7 @@ final class CopyServer extends Server {
         disk.put(lsns, Column.REBUILT_AT, TimedLsn.ZERO);
       }
       rows.collect(bound);
-      stage.collect(handovers.min(consistent().lsn()));
+      stage.collect(handovers.min(consistent().lsn()), floor());
     }
   }
 

@@ -240,13 +240,17 @@ final class StageTables implements StagedChanges {
             each -> each.table() == table && lsn.covers(each.since()) && !lsn.covers(each.until()));
   }
 
-  void collect(Lsn consistent) {
+  void collect(Lsn consistent, Lsn floor) {
     if (catalogAt(consistent).catalog().closed().isEmpty()) {
       find(id -> id.stream() <= StagedChanges.missedStream(0))
           .forEach(id -> disk.remove(chunks, id));
     }
     for (long name : List.copyOf(handovers.keySet())) {
       if (consistent.covers(handovers.get(name).commit())) {
+        Violation.unless(
+            floor.covers(handovers.get(name).commit()),
+            ClosedTables.class,
+            () -> "a moved row is removed above the floor %s, and would seem lost".formatted(floor));
         disk.remove(handovers, name);
       }
     }
