@@ -77,4 +77,5 @@ After four minutes the copy was still empty, and the live site two minutes behin
 | Close the changed table on the new copy only | Reopening it is a resync, which closes it on every copy; and the build would need a lock for each table that it can give up alone |
 | **Release the peer once the rows are read; after giving way twice, build from the source** | Chosen. That way already copes with DDL. It costs the source one read of the shard, and the site two waits of `apply.evict-after` |
 
+If the build from the source fails, it is [tried again for a minute](bugs/a-failed-build-from-the-source-led-back-to-the-peer.md) before the peer is.
 The tables are still created while the peer is locked. Creating them first would shorten the window, but not remove it.

@@ -1,5 +1,6 @@
 package tidemark.core.controller;
 
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,12 @@ final class CopyBuilder {
    */
   private static final int MAX_TIMES_GIVEN_WAY = 2;
 
+  /**
+   * Those builds have left the site behind, which can make one from the source fail. So the peer
+   * is tried again only after this long, in case the source is gone.
+   */
+  private static final long SOURCE_RETRY_NANOS = Duration.ofMinutes(1).toNanos();
+
   /** More than heartbeats add to the queues while capture makes no progress. */
   private static final long HEARTBEAT_BYTES = 128 << 10;
 
@@ -62,8 +69,11 @@ final class CopyBuilder {
   /** Whether an action has yet to be answered. */
   private boolean busy;
 
-  /** Since the last rebuild that was finished, or begun from the source. */
+  /** Since the last rebuild that was finished, or the last return to the peer. */
   private int timesGivenWay;
+
+  /** When a try first failed, since the builder has turned from the peer to the source. */
+  private OptionalLong sourceFailedNanos = OptionalLong.empty();
 
   /** When the copy was last looked at, and its consistent LSN then. */
   private long lookedNanos;
@@ -160,6 +170,9 @@ final class CopyBuilder {
     } else if (answer instanceof RebuildEvent.PlaceholdersCreated) {
       rebuild(step);
     } else if (answer instanceof RebuildEvent.Failed failed) {
+      if (timesGivenWay >= MAX_TIMES_GIVEN_WAY && sourceFailedNanos.isEmpty()) {
+        sourceFailedNanos = OptionalLong.of(step.now());
+      }
       copy.rebuildFailed(failed.reason());
       end(Optional.of(failed.reason()), step);
     } else if (answer instanceof RebuildEvent.GaveWay) {
@@ -167,9 +180,14 @@ final class CopyBuilder {
       copy.rebuildFailed(GAVE_WAY);
       end(Optional.of(GAVE_WAY), step);
     } else {
-      timesGivenWay = 0;
+      preferPeer();
       end(Optional.empty(), step);
     }
+  }
+
+  private void preferPeer() {
+    timesGivenWay = 0;
+    sourceFailedNanos = OptionalLong.empty();
   }
 
   private RebuildAction readFirstFrames() {
@@ -219,6 +237,9 @@ final class CopyBuilder {
   }
 
   private void rebuild(Step step) {
+    if (step.since(sourceFailedNanos.orElse(step.now())) >= SOURCE_RETRY_NANOS) {
+      preferPeer();
+    }
     RecoveryPolicy policy = step.recoveryPolicy(cluster);
     Optional<RecoveryPolicy.Rebuild> plan =
         timesGivenWay < MAX_TIMES_GIVEN_WAY
@@ -239,7 +260,6 @@ final class CopyBuilder {
       copy.pinRetention(peer.get().consistent(), peer.get().cursors().orElseThrow());
       start(new RebuildAction.FromPeer(copy.name(), peer.get().name()), step);
     } else {
-      timesGivenWay = 0;
       // Keep every frame, so that the offsets which will be chosen remain in the queues, but count
       // none against their cap.
       for (CopyState each : rebuilding) {

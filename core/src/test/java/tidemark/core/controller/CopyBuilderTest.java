@@ -48,6 +48,31 @@ class CopyBuilderTest {
     assertThat(nextLook().alsoToRead(Map.of(0, NEXT_FRAME))).isEmpty();
   }
 
+  @Test
+  void aBuildThatHasTurnedToTheSourceStaysThereForAMinuteOfFailures() {
+    begin(1, 2);
+    RebuildAction fromPeer = new RebuildAction.FromPeer("0/0", "0/1");
+    RebuildAction fromSource = new RebuildAction.FromSource("0/0", List.of("0/0"));
+    RebuildEvent gaveWay = new RebuildEvent.GaveWay("0/0");
+    RebuildEvent failed = new RebuildEvent.Failed("0/0", "capture is behind");
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(tryThatEndsIn(gaveWay, 1)).containsExactly(fromPeer);
+      assertThat(tryThatEndsIn(gaveWay, 1)).containsExactly(fromPeer);
+      assertThat(tryThatEndsIn(failed, 600)).containsExactly(fromSource);
+      assertThat(tryThatEndsIn(failed, 30)).containsExactly(fromSource);
+      assertThat(tryThatEndsIn(failed, 30)).containsExactly(fromSource);
+    }
+  }
+
+  private List<Action> tryThatEndsIn(RebuildEvent end, int seconds) {
+    connect(cluster.copy("0/0"), 0);
+    List<Action> begun = rebuildIfQueuesBeginAt(NEXT_FRAME);
+    now += seconds * SECOND;
+    post(end);
+    return begun;
+  }
+
   private void begin(int shards, int copies) {
     ClusterSpec spec =
         Specs.cluster(Specs.sharded(1, shards, copies), shards, 1, MaxSkew.UNLIMITED);
