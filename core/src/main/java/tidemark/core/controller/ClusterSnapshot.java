@@ -51,7 +51,8 @@ public record ClusterSnapshot(
    *
    * @param consistent as its server has it, which after an old disk is less than readers have seen
    * @param reportable the consistent LSN for the status, which never moves backward. It is empty
-   *     until a server has had all that was published.
+   *     until a server has had all that was published, and while a head answers whose closed tables
+   *     are not yet known.
    * @param gate how far it may apply
    * @param heldAt where it stops applying to wait for a closed table, if it does
    * @param open whether readers get answers, as far as the gate knows

@@ -12,6 +12,7 @@ public final class PublishedCatalogs {
 
   private final boolean siteWaits;
   private Lsn published = Lsn.ZERO;
+  private Lsn reportedSince = Lsn.MAX;
 
   /** {@code first} stands in until a copy has reported its own. */
   PublishedCatalogs(CatalogVersion first, boolean siteWaits) {
@@ -21,6 +22,7 @@ public final class PublishedCatalogs {
 
   private PublishedCatalogs(PublishedCatalogs original) {
     siteWaits = original.siteWaits;
+    reportedSince = original.reportedSince;
     bySince.putAll(original.bySince);
   }
 
@@ -29,7 +31,13 @@ public final class PublishedCatalogs {
     return Objects.requireNonNullElse(bySince.floorEntry(lsn), bySince.firstEntry()).getValue();
   }
 
+  /** False while the first catalog stands in there. */
+  boolean isReportedAt(Lsn lsn) {
+    return lsn.covers(reportedSince);
+  }
+
   void add(CatalogVersion version) {
+    reportedSince = reportedSince.min(version.since());
     bySince.put(version.since(), version);
     Lsn closing = version.catalog().incompleteSince().lsn();
     if (siteWaits && !published.covers(closing) && !closing.covers(version.since())) {

@@ -1,5 +1,6 @@
 package tidemark.core.controller;
 
+import tidemark.core.gate.CopyPhase;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -104,7 +105,9 @@ final class SiteState {
 
   private boolean open;
   private boolean promoted;
-  private List<QuarantinedRelation> quarantinedOnHead = List.of();
+
+  /** Empty until a head has said. */
+  private Optional<List<QuarantinedRelation>> quarantinedOnHead = Optional.empty();
 
   SiteState(ClusterSpec cluster, ClusterSpec.Site spec, long nowNanos) {
     this.cluster = cluster;
@@ -172,7 +175,7 @@ final class SiteState {
   }
 
   void setQuarantinedOnHead(List<QuarantinedRelation> now) {
-    quarantinedOnHead = now;
+    quarantinedOnHead = Optional.of(now);
   }
 
   /** The server that readers connect to has all that was published, and lets them in. */
@@ -427,7 +430,7 @@ final class SiteState {
     return new ClusterSnapshot.Site(
         spec,
         consistent,
-        Optional.of(highestPublished.lsn()).filter(lsn -> wasOpen && !lsn.equals(Lsn.ZERO)),
+        Optional.of(highestPublished.lsn()).filter(lsn -> wasOpen && !lsn.equals(Lsn.ZERO) && !mayHideClosedTables()),
         watermarks.gateOf(spec),
         watermarks.heldAt(spec),
         open && Arrays.stream(read).noneMatch(CopyState::hasFailed),
@@ -438,6 +441,19 @@ final class SiteState {
         heads,
         copySnapshots,
         Arrays.stream(read).map(copy -> copySnapshots.get(copies.indexOf(copy))).toList());
+  }
+
+  /**
+   * A new gate resumes a head at once, but learns of most closed tables from the copies. A site
+   * that waits shows none of those that the source has closed.
+   */
+  private boolean mayHideClosedTables() {
+    return hasHeads()
+        && open
+        && (quarantinedOnHead.isEmpty()
+            || !(spec.waitsForClosedTables() || catalogs.isReportedAt(consistent.lsn()))
+            || Arrays.stream(read)
+                .anyMatch(copy -> copy.phase() == CopyPhase.AWAY && !copy.hasFailed()));
   }
 
   /** How far all shards have come, whether or not the site shows it. */
@@ -470,7 +486,7 @@ final class SiteState {
 
   /** What the head, or a copy that it reads, has closed by itself. */
   private List<QuarantinedRelation> quarantined() {
-    List<QuarantinedRelation> all = new ArrayList<>(quarantinedOnHead);
+    List<QuarantinedRelation> all = new ArrayList<>(quarantinedOnHead.orElse(List.of()));
     for (CopyState copy : read) {
       all.addAll(copy.quarantined());
     }

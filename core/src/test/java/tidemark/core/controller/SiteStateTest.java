@@ -1,5 +1,7 @@
 package tidemark.core.controller;
 
+import java.util.function.Consumer;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.core.controller.Specs.at;
 
@@ -105,6 +107,38 @@ class SiteStateTest {
     connect(slow, 50);
     slow.trimmedBelow(List.of(1L));
     assertThat(isGone.test(later)).isTrue();
+  }
+
+  @Test
+  void aResumedHeadHasNoLsnInTheStatusUntilItsClosedTablesAreKnown() {
+    List<Consumer<SiteState>> news =
+        List.of(
+            site -> site.catalogs().add(closed(200, 200)),
+            site -> site.setQuarantinedOnHead(List.of()),
+            site -> connect(site.read(0), 700));
+    for (Consumer<SiteState> last : news) {
+      ClusterSpec.Site spec = Specs.sharded(1, 2, 1);
+      ClusterState cluster = new ClusterState(Specs.cluster(spec, 2, 1, MaxSkew.UNLIMITED), 0, 0);
+      SiteState site = cluster.site(spec.name());
+      site.published(at(500), step);
+      site.opened();
+      site.read(1).failed("no answer", 0);
+      site.catalogs().add(closed(200, 600));
+      news.stream().filter(each -> !each.equals(last)).forEach(each -> each.accept(site));
+      assertThat(snapshot(cluster, site).reportable()).isEmpty();
+
+      last.accept(site);
+
+      assertThat(snapshot(cluster, site).reportable()).contains(new Lsn(500));
+      assertThat(snapshot(cluster, site).frontier().catalog().closed()).containsKey(7);
+    }
+  }
+
+  private static ClusterSnapshot.Site snapshot(ClusterState cluster, SiteState site) {
+    return site.snapshot(
+        cluster.watermarks(),
+        site.copies().stream().map(copy -> copy.snapshot(false, List.of(Optional.empty()))).toList(),
+        ClusterSnapshot.Heads.NONE);
   }
 
   /** A catalog from {@code lsn} on, in which a table has been closed since {@code closing}. */

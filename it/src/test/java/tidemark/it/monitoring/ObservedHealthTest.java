@@ -190,6 +190,47 @@ class ObservedHealthTest {
 
   @SideBySide
   @Test
+  void aNewGateThatHasReadNoCopyDoesNotSayThatNoTableIsClosed() throws Exception {
+    try (Site site = Site.start(new Site.Layout(1, 1, 1, false), Site::smallServer)) {
+      Database source = Servers.newDatabase();
+      source.execute(TABLE[0], TABLE[1], ITEMS);
+      try (Replication replication = Replication.between(source, site, it -> it)) {
+        URI page = awaitAllWell(replication);
+        source.execute("ALTER TABLE holds ADD _tm_from int");
+        eventually(() -> assertThat(status(page).summary()).contains("1 table is closed"));
+        eventually(
+            () ->
+                assertThat(replication.replica().rows("SELECT cause FROM tidemark.closed_tables"))
+                    .isNotEmpty()
+                    .doesNotContain("changed_ahead"));
+        replication.run().kill();
+
+        // The gate's session begins with a write to this table, which readers only read.
+        try (ReplicaLock unused =
+            new ReplicaLock(
+                site.copies().get(0).database(),
+                "LOCK tidemark_data.shard_is_current IN SHARE MODE")) {
+          replication.run().restart();
+          Status[] first = new Status[1];
+          eventually(
+              () -> {
+                assertThatCode(() -> first[0] = status(page)).doesNotThrowAnyException();
+                assertThat(first[0].state()).isNotEqualTo(Status.State.DOWN);
+                assertThat(first[0].sites()).anyMatch(Status.Site::readable);
+              });
+
+          assertThat(refusal(replication.replica(), "TABLE holds")).isEqualTo("40001");
+          assertThat(first[0].consistentLsn()).isNull();
+          assertThat(first[0].state()).isEqualTo(Status.State.WAITING);
+        }
+        eventually(() -> assertThat(status(page).consistentLsn()).isNotNull());
+        assertThat(status(page).closed().names()).containsExactly("public.holds");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
   void readersWhoWaitForALockOnOneTableAreNoticed() throws Exception {
     try (Site site = twoShards();
         Replication replication = replicate(site)) {

@@ -65,7 +65,7 @@ record BottleneckFinder(
   }
 
   private Optional<Wait> unknown(LagEstimator lag) {
-    if (lag.consistent().lsn().equals(Lsn.ZERO)) {
+    if (lag.consistent().lsn().equals(Lsn.ZERO) || site.reportable().isEmpty()) {
       return waitFor(REPLICA, "the replica has not answered this gate yet");
     }
     return lag.isKnown(System.currentTimeMillis())
