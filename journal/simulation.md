@@ -160,3 +160,11 @@ Everything in `node`: threads, SQL, BookKeeper's recovery, and ZooKeeper's own e
 a second time here, so a bug in their originals goes unseen. There is one capture partition, no pause or promotion, no table that fails on the replica (quarantine), and no
 column ever changes. A read takes no time, so long transactions, schema markers and hung readers are not checked. Clocks have different origins but do not drift. Memory is judged by the bytes
 that leave capture and enter a batch, not on the heap. `pgoutput` has no checksum, so damage that yields another valid message cannot be noticed.
+
+## A second loss is no turn
+At `REBUILDS:11375` a shard has just been filled from the source when a fault drops a moved row that it needs. It would close the table after ten seconds. But `apply.give-up` is 1 s, and at the cap it holds up a second site,
+so it is given up and filled alone once more. `RebuildsEnd` counted that as a turn, though the other shard was intact throughout, and no rebuild had caused the wait.
+
+The system could pass only by holding up the second site beyond `apply.give-up`, or by [emptying the intact shard](bugs/intact-shards-were-refilled-with-one-that-lacked-frames.md), which `RecoveryPolicyTest` forbids.
+So the invariant now counts such a row as it does a lost disk, but more narrowly: once, for the shard that waits for it, and only if no other was filled apart.
+It still finds [the bug at `REBUILDS:11899`](bugs/shards-that-all-lacked-frames-were-filled-one-by-one.md) if that fix is taken out.
