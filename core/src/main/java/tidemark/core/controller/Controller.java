@@ -96,11 +96,15 @@ public final class Controller {
 
   /**
    * A row that a key update has moved may be fetched by a copy of any shard, so it stays until all
-   * have passed this LSN. It also stays until its own copy's floor covers it, or a copy that returns
-   * for it would take it for lost, and close its table.
+   * have passed this LSN. It also stays until its own copy's floor covers it, or a copy that
+   * returns for it would take it for lost, and close its table.
    */
   public Lsn movedRowHorizon(String site, long nowNanos) {
-    return cluster.retention(nowNanos).consistent().min(cluster.site(site).consistent().lsn()).min(rowVersionHorizon(site));
+    return cluster
+        .retention(nowNanos)
+        .consistent()
+        .min(cluster.site(site).consistent().lsn())
+        .min(rowVersionHorizon(site));
   }
 
   /** The lowest watermark or, during a pause, no more than the LSN at which the pause began. */

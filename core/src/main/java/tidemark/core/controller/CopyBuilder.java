@@ -1,10 +1,10 @@
 package tidemark.core.controller;
 
-import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -37,8 +37,8 @@ final class CopyBuilder {
   private static final int MAX_TIMES_GIVEN_WAY = 2;
 
   /**
-   * Those builds have left the site behind, which can make one from the source fail. So the peer
-   * is tried again only after this long, in case the source is gone.
+   * Those builds have left the site behind, which can make one from the source fail. So the peer is
+   * tried again only after this long, in case the source is gone.
    */
   private static final long SOURCE_RETRY_NANOS = Duration.ofMinutes(1).toNanos();
 

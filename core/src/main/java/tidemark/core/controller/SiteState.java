@@ -1,6 +1,5 @@
 package tidemark.core.controller;
 
-import tidemark.core.gate.CopyPhase;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import tidemark.core.gate.CopyPhase;
 import tidemark.core.gate.CopyReport;
 import tidemark.core.gate.MaxSkew;
 import tidemark.core.log.Lsn;
@@ -430,7 +430,8 @@ final class SiteState {
     return new ClusterSnapshot.Site(
         spec,
         consistent,
-        Optional.of(highestPublished.lsn()).filter(lsn -> wasOpen && !lsn.equals(Lsn.ZERO) && !mayHideClosedTables()),
+        Optional.of(highestPublished.lsn())
+            .filter(lsn -> wasOpen && !lsn.equals(Lsn.ZERO) && !mayHideClosedTables()),
         watermarks.gateOf(spec),
         watermarks.heldAt(spec),
         open && Arrays.stream(read).noneMatch(CopyState::hasFailed),

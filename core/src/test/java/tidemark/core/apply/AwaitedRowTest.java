@@ -1,9 +1,9 @@
 package tidemark.core.apply;
 
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;

@@ -1,12 +1,12 @@
 package tidemark.core.controller;
 
-import java.util.function.Consumer;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.core.controller.Specs.at;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
@@ -137,7 +137,9 @@ class SiteStateTest {
   private static ClusterSnapshot.Site snapshot(ClusterState cluster, SiteState site) {
     return site.snapshot(
         cluster.watermarks(),
-        site.copies().stream().map(copy -> copy.snapshot(false, List.of(Optional.empty()))).toList(),
+        site.copies().stream()
+            .map(copy -> copy.snapshot(false, List.of(Optional.empty())))
+            .toList(),
         ClusterSnapshot.Heads.NONE);
   }
 

@@ -12,9 +12,9 @@ import tidemark.core.routing.Shard;
  * the others twice before its site has answered again. {@link CatchesUp} cannot show that, since
  * the turns end with the load.
  *
- * <p>A moved row that a fault drops is a loss too: the shard that waits for it can be given up at the
- * cap before it closes the table. That excuses one more fill of that shard, and only if no other has
- * been filled apart.
+ * <p>A moved row that a fault drops is a loss too: the shard that waits for it can be given up at
+ * the cap before it closes the table. That excuses one more fill of that shard, and only if no
+ * other has been filled apart.
  */
 final class RebuildsEnd implements Promise {
   private record Loss(Site site, Shard shard, Lsn commit) {}

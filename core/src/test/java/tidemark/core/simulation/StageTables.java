@@ -1,6 +1,5 @@
 package tidemark.core.simulation;
 
-import tidemark.core.apply.AwaitedRow;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.controller.CatalogVersion;
 import tidemark.core.ddl.SchemaChange;
@@ -250,7 +250,8 @@ final class StageTables implements StagedChanges {
         Violation.unless(
             floor.covers(handovers.get(name).commit()),
             ClosedTables.class,
-            () -> "a moved row is removed above the floor %s, and would seem lost".formatted(floor));
+            () ->
+                "a moved row is removed above the floor %s, and would seem lost".formatted(floor));
         disk.remove(handovers, name);
       }
     }

@@ -278,7 +278,8 @@ public final class ApplySession implements StagedChanges {
                     .map(List::of)
                     .orElseGet(() -> movedRows.senders(handover)),
             () -> movedRows.peers(position.channel()));
-    if (!session.queryBoolean(AWAIT, row.handover(), row.commit().bits(), position.channel(), position.commits())) {
+    if (!session.queryBoolean(
+        AWAIT, row.handover(), row.commit().bits(), position.channel(), position.commits())) {
       throw new SQLException("another worker has taken over the channel", "TM001");
     }
     return outlook;
