@@ -231,25 +231,6 @@ def replica_from_before_a_fresh_start_needs_an_operator(rig):
     assert rig.caught_up(45), "the replica waits for an operator"
 
 
-@expected_to_fail("second-site-needs-an-operator-once-the-records-are-lost", fails_with="the second site waits for an operator")
-@case(Cluster, servers="replica far", sites="replica = {replica}\nsites.second.replica = {far}", nodes={})
-def second_site_that_missed_a_capture_needs_an_operator(rig):
-    """It has taken no frame of the last capture when the data directory and the first copy are lost. The source is never restored."""
-    rig.follow("", 200)
-    rig.kill()
-    rig.far.stop()
-    rig.start()
-    replicate(rig, 1, rig.replica)
-    rig.kill()
-    shutil.rmtree(rig.folder / "tidemark-data")
-    rig.replica.wipe()
-    rig.far.start()
-    rig.start()
-    assert rig.reaches(rig.replica, 200), f"the set-up has failed: {rig.log()[-3000:]}"
-    assert eventually(lambda: "may hold WAL" in rig.log() or rig.reaches(rig.far, 1), 200), "the set-up has failed: no verdict"
-    assert rig.reaches(rig.far, 20), "the second site waits for an operator"
-
-
 @expected_to_fail("old-replica-without-a-directory-needs-an-operator-after-a-restart-of-the-source", fails_with="the replica waits for an operator")
 @case(Cluster, **SINGLE)
 def old_replica_without_a_directory_needs_an_operator(rig):

@@ -14,6 +14,7 @@ Fixed. Stop.
 
 **What it does not cover.** If the source has restarted since the backup, the copy still waits for `resync --all`: the records that would tell a restart from a restore are gone. So it does if replicated queues had let the slot pass a copy.
 That is the price of the earlier fix. Other copies are judged as before.
+All this now matters only if [the source has no duplicate of the records](second-site-needs-an-operator-once-the-records-are-lost.md).
 
 **Cost.** A field in the records. A source that is restored with its memory seems not to have restarted. If the records of that are lost, and a backup with the lost commits is then restored as the first copy, that copy is filled again; the backup keeps them.
 

@@ -19,7 +19,7 @@ There was also no record if the source seemed not to have restarted, a copy that
 - Apply reads the records when it starts, and uses older ones only if ZooKeeper does not answer within half a second.
 
 A copy that nothing vouches for "may hold WAL that the source has lost", and waits for an operator. After a lost data directory the duplicate vouches as before.
-To keep the whole list on the source would have taken DDL there at every failover of capture.
+[The source now keeps the latest records too](second-site-needs-an-operator-once-the-records-are-lost.md), which spares most of the stops below.
 
 **What it does not cover.** [A node that is restored with its memory](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md).
 Later fixes closed [a gap during a resync](a-lost-directory-during-a-resync-forgot-the-restore.md), and narrowed [a stop that this one caused](an-old-replica-without-a-directory-waited-for-an-operator.md).

@@ -1,20 +1,25 @@
-# A second site that missed the last capture needs an operator once the node and the first copy are lost
+# A second site that missed the last capture needed an operator once the node and the first copy were lost
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** `FreshStartTest.aSecondSiteOutlastsTheNodeAndTheFirstCopy`, which failed once on a busy machine.
 
 **How it showed.** The machine with `run` and the first replica was lost just after the second site had been built. That site was then left as it was: "may hold WAL that the source has lost". Nothing had been restored.
-So it is with a site that was away since before capture last started, and, by reading, with a spare copy. No row is lost.
+So it was with a site that was away since before capture last started, and, by reading, with a spare copy. No row was lost.
 
-**Cause.** It came with [the fix for a forgotten restore](second-site-is-overwritten-if-the-restore-is-forgotten.md), which is kept since that bug lost commits. A copy is overwritten only if the records reach back to the last attempt that fed it,
-and the source notes only the latest one.
+**Cause.** It came with [the fix for a forgotten restore](second-site-is-overwritten-if-the-restore-is-forgotten.md). A copy is overwritten only if the records reach back to the last attempt that fed it,
+and the source noted only the latest one.
 
-**What was tried.** Nothing was built. The source's start time would show that no restore lies between, but only against a clock, which that fix has stopped trusting.
-A copy that is built from a peer could get the last accepted attempt as its stamp, and not the peer's; that would narrow it.
+**Fix.** The source keeps a duplicate of the last 100 records, in a comment on one of Tidemark's own objects. It is written after an initial sync and by each attempt that accepts the source, and fills in what ZooKeeper has lost.
+It goes back only with the source, so it lists no attempt of a lost history. Copies are judged as before, by the limits that the attempts found.
 
-The test now lets the second site follow a commit before the loss, which it used to leave to chance, and so it avoids this bug. The case below shows the bug with a site that was away. No test has the site that was just built.
+To compare the start time of the source's server would have been less exact: it stays the same in a restore with memory, and changes in a harmless restart. An unlogged table is emptied by a crash, and `pg_write_all_data` can write it.
 
-**How to avoid it.** If the source was not restored, give that site an empty database, or run `resync --all`.
+For a while the test avoided this bug, by letting the second site follow a commit first. It is as it was again.
 
-**Test.** `second_site_that_missed_a_capture_needs_an_operator` in [it/known-issues](../../it/known-issues), expected to fail.
+**What it does not cover.** The copy still waits for an operator if the source has no record of its attempt either: it has missed 100 attempts or a whole resync, or a user's event trigger cannot be kept from firing, so that the comment is not written.
+
+**Cost.** One `COMMENT` on the source at each start or takeover of capture, of about 20 kB at most, which schema-only dumps show. A function there. Not measured.
+
+**Test.** `RestoredMainSiteTest.aSecondSiteThatMissedACaptureOutlastsTheNodeAndTheFirstCopy`, `AdmissionsTest.aDuplicateOfTheLatestEntriesHidesNoRestoreBeforeThem`.
+`theSecondSiteKeepsItThoughTheRestoreIsForgotten` and `anOldReplicaWithoutADirectoryWaitsOnlyIfTheSourceHasRestarted` run with the source's duplicate and without it.

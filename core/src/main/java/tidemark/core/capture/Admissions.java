@@ -180,6 +180,18 @@ public record Admissions(List<Admission> list) {
                 .toList()));
   }
 
+  /** The last so many entries, behind a gap that stands for the others. */
+  public Admissions latest(int count) {
+    int cut = Math.max(0, list.size() - count);
+    long dropped =
+        list.subList(0, cut).stream()
+            .filter(it -> it.kind() != Kind.BEGUN)
+            .mapToLong(Admission::attempt)
+            .max()
+            .orElse(0);
+    return new Admissions(list.subList(cut, list.size())).noted(dropped);
+  }
+
   private boolean lists(long attempt) {
     return list.stream().anyMatch(it -> it.since() <= attempt && attempt <= it.attempt());
   }

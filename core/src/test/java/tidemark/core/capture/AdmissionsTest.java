@@ -137,6 +137,17 @@ class AdmissionsTest {
     assertThat(gap.withoutGapsIn("tuesday").canJudge(10)).isFalse();
   }
 
+  @Test
+  void aDuplicateOfTheLatestEntriesHidesNoRestoreBeforeThem() {
+    Admissions all = RESTORED.begun(35).accepted(40, limits(9000, 9000), false, "");
+    Admissions old = Admissions.NONE.accepted(10, limits(8, 8), false, "");
+    Admissions merged = old.noted(40).completedBy(all.latest(1));
+    assertThat(merged.canJudge(10)).isFalse();
+    assertThat(merged.canJudge(30)).isTrue();
+    assertThat(all.completedBy(all.latest(1))).isEqualTo(all);
+    assertThat(all.latest(5)).isEqualTo(all);
+  }
+
   private static Optional<Lsn> lostAbove(Admissions all, long attempt, long commit) {
     return all.lostAbove(attempt, new TimedLsn(new Lsn(commit), 1));
   }

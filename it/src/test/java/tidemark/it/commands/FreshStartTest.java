@@ -143,11 +143,6 @@ class FreshStartTest {
             Replication.between(source, server.createDatabase("copy"), it -> it.site(other))) {
       Site.Server far = other.servers().get(0);
       awaitRows(replication, far.database(), "1");
-      // A copy that has taken no frame of this capture cannot be judged once the records are lost.
-      source.execute("UPDATE t SET k = 0");
-      awaitRows(replication, far.database(), "0");
-      source.execute("UPDATE t SET k = 1");
-      awaitRows(replication, far.database(), "1");
       replication.run().kill();
       PathUtils.delete(replication.cluster().dataFolder("run"));
       server

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.capture.Admissions;
 import tidemark.core.log.Lsn;
@@ -98,8 +99,9 @@ class RestoredMainSiteTest {
 
   @SideBySide
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theSecondSiteKeepsItThoughTheRestoreIsForgotten(boolean itsAttemptIsInTheImage) {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void theSecondSiteKeepsItThoughTheRestoreIsForgotten(
+      boolean itsAttemptIsInTheImage, boolean sourceHasRecords) {
     try (TwoSites sites = new TwoSites()) {
       sites.goAheadOfAnImage();
       sites.restoreMainSite();
@@ -116,13 +118,47 @@ class RestoredMainSiteTest {
       sites.replication.run().kill();
       sites.directory().erase();
       whileStopped(Disk::restoreImage, sites.server);
+      if (!sourceHasRecords) {
+        forgetRecords(sites.source);
+      }
       sites.replication.run().restart();
       sites.replication.assertSameAfter("INSERT INTO t VALUES (5)");
       sites.farServer.restart();
 
-      sites.assertLeftAlone(MAY_BE_LOST);
+      sites.assertLeftAlone(sourceHasRecords ? LOST : MAY_BE_LOST);
       finish(sites.replication.cluster().command("resync", "--all", "--yes"), 0);
       sites.awaitOnSecondSite("1", "5", "404");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondSiteThatMissedACaptureOutlastsTheNodeAndTheFirstCopy(boolean sourceRestarts) {
+    try (TwoSites sites = new TwoSites()) {
+      Replication replication = sites.replication;
+      replication.assertSameAfter("INSERT INTO t VALUES (2)");
+      sites.awaitOnSecondSite("1", "2");
+      replication.run().kill();
+      sites.farServer.stop();
+      if (sourceRestarts) {
+        whileStopped(disk -> {}, sites.sourceServer);
+      }
+      replication.run().restart();
+      replication.assertSameAfter("INSERT INTO t VALUES (3)");
+      replication.run().kill();
+      sites.directory().erase();
+      sites
+          .server
+          .database("postgres")
+          .execute("DROP DATABASE replica WITH (FORCE)", "CREATE DATABASE replica");
+      sites.farServer.restart();
+      sites.forgetLog();
+      replication.run().restart();
+
+      eventually(() -> assertThat(sites.log()).containsPattern(MAY_BE_LOST + "|building copy"));
+      assertThat(sites.log()).doesNotContain(MAY_BE_LOST);
+      sites.awaitOnSecondSite("1", "2", "3");
     }
   }
 
@@ -302,8 +338,9 @@ class RestoredMainSiteTest {
 
   @SideBySide
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anOldReplicaWithoutADirectoryWaitsOnlyIfTheSourceHasRestarted(boolean hasRestarted) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void anOldReplicaWithoutADirectoryWaitsOnlyIfTheSourceHasRestarted(
+      boolean hasRestarted, boolean sourceHasRecords) {
     try (Postgres sourceServer = Site.smallServer();
         Postgres server = Site.smallServer();
         Replication replication =
@@ -323,13 +360,17 @@ class RestoredMainSiteTest {
       replication.run().kill();
       new Disk(replication.cluster().dataFolder("run")).erase();
       whileStopped(Disk::restoreImage, server);
+      if (!sourceHasRecords) {
+        forgetRecords(replication.source());
+      }
       replication.run().restart();
 
+      boolean waits = hasRestarted && !sourceHasRecords;
       String goesOn = "so all tables are copied again";
       eventually(
           () -> assertThat(replication.run().log()).containsPattern(MAY_BE_LOST + "|" + goesOn));
-      assertThat(replication.run().log()).contains(hasRestarted ? MAY_BE_LOST : goesOn);
-      if (hasRestarted) {
+      assertThat(replication.run().log()).contains(waits ? MAY_BE_LOST : goesOn);
+      if (waits) {
         finish(replication.cluster().command("resync", "--all", "--yes"), 0);
       }
       replication.assertSameAfter("INSERT INTO t VALUES (3)");
@@ -497,6 +538,12 @@ class RestoredMainSiteTest {
           replication.source().execute("CHECKPOINT", "UPDATE t SET k = k");
           assertThat(replication.source().value(released)).isEqualTo("t");
         });
+  }
+
+  /** As on a source where a user's event trigger keeps Tidemark from writing the comment. */
+  private static void forgetRecords(Database source) {
+    String schema = source.value("SELECT slot_name" + OURS + " AND NOT temporary");
+    source.execute("SELECT %s.note_admissions(NULL)".formatted(schema));
   }
 
   private static void whileStopped(Consumer<Disk> action, Postgres... servers) {

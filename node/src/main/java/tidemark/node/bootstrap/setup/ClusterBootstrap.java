@@ -260,7 +260,20 @@ public final class ClusterBootstrap {
     for (Target target : resync.isPresent() ? targets : List.<Target>of()) {
       FullResyncRequest.fulfil(target.installation().session());
     }
+    keepOnSource(scope, setup, StoredAdmissions.read(zooKeeper));
     return setup;
+  }
+
+  /** Other copies may be built, and get this stamp, before capture has accepted the source. */
+  private void keepOnSource(Scope parent, Setup setup, Admissions admissions) {
+    try (Scope scope = parent.own(new Scope())) {
+      Optional<SourceNotes> noted = source.notes(scope, setup.slot());
+      if (noted.isPresent()) {
+        noted.get().keep(admissions);
+      }
+    } catch (SQLException | ProblemException e) {
+      // The sync is complete, and capture will write them too.
+    }
   }
 
   /** The source may be restored during a resync. The new snapshot removes all that tells of it. */
@@ -405,7 +418,9 @@ public final class ClusterBootstrap {
     // The copies' stamp has to come after whatever attempts have been forgotten.
     Optional<SourceNotes> noted = source.notes(scope, earlier.slot());
     long lastAttempt = noted.isPresent() ? noted.get().attempt() : 0;
-    StoredAdmissions.update(zooKeeper, leadership, known -> known.noted(lastAttempt));
+    Admissions duplicate = noted.isPresent() ? noted.get().admissions() : Admissions.NONE;
+    StoredAdmissions.update(
+        zooKeeper, leadership, known -> known.completedBy(duplicate).noted(lastAttempt));
     attach(targets, setup, zooKeeper, leadership);
     return setup;
   }
@@ -504,6 +519,8 @@ public final class ClusterBootstrap {
       // For the copies that are away: the notes go with the slot.
       long noted = wal.notedAttempt();
       String run = wal.incarnation().started();
+      Admissions duplicate = wal.notedAdmissions();
+      StoredAdmissions.update(zooKeeper, leadership, known -> known.completedBy(duplicate));
       long attempt = StoredAdmissions.nextAttempt(zooKeeper, leadership, noted);
       Admissions admissions =
           StoredAdmissions.update(

@@ -28,7 +28,8 @@ import tidemark.node.io.replica.Installation;
 
 /**
  * Keeps the {@link Admissions} in ZooKeeper, where they outlast the queues. The first copy has a
- * duplicate, for when ZooKeeper's data is lost. A copy that is filled gets one too.
+ * duplicate, for when ZooKeeper's data is lost. A copy that is filled gets one too, and the source
+ * keeps the latest entries.
  */
 public final class StoredAdmissions {
   private static final String PATH = "/admissions";

@@ -98,8 +98,15 @@ final class PostgresWal implements Source.Wal {
   }
 
   @Override
-  public void noteAttempt(long attempt) throws SQLException {
-    new SourceNotes(session, slot).raise(Note.ATTEMPT, new Lsn(attempt));
+  public Admissions notedAdmissions() throws SQLException {
+    return new SourceNotes(session, slot).admissions();
+  }
+
+  @Override
+  public void noteAttempt(long attempt, Admissions admissions) throws SQLException {
+    SourceNotes notes = new SourceNotes(session, slot);
+    notes.keep(admissions);
+    notes.raise(Note.ATTEMPT, new Lsn(attempt));
   }
 
   @Override

@@ -124,8 +124,13 @@ public interface Source {
       return 0;
     }
 
+    /** See {@link SourceNotes#admissions}. */
+    default Admissions notedAdmissions() throws SQLException {
+      return Admissions.NONE;
+    }
+
     /** Comes before the attempt raises a limit. */
-    default void noteAttempt(long attempt) throws SQLException {}
+    default void noteAttempt(long attempt, Admissions admissions) throws SQLException {}
 
     /** See {@link SourceNotes#pause}. */
     default Optional<Lsn> notedPause() throws SQLException {

@@ -6,8 +6,12 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
+import tidemark.core.capture.Admissions;
 import tidemark.core.log.Lsn;
+import tidemark.node.Json;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -63,6 +67,17 @@ public final class SourceNotes {
   /** Each waits for the {@code lock_timeout} of {@code raise_note}. */
   private static final int LOCK_TRIES = 20;
 
+  private static final String ADMISSIONS =
+      """
+      SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint
+      WHERE conname = 'anchor' AND connamespace = to_regnamespace(?)
+      """;
+
+  /** They are written anew for each attempt. */
+  private static final int KEPT_ADMISSIONS = 100;
+
+  private static final Logger LOG = LoggerFactory.getLogger(SourceNotes.class);
+
   private final Session session;
   private final String objectsSchema;
 
@@ -88,6 +103,29 @@ public final class SourceNotes {
   public long attempt() throws SQLException {
     long noted = read(Note.ATTEMPT).bits();
     return noted > Long.MAX_VALUE / 2 ? 0 : noted;
+  }
+
+  /** The source's duplicate. It goes back in time only with the source, so it is of this WAL. */
+  public Admissions admissions() throws SQLException {
+    return SourceObjects.guarded(session, objectsSchema)
+        .first(ADMISSIONS, row -> row.getString(1), objectsSchema)
+        .map(json -> Json.read(json, Admissions.class))
+        .orElse(Admissions.NONE);
+  }
+
+  /** It may stay as it was, as if a user's event trigger would fire. {@link #attempt} tells. */
+  public void keep(Admissions admissions) throws SQLException {
+    try {
+      SourceObjects.guarded(session, objectsSchema)
+          .call(
+              "SELECT " + objectsSchema + ".note_admissions(?)",
+              Json.write(admissions.latest(KEPT_ADMISSIONS)));
+    } catch (SQLException e) {
+      if (Database.isUnavailable(e)) {
+        throw e;
+      }
+      LOG.info("the source keeps no record of this capture attempt: {}", e.getMessage());
+    }
   }
 
   /** Returns once that is on the source's disk. */

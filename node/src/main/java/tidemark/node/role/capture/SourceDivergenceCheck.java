@@ -136,26 +136,27 @@ final class SourceDivergenceCheck {
   /** The source's note follows the entry, so a note without one means that entries were lost. */
   private void addAdmission(Source.Wal wal, boolean isAnotherRun) throws Exception {
     long noted = wal.notedAttempt();
-    if (noted > attemptNumber) {
-      StoredAdmissions.update(zooKeeper, leadership, known -> known.noted(noted));
-      IOException outdated =
-          new IOException("the source has noted a capture attempt with a higher number");
+    Admissions duplicate = wal.notedAdmissions();
+    Admissions found =
+        StoredAdmissions.update(
+            zooKeeper, leadership, known -> known.completedBy(duplicate).noted(noted));
+    if (found.last() > attemptNumber) {
+      IOException outdated = new IOException("a capture attempt with a higher number is on record");
       failAttempt.accept(outdated);
       throw outdated;
     }
     Admissions.Limits limits = wal.limits().orElseThrow();
-    StoredAdmissions.update(
-        zooKeeper,
-        leadership,
-        known ->
-            known
-                .noted(noted)
-                .accepted(
+    Admissions admissions =
+        StoredAdmissions.update(
+            zooKeeper,
+            leadership,
+            known ->
+                known.accepted(
                     attemptNumber,
                     limits,
                     isAnotherRun && noted != 0,
                     wal.incarnation().started()));
-    wal.noteAttempt(attemptNumber);
+    wal.noteAttempt(attemptNumber, admissions);
   }
 
   /**

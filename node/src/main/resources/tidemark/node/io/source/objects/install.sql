@@ -182,6 +182,13 @@ BEGIN
   END;
 END $body$;
 
+-- Keeps a duplicate of the Admissions. A comment is in the WAL, is in no publication, and only its owner can write it.
+CREATE FUNCTION {name}.note_admissions(text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS $body$
+BEGIN
+  PERFORM {name}.hold_secret();
+  PERFORM {name}.run_own_ddl(format('COMMENT ON CONSTRAINT anchor ON DOMAIN {name}.anchor IS %L', $1), false);
+END $body$;
+
 -- The event triggers --------------------------------------------------------------------------------------------------
 
 CREATE FUNCTION {name}.not_yet_reported(oid[]) RETURNS oid[]
