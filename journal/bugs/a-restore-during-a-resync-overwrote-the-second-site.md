@@ -15,7 +15,7 @@ Fixed. Lost data.
 
 A copy that holds more is left as it is, until the command is repeated.
 
-**What it does not cover.** The first copies are filled again in any case, so a commit that only they had is lost: the command gave up their rows. A source that is restored with its memory seems to be the same run.
+**What it does not cover.** The first copies are filled again in any case, so a commit that only they had is lost: the command gave up their rows. A source that is restored with its memory seems to be the same run, and is [found only if its note of commits has fallen](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md).
 By reading, a restore in the moment between this check and the snapshot's first statement goes unseen.
 
 **Cost.** A mere restart of the source can leave the other copies waiting for a second `resync --all`: if it comes just between the removal of the old objects and the making of the new ones,

@@ -119,9 +119,10 @@ public record Admissions(List<Admission> list) {
     return with(attempt, hasRestarted ? Kind.RESTARTED : Kind.CONTINUED, limits, run);
   }
 
-  public Admissions resynced(long attempt, String run) {
-    return with(
-        new Admissions(List.of(new Admission(0, attempt, Kind.RESYNCED, Limits.UNLIMITED, run))));
+  /** No copy is judged by {@code commitLimit}, which is what the operator's command found. */
+  public Admissions resynced(long attempt, Lsn commitLimit, String run) {
+    Limits found = new Limits(Lsn.MAX, commitLimit);
+    return with(new Admissions(List.of(new Admission(0, attempt, Kind.RESYNCED, found, run))));
   }
 
   public Admissions interrupted(long attempt, Limits limits, String run) {
@@ -130,11 +131,18 @@ public record Admissions(List<Admission> list) {
 
   /** Whether the last attempt that accepted the source saw another run of its server. */
   public boolean hasAcceptedAnotherRun(String run) {
-    return list.stream()
-        .filter(Admission::hasAccepted)
-        .reduce((earlier, later) -> later)
-        .filter(last -> !last.run().equals(run))
+    return latestAccepted().filter(last -> !last.run().equals(run)).isPresent();
+  }
+
+  /** Whether that attempt found a higher note of commits, so that the source has gone back. */
+  public boolean hasAcceptedMoreThan(Lsn commitLimit) {
+    return latestAccepted()
+        .filter(last -> !commitLimit.covers(last.limits().commits()))
         .isPresent();
+  }
+
+  private Optional<Admission> latestAccepted() {
+    return list.stream().filter(Admission::hasAccepted).reduce((earlier, later) -> later);
   }
 
   /**

@@ -42,7 +42,7 @@ class AdmissionsTest {
 
   @Test
   void anOldDuplicateDoesNotUndoTheOperatorsResync() {
-    Admissions resynced = RESTORED.resynced(40, "").completedBy(RESTORED);
+    Admissions resynced = RESTORED.resynced(40, Lsn.ZERO, "").completedBy(RESTORED);
     assertThat(lostAbove(resynced, 15, 808)).isEmpty();
     assertThat(resynced.noted(50).canJudge(15)).isTrue();
     assertThat(resynced.canJudge(45)).isFalse();
@@ -54,7 +54,7 @@ class AdmissionsTest {
     assertThat(RESTORED.hasRestartAfter(0)).isTrue();
     assertThat(RESTORED.hasRestartAfter(30)).isFalse();
     assertThat(Admissions.NONE.accepted(10, limits(8, 8), false, "").hasRestartAfter(0)).isFalse();
-    assertThat(RESTORED.resynced(40, "").hasRestartAfter(20)).isFalse();
+    assertThat(RESTORED.resynced(40, Lsn.ZERO, "").hasRestartAfter(20)).isFalse();
   }
 
   @Test
@@ -114,7 +114,7 @@ class AdmissionsTest {
 
   @Test
   void theOperatorHasNotGivenUpWhatTheSourceLostDuringTheResync() {
-    Admissions resynced = RESTORED.resynced(40, "monday");
+    Admissions resynced = RESTORED.resynced(40, Lsn.ZERO, "monday");
     assertThat(resynced.hasAcceptedAnotherRun("monday")).isFalse();
     assertThat(resynced.begun(45).hasAcceptedAnotherRun("tuesday")).isTrue();
     Admissions many = resynced.interrupted(50, limits(8800, 8800), "tuesday");
@@ -123,7 +123,7 @@ class AdmissionsTest {
     }
     assertThat(lostAbove(many, 30, 9000)).contains(new Lsn(8800));
     assertThat(lostAbove(many, 30, 8800)).isEmpty();
-    assertThat(lostAbove(many.resynced(9000, "later"), 30, 9000)).isEmpty();
+    assertThat(lostAbove(many.resynced(9000, Lsn.ZERO, "later"), 30, 9000)).isEmpty();
   }
 
   @Test
@@ -146,6 +146,14 @@ class AdmissionsTest {
     assertThat(merged.canJudge(30)).isTrue();
     assertThat(all.completedBy(all.latest(1))).isEqualTo(all);
     assertThat(all.latest(5)).isEqualTo(all);
+  }
+
+  @Test
+  void aNoteThatHasFallenSinceTheCommandShowsARestoreWithinARun() {
+    Admissions resynced = RESTORED.resynced(40, new Lsn(8800), "monday");
+    assertThat(resynced.hasAcceptedMoreThan(new Lsn(8800))).isFalse();
+    assertThat(resynced.hasAcceptedMoreThan(new Lsn(8000))).isTrue();
+    assertThat(lostAbove(resynced, 30, 9000)).isEmpty();
   }
 
   private static Optional<Lsn> lostAbove(Admissions all, long attempt, long commit) {

@@ -1,5 +1,6 @@
 package tidemark.it.source;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -9,11 +10,13 @@ import static tidemark.it.source.Sources.createSource;
 import static tidemark.it.source.Sources.overtake;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -407,14 +410,24 @@ class RestoredMainSiteTest {
   }
 
   @SideBySide
-  @Test
-  void norWhatItLosesBetweenTheCommandAndTheResync() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norWhatItLosesBetweenTheCommandAndTheResync(boolean seemsTheSameRun) {
     try (TwoSites sites = new TwoSites()) {
       Replication replication = sites.replication;
       sites.goAheadOfAnImage();
       replication.run().kill();
       finish(replication.cluster().command("resync", "--all", "--yes", "--no-wait"), 0);
       whileStopped(Disk::restoreImage, sites.sourceServer);
+      if (seemsTheSameRun) {
+        String run =
+            sites.source.value("SELECT (pg_postmaster_start_time() AT TIME ZONE 'UTC') || '+00'");
+        replication
+            .replica()
+            .execute(
+                "SET tidemark.own_session = on; UPDATE tidemark_data.full_resync SET source_run = '%s'"
+                    .formatted(run));
+      }
       overtake(sites.source);
       replication.run().restart();
       replication.assertSame();
@@ -460,6 +473,47 @@ class RestoredMainSiteTest {
       sites.farServer.restart();
 
       sites.assertLeftAlone("so the copy is left as it is", LOST);
+    }
+  }
+
+  /**
+   * The second site is made to look as if one attempt had read both histories, as after a restore
+   * with the node's memory, and as if the queues had given it up.
+   */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondSiteKeepsACommitFromATimeInWhichTheSourceHasNone(boolean isRestored) {
+    try (TwoSites sites = new TwoSites()) {
+      Replication replication = sites.replication;
+      replication.assertSameAfter("UPDATE t SET k = k");
+      sites.goAheadOfAnImage();
+      if (isRestored) {
+        sites.restoreMainSite();
+      } else {
+        replication.run().kill();
+      }
+      sites.farServer.stop();
+      sites.source.execute("SELECT pg_sleep(10)");
+      overtake(sites.source);
+      replication.run().restart();
+      replication.assertSameAfter("INSERT INTO t VALUES (5)");
+      sites.awaitGap();
+      replication.run().kill();
+      sites.farServer.restart();
+      sites.changeCursors(
+          "attempt = %s; UPDATE tidemark_data.setup SET queues = 0"
+              .formatted(sites.notedAttempt()));
+      sites.forgetLog();
+      replication.run().restart();
+
+      if (isRestored) {
+        sites.assertLeftAlone("the source has none of that time");
+        finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+        sites.awaitOnSecondSite("1", "5", "404");
+      } else {
+        sites.awaitOnSecondSite("1", "2", "5", "404");
+      }
     }
   }
 
@@ -609,6 +663,23 @@ class RestoredMainSiteTest {
               + " WHERE each ->> 'attempt' = '%s' AND each ->> 'kind' <> 'BEGUN'"
                   .formatted(notedAttempt());
       eventually(() -> assertThat(replication.replica().rows(saved)).hasSize(1));
+    }
+
+    /** Only its log tells what the ZooKeeper inside {@code run} has stored. */
+    void awaitGap() {
+      eventually(
+          () -> {
+            StringBuilder logs = new StringBuilder();
+            try (Stream<Path> files = Files.walk(directory().folder())) {
+              for (Path log :
+                  files.filter(it -> it.toString().matches(".*/version-2/log\\..*")).toList()) {
+                logs.append(Files.readString(log, ISO_8859_1).replace("\0", ""));
+              }
+            } catch (UncheckedIOException e) {
+              // Another file was removed meanwhile.
+            }
+            assertThat(logs.indexOf("/commit-gaps")).isNotNegative();
+          });
     }
 
     void changeCursors(String change) {

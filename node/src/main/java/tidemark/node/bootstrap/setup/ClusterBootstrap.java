@@ -116,8 +116,11 @@ public final class ClusterBootstrap {
         long attempt = StoredAdmissions.nextAttempt(zooKeeper, leadership, lastFeeding(scope));
         if (config.source() instanceof DatabaseUri) {
           String run = FullResyncRequest.sourceRun(installation.session());
+          Lsn limit = FullResyncRequest.sourceLimit(installation.session());
+          StoredCommitGaps.forget(leadership);
           Admissions resynced =
-              StoredAdmissions.update(zooKeeper, leadership, all -> all.resynced(attempt, run));
+              StoredAdmissions.update(
+                  zooKeeper, leadership, all -> all.resynced(attempt, limit, run));
           resync = Optional.of(resync.get().spend(installation.session(), resynced));
         }
       } else if (resync.isEmpty() && whole.isEmpty()) {
@@ -286,7 +289,13 @@ public final class ClusterBootstrap {
       throws Exception {
     try (Scope scope = parent.own(new Scope())) {
       String run = source.started(scope);
-      if (StoredAdmissions.read(zooKeeper).hasAcceptedAnotherRun(run)) {
+      Admissions admissions = StoredAdmissions.read(zooKeeper);
+      // A server that is restored with its memory seems to be the same run.
+      if (admissions.hasAcceptedAnotherRun(run)
+          || new FullResync(config)
+              .commitLimit(previous)
+              .filter(admissions::hasAcceptedMoreThan)
+              .isPresent()) {
         Admissions.Limits limits =
             previous.isPresent() ? limitsOf(scope, previous.get()) : Admissions.Limits.NOTHING;
         long attempt = StoredAdmissions.nextAttempt(zooKeeper, leadership, 0);

@@ -28,6 +28,7 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.ReceivedWalExtent;
 import tidemark.node.io.source.Source;
+import tidemark.node.io.source.SourceNotes;
 
 /**
  * {@code tidemark resync --all}: repeats the initial sync into the existing databases, with a new
@@ -64,6 +65,26 @@ public final class FullResync {
       checkNotBehind(source.positionProbe(scope, "").read().flushed(), floor);
     } catch (IOException | SQLException e) {
       // The resync waits for the source, and checks this itself.
+    }
+  }
+
+  /**
+   * The source's note of commits for a set-up, which falls only in a restore. Empty if it cannot be
+   * read: a resync is the remedy for damaged objects too.
+   */
+  public Optional<Lsn> commitLimit(Optional<Setup> setup) {
+    try (Scope scope = new Scope()) {
+      Optional<SourceNotes> notes =
+          setup.isEmpty() ? Optional.empty() : source.notes(scope, setup.get().slot());
+      return notes.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              notes
+                  .get()
+                  .read(SourceNotes.Note.COMMIT_LIMIT)
+                  .max(setup.get().plans().get(0).since()));
+    } catch (SQLException | ProblemException e) {
+      return Optional.empty();
     }
   }
 

@@ -41,17 +41,24 @@ public record FullResyncRequest(boolean byOperator, Lsn floor, Optional<Setup> p
   }
 
   /** Records the command's request. This is idempotent. */
-  public static void makeByOperator(Session copy, Lsn floor, String sourceRun) throws SQLException {
+  public static void makeByOperator(Session copy, Lsn floor, String sourceRun, Lsn sourceLimit)
+      throws SQLException {
     copy.call(
-        "UPDATE %s SET requested = true, by_operator = true, floor = greatest(floor, ?), made_in = %s, source_run = ?"
+        "UPDATE %s SET requested = true, by_operator = true, floor = greatest(floor, ?), made_in = %s, source_run = ?, source_limit = ?"
             .formatted(TABLE, HERE),
         floor.bits(),
-        sourceRun);
+        sourceRun,
+        sourceLimit.bits());
   }
 
   /** The run of the source's server that the command saw. Empty if that is not known. */
   static String sourceRun(Session copy) throws SQLException {
     return copy.text("SELECT coalesce(source_run, '') FROM " + TABLE);
+  }
+
+  /** The source's note of commits as the command found it. Zero if that is not known. */
+  static Lsn sourceLimit(Session copy) throws SQLException {
+    return new Lsn(copy.number("SELECT source_limit FROM " + TABLE));
   }
 
   /** Records a request of Tidemark's own. This is idempotent. */

@@ -32,6 +32,10 @@ import tidemark.node.io.replica.Installation;
  * keeps the latest entries.
  */
 public final class StoredAdmissions {
+  static final String KEPT_COPY_HINT =
+      "Save what you need from the copy; if it refuses readers, \"tidemark promote --source-lost --replica URI\" opens it."
+          + " Then give it an empty database, or run \"tidemark resync --all\".";
+
   private static final String PATH = "/admissions";
   private static final long WATCH_MILLIS = 500;
   private static final Object UPDATING = new Object();
@@ -171,8 +175,7 @@ public final class StoredAdmissions {
                           ::formatted)
                   .orElse(
                       "The source may have been restored since the copy was last fed: the record of that time is gone."),
-          "Save what you need from the copy; if it refuses readers, \"tidemark promote --source-lost --replica URI\" opens it."
-              + " Then give it an empty database, or run \"tidemark resync --all\".");
+          KEPT_COPY_HINT);
     }
   }
 

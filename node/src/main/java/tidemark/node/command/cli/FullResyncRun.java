@@ -71,6 +71,8 @@ final class FullResyncRun {
       new ClonedReplicaCheck(config, Source.of(config)).checkUnlessFed(new Installation(first));
       new FullResync(config).check(first, queued);
       String sourceRun = sourceRun(scope);
+      Lsn sourceLimit =
+          new FullResync(config).commitLimit(Setup.on(new Installation(first))).orElse(Lsn.ZERO);
       if (status().isEmpty() && isPauseNoted(scope, first)) {
         throw new ProblemException(
             "the replica is paused", "", "Start Tidemark, and run \"tidemark resume\" first.");
@@ -78,7 +80,7 @@ final class FullResyncRun {
       confirmation.ask(
           "Replace all the replica's rows with the source's? Readers are refused until that is done, and the replica needs room for both.",
           "nothing was changed");
-      FullResyncRequest.makeByOperator(first, queued, sourceRun);
+      FullResyncRequest.makeByOperator(first, queued, sourceRun, sourceLimit);
     } catch (SQLException e) {
       throw new ProblemException(List.of(replica.cannotUse(e)));
     }

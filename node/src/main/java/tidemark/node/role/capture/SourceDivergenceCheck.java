@@ -7,16 +7,19 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import tidemark.core.ProblemException;
 import tidemark.core.capture.Admissions;
+import tidemark.core.capture.CommitGaps;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.WalEvent;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.ReceivedWal;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
+import tidemark.node.bootstrap.setup.StoredCommitGaps;
 import tidemark.node.bootstrap.setup.StoredPause;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.Leadership;
@@ -74,6 +77,12 @@ final class SourceDivergenceCheck {
 
   private Optional<WalFingerprint.KnownCommit> passedOn = Optional.empty();
 
+  /** For the reader's thread. */
+  private TimedLsn lastCommit;
+
+  private volatile CommitGaps gaps = CommitGaps.NONE;
+  private Lsn gapsRecordedTo = Lsn.ZERO;
+
   SourceDivergenceCheck(
       Config config,
       Setup setup,
@@ -93,6 +102,7 @@ final class SourceDivergenceCheck {
     queued = attempt.highestWatermark();
     lastVerified = VerifiedSourceRecord.read(zooKeeper);
     commitClock = new MonotonicCommitClock(resume);
+    lastCommit = resume;
   }
 
   /**
@@ -197,6 +207,10 @@ final class SourceDivergenceCheck {
   /** Returns the event as capture is to see it. For the reader's thread. */
   WalEvent observe(WalEvent event) {
     WalEvent seen = commitClock.observe(event);
+    if (seen instanceof WalEvent.Commit next && !lastCommit.covers(next.commit())) {
+      gaps = gaps.seen(setup.queues(), lastCommit.micros(), next.commit());
+      lastCommit = next.commit();
+    }
     if (commitClock.isBetweenTransactions()) {
       hint.sawNoOpenTransaction(commitClock.latest().isPresent());
     } else {
@@ -231,6 +245,16 @@ final class SourceDivergenceCheck {
           record(lastVerified.get().incarnation(), lastVerified.get().copied());
         }
       }
+      recordGaps();
+    }
+  }
+
+  /** The source may yet lose a commit that is not queued, and go on from the one before it. */
+  private void recordGaps() throws Exception {
+    if (config.source() instanceof DatabaseUri) {
+      Lsn gate = captureLoop.lowestWatermark().lsn();
+      StoredCommitGaps.add(zooKeeper, leadership, gaps.between(gapsRecordedTo, gate));
+      gapsRecordedTo = gate;
     }
   }
 

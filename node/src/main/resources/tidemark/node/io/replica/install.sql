@@ -10,7 +10,7 @@ CREATE TABLE tidemark_data.setup (
 -- One row, for "resync --all" (see FullResyncRequest).
 CREATE TABLE tidemark_data.full_resync AS
   SELECT false AS requested, false AS by_operator, 0::int8 AS floor, NULL::text AS previous, 0::int8 AS previous_queues,
-    NULL::text AS made_in, NULL::text AS source_run;
+    NULL::text AS made_in, NULL::text AS source_run, 0::int8 AS source_limit;
 
 -- One row (see StoredAdmissions).
 CREATE TABLE tidemark_data.admissions AS SELECT NULL::text AS list, 0::int8 AS filled_by;

@@ -43,6 +43,7 @@ import tidemark.node.bootstrap.setup.KeptSiteCheck;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
+import tidemark.node.bootstrap.setup.StoredCommitGaps;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.SyncProgress;
@@ -377,6 +378,7 @@ final class CopyRebuild {
             "capture has not accepted the source's WAL, so the copy is left as it is");
       }
       new KeptSiteCheck(config, StoredAdmissions.read(zooKeeper), setup).check(scope, copy, target);
+      StoredCommitGaps.checkNotLost(zooKeeper, copy, target);
     }
   }
 
