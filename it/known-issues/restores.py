@@ -229,26 +229,3 @@ def replica_from_before_a_fresh_start_needs_an_operator(rig):
     rig.replica.start()
     rig.start()
     assert rig.caught_up(45), "the replica waits for an operator"
-
-
-@expected_to_fail("old-replica-without-a-directory-needs-an-operator-after-a-restart-of-the-source", fails_with="the replica waits for an operator")
-@case(Cluster, **SINGLE)
-def old_replica_without_a_directory_needs_an_operator(rig):
-    """The replica returns to a backup, and the data directory empty. The source has restarted since, and was never restored."""
-    rig.follow("", 200)
-    replicate(rig, 1, rig.replica)
-    rig.kill()
-    restore_replica, = back_up(rig.replica)
-    rig.source.tool("pg_ctl", "-D", rig.source.folder, "-m", "fast", "-t", 120, "stop")
-    rig.source.start()
-    rig.start()
-    replicate(rig, 2, rig.replica)
-    end = rig.source.sql("SELECT pg_current_wal_lsn()")[0][0]
-    released = f"SELECT bool_and(confirmed_flush_lsn >= '{end}') FROM pg_replication_slots"
-    assert eventually(lambda: rig.source.sql(released)[0][0], 180), "the set-up has failed: the slot stays"
-    rig.kill()
-    shutil.rmtree(rig.folder / "tidemark-data")
-    restore_replica()
-    rig.start()
-    assert eventually(lambda: "may hold WAL" in rig.log() or rig.reaches(rig.replica, 1), 200), f"the set-up has failed: {rig.log()[-3000:]}"
-    assert "may hold WAL" not in rig.log(), "the replica waits for an operator"

@@ -1,6 +1,6 @@
-# A replica from a backup waits for an operator if the data directory is lost and the source has restarted
+# A replica from a backup waited for an operator if the data directory was lost and the source had restarted
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** A tester of the fix for [the same without a restart](an-old-replica-without-a-directory-waited-for-an-operator.md).
 
@@ -8,8 +8,8 @@ Open. Stop.
 
 **Cause.** The records that would tell that restart from a restore of the source went with the data directory.
 
-**What was tried.** Nothing was built. The refusal [protects commits that only the copy may have](second-site-is-overwritten-if-the-restore-is-forgotten.md).
+**Fix.** [The source keeps a duplicate of those records](second-site-needs-an-operator-once-the-records-are-lost.md). That entry says when it has none, and the copy then still waits for `resync --all`.
 
-**How to avoid it.** If the source was not restored, run `tidemark resync --all`.
+**Cost.** None beyond that fix's.
 
-**Test.** `old_replica_without_a_directory_needs_an_operator` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `RestoredMainSiteTest.anOldReplicaWithoutADirectoryWaitsOnlyIfTheSourceHasRestarted`, with the source's records.
