@@ -104,9 +104,10 @@ def grant_beside_a_long_lock_counts_as_unread(rig):
 @expected_to_fail("promotion-leaves-out-a-parent-whose-key-was-not-read", fails_with="42P01")
 @case()
 def promotion_leaves_out_a_parent_with_a_new_level(rig):
-    """A partition that is itself partitioned, by an expression, is created just before the source is lost."""
-    rig.follow("CREATE TABLE postings (day int) PARTITION BY LIST (day); CREATE TABLE monday PARTITION OF postings FOR VALUES IN (1)")
-    lose_source_after(rig, "CREATE TABLE tuesday PARTITION OF postings FOR VALUES IN (2) PARTITION BY LIST (abs(day));"
+    """A partition that is itself partitioned, by a user's function, is created just before the source is lost."""
+    rig.follow("CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1;"
+               "CREATE TABLE postings (day int) PARTITION BY LIST (day); CREATE TABLE monday PARTITION OF postings FOR VALUES IN (1)")
+    lose_source_after(rig, "CREATE TABLE tuesday PARTITION OF postings FOR VALUES IN (2) PARTITION BY LIST (twice(day));"
                            "CREATE TABLE morning PARTITION OF tuesday DEFAULT; INSERT INTO postings VALUES (1), (2)", "tidemark.definitions", "monday")
     assert (answer := attempt(rig.replica, "SELECT count(*) FROM postings")) == [(2,)], answer
 
@@ -155,51 +156,3 @@ def promoted_head_locks_rows_that_it_does_not_change(rig):
         ask(writer, "BEGIN; UPDATE a SET n = 0 WHERE n * 1.0 = 2")
         got = attempt(shard, "SELECT id FROM public.a WHERE id = 1 FOR UPDATE NOWAIT")
     assert got == [(1,)], f"another row gives {got}"
-
-
-@expected_to_fail("promotion-misses-a-view-and-a-default-after-unread-ddl", fails_with="the view gives 42P01")
-@case()
-def promotion_leaves_out_a_view_on_a_renamed_table(rig):
-    """The table is renamed just before the source is lost."""
-    rig.follow("CREATE TABLE loans (id int PRIMARY KEY); INSERT INTO loans VALUES (1); CREATE VIEW overdue AS SELECT id FROM loans")
-    lose_source_after(rig, "ALTER TABLE loans RENAME TO credits", "tidemark.definitions", "overdue")
-    assert rig.replica.sql("TABLE credits") == [(1,)], "the set-up has failed"
-    assert (answer := attempt(rig.replica, "TABLE overdue")) == [(1,)], f"the view gives {answer}"
-
-
-@expected_to_fail("promotion-misses-a-view-and-a-default-after-unread-ddl", fails_with=r"the partition's row has \[\(None,\)\]")
-@case()
-def promoted_partition_lacks_its_parents_default(rig):
-    """The partition is created just before the source is lost."""
-    rig.follow("CREATE TABLE postings (day int, fee int DEFAULT 7) PARTITION BY LIST (day); CREATE TABLE monday PARTITION OF postings FOR VALUES IN (1)")
-    lose_source_after(rig, "CREATE TABLE tuesday PARTITION OF postings FOR VALUES IN (2)", "tidemark.definitions", "monday")
-    assert rig.replica.sql("INSERT INTO postings VALUES (2) RETURNING fee") == [(7,)], "the set-up has failed"
-    assert (answer := rig.replica.sql("INSERT INTO tuesday VALUES (2) RETURNING fee")) == [(7,)], f"the partition's row has {answer}"
-
-
-def from_18_to_17():
-    return Rig(source={"binaries": release("18")}, replica={"binaries": release("17")})
-
-
-@expected_to_fail("promotion-to-17-trips-over-a-parents-virtual-column", fails_with="the child gives 55000")
-@case(rig=from_18_to_17)
-def promoted_child_stays_a_view(rig):
-    """A view on the replica reads the parent, though not its virtual column."""
-    rig.follow("""CREATE TABLE ledger (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) VIRTUAL);
-        CREATE TABLE past (PRIMARY KEY (id)) INHERITS (ledger)""")
-    rig.replica.sql("CREATE VIEW own AS SELECT id FROM ledger")
-    promote(rig)
-    assert (answer := attempt(rig.replica, "INSERT INTO past VALUES (1) RETURNING id")) == [(1,)], f"the child gives {answer}"
-
-
-@expected_to_fail("promotion-to-17-trips-over-a-parents-virtual-column", fails_with="the view gives 42P01.*the parent without partitions gives 42P01")
-@case(rig=from_18_to_17)
-def promotion_loses_a_view_and_a_bare_parent(rig):
-    """Of two partitioned tables with a virtual column, one has a view on the replica, and one has no partitions."""
-    rig.follow("""CREATE TABLE loans (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) VIRTUAL) PARTITION BY LIST (id);
-        CREATE TABLE rest PARTITION OF loans DEFAULT; INSERT INTO loans VALUES (1);
-        CREATE TABLE bare (id int, twice int GENERATED ALWAYS AS (id * 2) VIRTUAL) PARTITION BY LIST (id)""")
-    rig.replica.sql("CREATE VIEW own AS SELECT id FROM loans")
-    promote(rig)
-    view, bare = attempt(rig.replica, "TABLE own"), attempt(rig.replica, "SELECT id FROM bare")
-    assert (view, bare) == ([(1,)], []), f"the view gives {view}, and the parent without partitions gives {bare}"

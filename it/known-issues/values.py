@@ -117,34 +117,3 @@ def parent_computes_its_own_virtual_column(rig):
     rig.follow("""CREATE TABLE loans (id int PRIMARY KEY, fee int GENERATED ALWAYS AS (id * 2) VIRTUAL) PARTITION BY LIST (id);
                   CREATE TABLE rest PARTITION OF loans (fee GENERATED ALWAYS AS (id * 3) VIRTUAL) DEFAULT; INSERT INTO loans VALUES (1)""")
     rig.same("SELECT fee FROM loans", seconds=120)
-
-
-def opens_with_its_collation(rig, rows):
-    deadline = time.monotonic() + 60
-    while attempt(rig.replica, "SELECT count(v) FROM loans") != [(rows,)]:
-        assert not re.search('closed public.loans .*collation "public.mine" .*does not exist', rig.log()), "closed for want of the collation"
-        assert time.monotonic() < deadline, f"the set-up has failed: {rig.log()}"
-        time.sleep(0.1)
-
-
-@expected_to_fail("a-virtual-columns-collation-is-not-followed", fails_with="closed for want of the collation")
-@case(source={"binaries": release("18")}, replica={"binaries": release("18")}, shards=2)
-def collation_that_only_a_virtual_column_names(rig):
-    """No stored column has the collation."""
-    rig.follow("""CREATE COLLATION mine (provider = icu, locale = 'und');
-                  CREATE TABLE loans (id int PRIMARY KEY, t text, v text GENERATED ALWAYS AS (t COLLATE mine) VIRTUAL); INSERT INTO loans VALUES (1, 'a')""")
-    opens_with_its_collation(rig, 1)
-
-
-@expected_to_fail("a-virtual-columns-collation-is-not-followed", fails_with="closed for want of the collation")
-@case(source={"binaries": release("18")}, replica={"binaries": release("18")}, shards=2)
-def renamed_collation_closes_a_parent(rig):
-    """Another table has brought the collation to the replica. A new partition follows the rename."""
-    rig.follow("""CREATE COLLATION mine (provider = icu, locale = 'und'); CREATE TABLE names (id int PRIMARY KEY, t text COLLATE mine)""")
-    rig.same("TABLE names", seconds=120)
-    rig.source.sql("""CREATE TABLE loans (id int PRIMARY KEY, t text, v text GENERATED ALWAYS AS (t COLLATE mine) VIRTUAL) PARTITION BY LIST (id);
-                      CREATE TABLE one PARTITION OF loans FOR VALUES IN (1); INSERT INTO loans VALUES (1, 'a')""")
-    rig.same("SELECT count(v) FROM loans", seconds=120)
-    rig.source.sql("ALTER COLLATION mine RENAME TO yours")
-    rig.source.sql("CREATE TABLE two PARTITION OF loans FOR VALUES IN (2); INSERT INTO loans VALUES (2, 'b')")
-    opens_with_its_collation(rig, 2)

@@ -12,6 +12,6 @@ Fixed. Lost data.
 
 **Cost.** A promoted head of 18 over an older shard no longer has virtual columns; the report lists them. The head computes the expression at each write, so an error in it fails the write and not the read.
 It updates such a table [row by row](a-promoted-head-changes-rows-one-by-one.md).
-Over older shards, [the whole table is left out](promotion-to-17-trips-over-a-parents-virtual-column.md) if a user's view reads that column.
+Over older shards, a user's view [raises an error for that column](promotion-to-17-trips-over-a-parents-virtual-column.md).
 
 **Test.** `WhatIsLeftOutTest.aHeadKeepsATableWhoseVirtualColumnHasACast`

@@ -1,6 +1,6 @@
-# A table stays closed if only a virtual column names a user's collation
+# A table stayed closed if only a virtual column named a user's collation
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** A tester of the fixes to virtual columns found the rename. A developer, while writing its case, found the missing collation.
 
@@ -11,13 +11,11 @@ Open. Stop.
 
 A table that also had a stored column in that collation stayed open. Readers get 40001, and no wrong answer was seen.
 
-**Cause.** Inferred from the symptoms: a table is known to depend on the collations of its columns, and not on those in its expressions.
-So such a collation is not created for it, and a rename does not refresh the expression's text.
+**Cause.** A table was known to depend on the collations of its columns, and not on those in its expressions.
+So such a collation was not created for it, and a rename did not refresh the expression's text.
 
-**What was tried.** Nothing was built; it was found at the end of the round.
+**Fix.** A column has a list of collations: its own, and those in the expression that the replica computes it by. They are created and followed alike.
 
-**How to avoid it.** Use a built-in collation in the expression, or give the collation to a stored column of the same table.
+**Cost.** Renaming such a collation resyncs the table, as it does for a column's own. The catalog and the trigger's message have a list in the place of a number.
 
-**Cost.** None.
-
-**Test.** `collation_that_only_a_virtual_column_names` and `renamed_collation_closes_a_parent` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `GeneratedColumnsTest.collationsThatOnlyAnExpressionNamesArriveAndFollowARename`

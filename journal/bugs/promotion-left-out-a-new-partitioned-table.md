@@ -9,7 +9,7 @@ Fixed. Wrong answer.
 **Cause.** A partition key was only in the definitions.
 
 **Fix.** A key of plain columns travels with the schema change, like [a bound](promotion-leaves-out-the-parent-of-a-new-partition.md). It is the strategy and the columns' numbers, so it takes no lock, outlasts a rename and runs nobody's code.
-The promotion makes the missing levels from the top down. [Other keys](promotion-leaves-out-a-parent-whose-key-was-not-read.md) are still missed.
+The promotion makes the missing levels from the top down. [Other built-in keys](promotion-left-out-a-parent-with-a-built-in-key.md) followed later.
 
 **Cost.** The trigger's message and the catalog carry the key. The partitions below such a table are scanned.
 

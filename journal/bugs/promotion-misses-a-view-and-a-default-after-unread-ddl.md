@@ -1,6 +1,6 @@
-# After a lost source, a promotion lacks a view on a table that was just renamed, and a new partition's defaults
+# After a lost source, a promotion lacked a view on a table that was just renamed, and a new partition's defaults
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** A tester of the fixes to promotion.
 
@@ -9,13 +9,15 @@ Open. Wrong answer.
 - If a table was renamed, the source's view on it is left out, and gives 42P01. The report lists it.
 - If a partition was created, it lacks its parent's column defaults. An `INSERT` that names the partition stores NULL, and one that names the parent stores the default.
   The report does not list the default.
+- If two tables swapped their names, a view on both showed each one's columns for the other's, and nothing was listed.
+- With a source of 18 or later, a new partition stored NULL in a generated column.
 
-**Cause.** Inferred from the symptoms: the view is made from its text in the last reading, which has the table's old name. Defaults are only in the definitions, which lack the new partition.
+**Cause.** A query qualifies its columns by the name of their table. The table's name was replaced in the text, and the qualifiers were not. Defaults and generation expressions were only in the definitions, which lack the new partition.
 
-**What was tried.** Nothing was built; both were found at the end of the round. A new partition may have been given defaults of its own, so the parent's would be a guess.
+**Fix.** In a view, a rule, a policy or a function's parsed body, a renamed table gets its old name as an alias, and `regclass` literals get the new one. A policy's own table can have no alias, so its qualifiers are replaced.
+A partition's schema change says for each default whether its tree is the parent's. If so, the promotion gives it the parent's from the reading, with the rights of the parent's owner; if not, it lists the default. No text of a default travels.
 
-**How to avoid it.** If the report says that the definitions are out of date, create the views that it lists, and set the defaults of new partitions, before you let clients in. No row is lost.
+**Cost.** A few index probes for each default of a partition, in the user's DDL. Such a view prints with the alias. A policy is still listed and left out if a subquery of it uses its own table's new name.
+A generated column is listed, and not computed, if its inputs have other numbers than in the parent, as after a dropped column.
 
-**Cost.** None.
-
-**Test.** `promotion_leaves_out_a_view_on_a_renamed_table` and `promoted_partition_lacks_its_parents_default` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `LastRevokeTest.queriesFollowTheirTablesToNewNames` and `aNewPartitionHasTheDefaultsThatItTookFromItsParent`; `SqlTextTest.onlyATableInAQueryGetsAnAlias`

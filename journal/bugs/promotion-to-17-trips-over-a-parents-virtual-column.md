@@ -1,6 +1,6 @@
-# A promotion of a replica older than 18 can leave out a parent that has a virtual column
+# A promotion of a replica older than 18 could leave out a parent that has a virtual column
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** A tester of the fixes to virtual columns.
 
@@ -15,13 +15,11 @@ A head over a shard with 17 does the same if a user's view reads the virtual col
 
 No row was seen to be lost.
 
-**Cause.** Inferred from the symptoms: the view that a user's view depends on is redefined over the new table with all its columns, also the one that was left out.
-A parent without partitions is declared with its virtual columns whatever the server's version.
+**Cause.** The view that a user's view depends on was redefined over the new table with all its columns, also the one that was left out.
+A partitioned table without partitions was declared as on the source, whatever the server's version, and whatever the partitions beside it had become.
 
-**What was tried.** Nothing was built; it was found at the end of the round. The redefined view could have an error in the place of that column.
-
-**How to avoid it.** Promote a replica with PostgreSQL 18 or later. Or drop your views on such parents first and create them again afterwards, and create a parent without partitions by hand.
+**Fix.** That view raises 42703 in the place of such a column, and answers for the others. A level without partitions is declared like the rest of its family. If the family has no rows at all, an older server goes without the column and lists it, and a head calls it stored.
 
 **Cost.** None.
 
-**Test.** `promoted_child_stays_a_view` and `promotion_loses_a_view_and_a_bare_parent` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `WhatIsLeftOutTest.anOlderServerLeavesOutOnlyTheVirtualColumns`

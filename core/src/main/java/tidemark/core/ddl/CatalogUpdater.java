@@ -187,7 +187,8 @@ final class CatalogUpdater {
                   : known.changedBy(),
               "",
               known.partitionKey(),
-              known.uniqueIndexes()));
+              known.uniqueIndexes(),
+              Map.of()));
     }
   }
 
@@ -311,7 +312,8 @@ final class CatalogUpdater {
             union(known.changedBy(), List.of(ddl.snapshot().transaction())),
             "",
             known.partitionKey(),
-            known.uniqueIndexes()));
+            known.uniqueIndexes(),
+            Map.of()));
     draft.requireResync(state.id(), Cause.CONCURRENT_DDL);
   }
 
@@ -330,6 +332,7 @@ final class CatalogUpdater {
       table = placeholder(table);
     }
     draft.relations.put(state.id(), table);
+    Optional<TrackedRelation> attached = knownAttachment(state);
     draft.tracked.put(
         state.id(),
         new TrackedRelation(
@@ -337,9 +340,10 @@ final class CatalogUpdater {
             state.parents(),
             state.storage(),
             changedBy,
-            boundOf(state),
-            partitionKeyOf(state),
-            unique));
+            attached.map(TrackedRelation::bound).orElse(state.bound()),
+            partitionKeyOf(state, before),
+            unique,
+            attached.map(TrackedRelation::defaults).orElse(state.defaults())));
     if (state.kind() == Kind.PARTITIONED) {
       draft.partitioned.add(state.id());
       draft.expressions.put(state.id(), state.virtualExpressions());
@@ -347,21 +351,26 @@ final class CatalogUpdater {
     accepted.add(state.id());
   }
 
-  /** Only a trigger prints it. */
-  private String boundOf(RelationState state) {
-    TrackedRelation known = draft.tracked.get(state.id());
-    return !ddl.isFromTrigger()
-            && known != null
-            && known.parents().equals(state.parents())
-            && known.storage().parentsVersion() == state.storage().parentsVersion()
-        ? known.bound()
-        : state.bound();
+  /** Only a trigger prints a partition's bound and defaults. Others leave them as they are. */
+  private Optional<TrackedRelation> knownAttachment(RelationState state) {
+    return Optional.ofNullable(draft.tracked.get(state.id()))
+        .filter(known -> !ddl.isFromTrigger() && known.parents().equals(state.parents()))
+        .filter(known -> known.storage().parentsVersion() == state.storage().parentsVersion());
   }
 
-  /** It never changes. */
-  private String partitionKeyOf(RelationState state) {
+  /** It never changes, but its text does if it names a column that is renamed. */
+  private String partitionKeyOf(RelationState state, Optional<Table> before) {
+    if (before.isEmpty() || !state.partitionKey().isEmpty()) {
+      return state.partitionKey().indexOf(Table.SUBSTITUTE) < 0 ? state.partitionKey() : "";
+    }
     TrackedRelation known = draft.tracked.get(state.id());
-    return known == null ? state.partitionKey() : known.partitionKey();
+    boolean renamed =
+        state.columns().stream()
+            .anyMatch(
+                now ->
+                    before.get().column(now.number()).stream()
+                        .anyMatch(then -> !then.name().equals(now.name())));
+    return renamed && !known.hasPlainKey() ? "" : known.partitionKey();
   }
 
   private String schemaOf(RelationState state) {

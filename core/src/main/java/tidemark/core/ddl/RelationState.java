@@ -22,6 +22,7 @@ import tidemark.core.schema.Table;
  *     UNIQUE} or {@code UNIQUE DEFERRABLE} before those that are
  * @param bound a partition's, if a trigger describes it and can print that; otherwise empty
  * @param partitionKey as in {@link TrackedRelation}, if a trigger describes it
+ * @param defaults likewise
  */
 public record RelationState(
     int id,
@@ -36,7 +37,8 @@ public record RelationState(
     List<String> indexes,
     long writes,
     String bound,
-    String partitionKey) {
+    String partitionKey,
+    Map<Integer, Boolean> defaults) {
   /** The most columns that leave room for the replica's own. */
   static final int MAX_COLUMNS = 1594;
 
@@ -53,6 +55,7 @@ public record RelationState(
     indexes = requireNonNullElse(indexes, List.of());
     bound = requireNonNullElse(bound, "");
     partitionKey = requireNonNullElse(partitionKey, "");
+    defaults = requireNonNullElse(defaults, Map.of());
   }
 
   /**
@@ -137,14 +140,14 @@ public record RelationState(
       int typeOid,
       int typeModifier,
       String type,
-      int collationOid,
+      List<Integer> collations,
       Origin origin,
       String expression,
       String basis,
       String ownFunction,
       String missingValue) {
     Table.Column column() {
-      return new Table.Column(number, name, typeOid, typeModifier, type, collationOid);
+      return new Table.Column(number, name, typeOid, typeModifier, type, collations);
     }
   }
 
@@ -161,7 +164,7 @@ public record RelationState(
 
   static RelationState invisible(int id) {
     return new RelationState(
-        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0, null, null);
+        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0, null, null, null);
   }
 
   boolean has(Flag flag) {
@@ -189,7 +192,7 @@ public record RelationState(
                 each.type(),
                 each.expression(),
                 each.origin() == Origin.STORED,
-                each.collationOid(),
+                each.collations(),
                 each.basis()));
       }
     }

@@ -241,7 +241,8 @@ public sealed interface SchemaChange extends SourceMessage {
                 changedBy,
                 known.bound(),
                 known.partitionKey(),
-                known.uniqueIndexes()));
+                known.uniqueIndexes(),
+                known.defaults()));
       } else {
         draft.requireResync(table, ClosureReason.Cause.UNPUBLISHED);
       }

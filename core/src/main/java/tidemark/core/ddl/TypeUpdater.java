@@ -176,7 +176,7 @@ final class TypeUpdater {
               "The name of the table's schema has bytes that cannot be converted to UTF-8.",
               "Rename the schema"));
     } else if (state.columns().stream()
-        .flatMap(column -> Stream.of(column.typeOid(), column.collationOid()))
+        .flatMap(column -> column.column().typesAndCollations())
         .map(described::get)
         .anyMatch(type -> type != null && isInReservedSchema(type))) {
       return Optional.of(

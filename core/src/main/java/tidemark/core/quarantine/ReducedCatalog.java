@@ -171,7 +171,7 @@ public final class ReducedCatalog {
         .or(
             () ->
                 columns.stream()
-                    .flatMap(column -> Stream.of(column.typeOid(), column.collationOid()))
+                    .flatMap(Table.Column::typesAndCollations)
                     .filter(omitted::containsKey)
                     .findFirst()
                     .map(type -> new Reduction(StorageForm.STAND_IN, omitted.get(type))))
@@ -288,7 +288,7 @@ public final class ReducedCatalog {
       boolean plain = form == StorageForm.PLAIN;
       if (omitted.contains(column.typeOid()) || (plain && !TypeOid.isBuiltIn(column.typeOid()))) {
         reduced.add(new Table.Column(column.number(), column.name(), TypeOid.TEXT, -1, "text"));
-      } else if (plain || omitted.contains(column.collationOid())) {
+      } else if (plain || column.uses(omitted)) {
         String type = column.type().split(" COLLATE ", 2)[0];
         reduced.add(
             new Table.Column(

@@ -45,9 +45,12 @@ public record SourceSchemaState(
    * @param parents the relations directly above it
    * @param changedBy a description counts only if its snapshot saw all of these transactions
    * @param bound for a promotion whose definitions lack this partition; empty if it is not known
-   * @param partitionKey likewise, with numbers in the place of columns, as in {@code RANGE (2, 1)}
+   * @param partitionKey likewise. One of plain columns has their numbers, as in {@code RANGE (2,
+   *     1)}; any other is as PostgreSQL prints it
    * @param uniqueIndexes likewise, those of {@link Table#indexes} that are unique on the source,
    *     with {@code DEFERRABLE} before those that are
+   * @param defaults likewise, for the number of each column of a partition that has a default or is
+   *     generated, whether its expression is the parent's
    */
   public record TrackedRelation(
       int schemaId,
@@ -56,21 +59,26 @@ public record SourceSchemaState(
       List<Long> changedBy,
       String bound,
       String partitionKey,
-      List<String> uniqueIndexes) {
+      List<String> uniqueIndexes,
+      Map<Integer, Boolean> defaults) {
     /** Precedes a bound that has a user's type, and so holds only until a type is changed. */
     public static final String OF_USERS_TYPE = "~";
+
+    public boolean hasPlainKey() {
+      return partitionKey.matches("[A-Z]+ \\([\\d, ]+\\)");
+    }
 
     public TrackedRelation withoutBoundOfUsersType() {
       return bound.startsWith(OF_USERS_TYPE)
           ? new TrackedRelation(
-              schemaId, parents, storage, changedBy, "", partitionKey, uniqueIndexes)
+              schemaId, parents, storage, changedBy, "", partitionKey, uniqueIndexes, defaults)
           : this;
     }
 
     public TrackedRelation alsoChangedBy(long transaction) {
       List<Long> all = Stream.concat(changedBy.stream(), Stream.of(transaction)).toList();
       return new TrackedRelation(
-          schemaId, parents, storage, all, bound, partitionKey, uniqueIndexes);
+          schemaId, parents, storage, all, bound, partitionKey, uniqueIndexes, defaults);
     }
   }
 

@@ -40,17 +40,28 @@ public record Table(
    *
    * @param number the source's {@code attnum}, which outlasts a rename
    * @param type as written in {@code CREATE TABLE}, with any collation
-   * @param collationOid the source's OID for its collation; 0 if it has none or a built-in one
+   * @param collations the source's OIDs for its collation and for those in the expression that the
+   *     replica computes it by, without the built-in ones
    */
   public record Column(
-      int number, String name, int typeOid, int typeModifier, String type, int collationOid) {
+      int number,
+      String name,
+      int typeOid,
+      int typeModifier,
+      String type,
+      List<Integer> collations) {
     public Column(int number, String name, int typeOid, int typeModifier, String type) {
-      this(number, name, typeOid, typeModifier, type, 0);
+      this(number, name, typeOid, typeModifier, type, List.of());
     }
 
-    /** Whether its type or its collation is among these ids of {@link UserType}s. */
+    /** The OIDs of its type and its collations. */
+    public Stream<Integer> typesAndCollations() {
+      return Stream.concat(Stream.of(typeOid), collations.stream());
+    }
+
+    /** Whether its type or one of its collations is among these ids of {@link UserType}s. */
     public boolean uses(Set<Integer> types) {
-      return types.contains(typeOid) || types.contains(collationOid);
+      return types.contains(typeOid) || collations.stream().anyMatch(types::contains);
     }
 
     /** Whether the replica declares it as text, though it has another type on the source. */
@@ -89,7 +100,7 @@ public record Table(
    * @param number as for a {@link Column}
    * @param place its index among all the columns that a reader sees
    * @param stored whether it is worked out when a row is written, or else when it is read
-   * @param collationOid as for a {@link Column}
+   * @param collations as for a {@link Column}
    * @param basis what the result may depend on at the source, such as its release and locale, as
    *     JSON
    */
@@ -101,11 +112,11 @@ public record Table(
       String type,
       String expression,
       boolean stored,
-      int collationOid,
+      List<Integer> collations,
       String basis) {
     /** As a column whose values are given. */
     public Column asColumn() {
-      return new Column(number, name, typeOid, -1, type, collationOid);
+      return new Column(number, name, typeOid, -1, type, collations);
     }
   }
 
@@ -146,7 +157,7 @@ public record Table(
   /** Those of the columns' types and collations that are not built into PostgreSQL. */
   public static Set<Integer> ownTypes(List<Column> columns) {
     return columns.stream()
-        .flatMap(column -> Stream.of(column.typeOid(), column.collationOid()))
+        .flatMap(Column::typesAndCollations)
         .filter(oid -> !TypeOid.isBuiltIn(oid))
         .collect(Collectors.toSet());
   }

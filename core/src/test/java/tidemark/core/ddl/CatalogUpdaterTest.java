@@ -90,6 +90,26 @@ class CatalogUpdaterTest {
   }
 
   @Test
+  void aPrintedKeyIsForgottenIfAColumnWasRenamedUnseen() {
+    start(new Relation(LEAF));
+    apply(
+        Origin.TRIGGER,
+        now(),
+        new Relation(ROOT).partitionedBy("LIST (abs(c2))"),
+        new Relation(MIDDLE).partitionedBy("LIST (2)"));
+    apply(Origin.COMPARISON, now(), new Relation(ROOT).partitioned());
+    assertThat(catalog.source().relations().get(ROOT).partitionKey()).isEqualTo("LIST (abs(c2))");
+
+    apply(
+        Origin.COMPARISON,
+        now(),
+        new Relation(ROOT).partitioned().valueNamed("other"),
+        new Relation(MIDDLE).partitioned().valueNamed("other"));
+    assertThat(catalog.source().relations().get(ROOT).partitionKey()).isEmpty();
+    assertThat(catalog.source().relations().get(MIDDLE).partitionKey()).isEqualTo("LIST (2)");
+  }
+
+  @Test
   void aNewFileWithUntouchedColumnsKeepsItsRows() {
     start(new Relation(LEAF));
     SchemaChange.Outcome outcome =
@@ -460,12 +480,24 @@ class CatalogUpdaterTest {
     private Kind kind = Kind.TABLE;
     private String name;
     private String bound = "";
+    private String partitionKey = "";
+    private String valueName = "c2";
     private int valueType = TypeOid.INT4;
     private Storage storage = new Storage(1, 1, 7, 0, 0);
 
     Relation(int id) {
       this.id = id;
       name = "t" + id;
+    }
+
+    Relation partitionedBy(String key) {
+      partitionKey = key;
+      return partitioned();
+    }
+
+    Relation valueNamed(String text) {
+      valueName = text;
+      return this;
     }
 
     Relation bound(String text) {
@@ -524,22 +556,23 @@ class CatalogUpdaterTest {
           parents,
           storage,
           flags,
-          List.of(column(1, TypeOid.INT4), column(2, valueType)),
+          List.of(column(1, "c1", TypeOid.INT4), column(2, valueName, valueType)),
           key,
           List.of(),
           0,
           bound,
-          "");
+          partitionKey,
+          null);
     }
 
-    private static ColumnState column(int number, int type) {
+    private static ColumnState column(int number, String name, int type) {
       return new ColumnState(
           number,
-          "c" + number,
+          name,
           type,
           -1,
           "type" + type,
-          0,
+          List.of(),
           RelationState.Origin.WAL,
           null,
           null,

@@ -114,7 +114,7 @@ final class SourceSchema implements SourceMessage.Codec {
                         column.typeOid(),
                         column.typeModifier(),
                         column.type(),
-                        0,
+                        List.of(),
                         RelationState.Origin.WAL,
                         null,
                         null,
@@ -134,6 +134,7 @@ final class SourceSchema implements SourceMessage.Codec {
         List.of(),
         0,
         "",
-        "");
+        "",
+        null);
   }
 }

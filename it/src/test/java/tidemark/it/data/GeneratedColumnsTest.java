@@ -107,6 +107,35 @@ class GeneratedColumnsTest {
 
   @SideBySide
   @Test
+  void collationsThatOnlyAnExpressionNamesArriveAndFollowARename() {
+    try (Replication replication =
+        Replication.between(
+            Servers.newDatabase(Postgres.Version.V18), Servers.newDatabase(Postgres.Version.V18))) {
+      replication.catchUp();
+      for (String change :
+          List.of(
+              """
+              CREATE COLLATION mine (LOCALE = 'C'); CREATE COLLATION other (LOCALE = 'C'); CREATE COLLATION third (LOCALE = 'C');
+              CREATE TABLE loans (id int PRIMARY KEY, t text,
+                v bool GENERATED ALWAYS AS (t COLLATE mine < 'b' AND t COLLATE other > 'A')) PARTITION BY LIST (id);
+              CREATE TABLE one PARTITION OF loans FOR VALUES IN (1); INSERT INTO loans VALUES (1, 'a');
+              CREATE TABLE plain (id int PRIMARY KEY, t text, v text GENERATED ALWAYS AS (t)); INSERT INTO plain VALUES (1, 'a')
+              """,
+              "ALTER COLLATION other RENAME TO yours",
+              "CREATE TABLE two PARTITION OF loans FOR VALUES IN (2); INSERT INTO loans VALUES (2, 'b')",
+              "ALTER TABLE plain ALTER v SET EXPRESSION AS (upper(t COLLATE third))")) {
+        replication.source().execute(change);
+        replication.catchUp();
+        replication.awaitOpen();
+        replication.assertSame();
+      }
+      assertThat(replication.replica().rows("SELECT v FROM loans ORDER BY id"))
+          .containsExactly("t", "f");
+    }
+  }
+
+  @SideBySide
+  @Test
   void inTheViewOfAnOlderRelease() {
     try (Replication replication = between(Postgres.Version.NEWEST, Postgres.Version.OLDEST)) {
       // A virtual column may use no type of the user's.

@@ -36,6 +36,7 @@ class DefinitionsTest {
       CREATE TABLE loosened (id int PRIMARY KEY, v int NOT NULL, w int CONSTRAINT positive CHECK (w > 0));
       CREATE TABLE strict (id int PRIMARY KEY, v int NOT NULL CHECK (v > 0));
       CREATE TABLE days (day int PRIMARY KEY) PARTITION BY LIST (day); CREATE TABLE day_1 PARTITION OF days FOR VALUES IN (1);
+      CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1;
       CREATE TABLE months (month int) PARTITION BY LIST (month); CREATE TABLE month_1 PARTITION OF months FOR VALUES IN (1);
       CREATE TABLE weeks (week int PRIMARY KEY) PARTITION BY LIST (week); CREATE TABLE week_1 PARTITION OF weeks FOR VALUES IN (1);
       INSERT INTO days VALUES (1); INSERT INTO weeks VALUES (1);
@@ -48,7 +49,7 @@ class DefinitionsTest {
       ALTER TABLE shared RENAME TO swapped; ALTER TABLE secret RENAME TO shared;
       ALTER TABLE loosened ALTER v DROP NOT NULL, DROP CONSTRAINT positive; INSERT INTO loosened VALUES (1, NULL, -1);
       CREATE TABLE day_2 PARTITION OF days FOR VALUES IN (2); INSERT INTO days VALUES (2);
-      CREATE TABLE later PARTITION OF months DEFAULT PARTITION BY LIST (abs(month)); CREATE TABLE month_2 PARTITION OF later DEFAULT;
+      CREATE TABLE later PARTITION OF months DEFAULT PARTITION BY LIST (twice(month)); CREATE TABLE month_2 PARTITION OF later DEFAULT;
       INSERT INTO months VALUES (1), (2);
       ALTER TABLE weeks DETACH PARTITION week_1
       """;

@@ -11,9 +11,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
@@ -145,8 +148,9 @@ class LastRevokeTest {
           ALTER TABLE events RENAME TO early; CREATE TABLE events (LIKE early) PARTITION BY RANGE (at, "the 1st");
           ALTER TABLE events ATTACH PARTITION early FOR VALUES FROM (0, 'a') TO (5, 'a');
           CREATE TABLE late PARTITION OF events DEFAULT; ALTER TABLE events RENAME at TO moment;
-          CREATE TABLE bytewise (name text) PARTITION BY RANGE (name text_pattern_ops);
-          CREATE TABLE ordered (name text) PARTITION BY RANGE (name COLLATE "C");
+          CREATE OPERATOR CLASS own_ops FOR TYPE text USING hash AS OPERATOR 1 =, FUNCTION 2 hashtextextended(text, int8);
+          CREATE TABLE bytewise (name text) PARTITION BY HASH (name own_ops);
+          CREATE COLLATION own (LOCALE = 'C'); CREATE TABLE ordered (name text) PARTITION BY RANGE (name COLLATE own);
           INSERT INTO postings VALUES (1, 1, 1), (2, 1, 1); INSERT INTO events VALUES ('b', 9)
           """);
 
@@ -167,6 +171,163 @@ class LastRevokeTest {
       assertThat(replica.rows("SELECT FROM pg_index WHERE NOT indisvalid")).isEmpty();
       assertThat(replica.value("SELECT relowner::regrole FROM pg_class WHERE relname = 'whole'"))
           .isEqualTo("pg_monitor");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void andThoseWhoseKeyRunsNobodysCode(Pairing pairing) throws SQLException {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(
+        SCHEMA,
+        """
+        CREATE TABLE postings (day int, at timestamp, name text) PARTITION BY LIST (day); ALTER TABLE postings OWNER TO pg_monitor;
+        CREATE TYPE stage AS ENUM ('open', 'done'); CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+        CREATE FUNCTION pg_catalog.twice(int) RETURNS int IMMUTABLE RETURN 2 * $1
+        """);
+    try (Pairing.Running running = pairing.start(source)) {
+      Database replica = running.replication().replica();
+      PromotionReport report =
+          promoteAfterUnread(
+              running.replication(),
+              """
+              CREATE TABLE k_month PARTITION OF postings FOR VALUES IN (1) PARTITION BY RANGE (date_trunc('month', at), (at::date));
+              CREATE TABLE k_name PARTITION OF k_month DEFAULT PARTITION BY LIST (lower(left(name, 2)) COLLATE "C");
+              CREATE TABLE k_de PARTITION OF k_name FOR VALUES IN ('de');
+              CREATE TABLE k_stage (stage stage) PARTITION BY LIST (stage); CREATE TABLE k_open PARTITION OF k_stage FOR VALUES IN ('open');
+              CREATE TABLE k_swap (a int, b int) PARTITION BY RANGE ((a::numeric(12, 2) + 100000));
+              ALTER TABLE k_swap RENAME a TO c; ALTER TABLE k_swap RENAME b TO a;
+              CREATE TABLE k_bytes (name text) PARTITION BY RANGE (name text_pattern_ops);
+              CREATE TABLE by_function (id int) PARTITION BY LIST (twice(id));
+              CREATE TABLE by_domain (id positive) PARTITION BY LIST (id);
+              CREATE TABLE by_cast (id int) PARTITION BY LIST (abs(id::positive));
+              CREATE TABLE by_name (id oid) PARTITION BY LIST ((id = 'cards'::regclass));
+              INSERT INTO postings VALUES (1, '2020-01-02', 'De Vries'); INSERT INTO k_stage VALUES ('open')
+              """);
+
+      String keys =
+          "SELECT relname, pg_get_partkeydef(oid), pg_get_expr(relpartbound, oid) FROM pg_class WHERE relname ~ '^k_' AND relkind IN ('r', 'p') ORDER BY 1";
+      assertThat(replica.rows(keys)).as(report::text).isEqualTo(source.rows(keys));
+      replica.execute("INSERT INTO postings VALUES (1, '2020-01-03', 'de Wit')");
+      assertThat(replica.rows("SELECT name FROM postings"))
+          .containsExactlyInAnyOrder("De Vries", "de Wit");
+      assertThat(replica.rows("TABLE k_stage")).containsExactly("open");
+      assertThat(report.leftOut())
+          .filteredOn(each -> each.what().contains("by_"))
+          .hasSize(4)
+          .allMatch(each -> each.why().contains("unknown"));
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void aNewPartitionHasTheDefaultsThatItTookFromItsParent(Pairing pairing) throws SQLException {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(
+        SCHEMA,
+        """
+        CREATE TABLE postings (day int, id serial, fee int DEFAULT 7, note text DEFAULT lower('A'),
+          twice int GENERATED ALWAYS AS (2 * day) STORED) PARTITION BY LIST (day);
+        ALTER TABLE postings OWNER TO pg_monitor
+        """);
+    try (Pairing.Running running = pairing.start(source)) {
+      Database replica = running.replication().replica();
+      PromotionReport report =
+          promoteAfterUnread(
+              running.replication(),
+              """
+              CREATE TABLE plain PARTITION OF postings FOR VALUES IN (1);
+              CREATE TABLE own PARTITION OF postings (fee DEFAULT 8) FOR VALUES IN (2);
+              CREATE TABLE bare PARTITION OF postings FOR VALUES IN (3); ALTER TABLE bare ALTER fee DROP DEFAULT;
+              CREATE TABLE level PARTITION OF postings FOR VALUES IN (4) PARTITION BY HASH (id);
+              CREATE TABLE below PARTITION OF level FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+              ALTER TABLE postings RENAME note TO remark; ALTER TABLE postings RENAME TO entries
+              """);
+
+      String insert =
+          "INSERT INTO %s VALUES (%d) RETURNING id > 0, coalesce(fee, 0), remark, twice";
+      assertThat(replica.value(insert.formatted("plain", 1))).as(report::text).isEqualTo("t|7|a|2");
+      assertThat(replica.value(insert.formatted("own", 2))).isEqualTo("t|0|a|4");
+      assertThat(replica.value(insert.formatted("bare", 3))).isEqualTo("t|0|a|6");
+      assertThat(replica.value(insert.formatted("level", 4))).isEqualTo("t|7|a|8");
+      assertThat(replica.value(insert.formatted("below", 4))).isEqualTo("t|7|a|8");
+      assertThat(whatIsLeftOut(report))
+          .filteredOn(what -> what.contains("default"))
+          .containsExactly("the default of public.own.fee");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatHasPartitionsJoinsItsNewParentWithThem() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA
+                + """
+                ; CREATE TABLE postings (day int, id int, ref int CHECK (ref > 0), PRIMARY KEY (day, id), UNIQUE (day, id, ref))
+                  PARTITION BY LIST (day);
+                CREATE INDEX ON postings (ref);
+                CREATE TABLE loaded (LIKE postings INCLUDING CONSTRAINTS, PRIMARY KEY (day, id)) PARTITION BY LIST (id);
+                CREATE TABLE first PARTITION OF loaded FOR VALUES IN (1); CREATE INDEX ON first (ref); INSERT INTO loaded VALUES (1, 1, 1);
+                CREATE TABLE above (id int) PARTITION BY LIST (id); CREATE TABLE below PARTITION OF above DEFAULT PARTITION BY LIST (id)
+                """)) {
+      Database replica = replication.replica();
+      promoteAfterUnread(
+          replication,
+          """
+          ALTER TABLE postings ATTACH PARTITION loaded FOR VALUES IN (1); CREATE TABLE second PARTITION OF loaded FOR VALUES IN (2);
+          ALTER TABLE above DETACH PARTITION below; ALTER TABLE below ATTACH PARTITION above DEFAULT
+          """);
+
+      assertThat(replica.rows("TABLE postings")).containsExactly("1|1|1");
+      assertThat(
+              Stream.of("1, 1, 2", "1, 2, 0", "1, 2, 2", "2, 2, 2")
+                  .map(row -> refusal(replica, "INSERT INTO loaded VALUES (" + row + ")")))
+          .containsExactly("23505", "23514", "", "23514");
+      String indexes =
+          "SELECT indrelid::regclass::text, indnatts, indisunique, indisvalid FROM pg_index"
+              + " WHERE indrelid IN (SELECT relid FROM pg_partition_tree('postings')) ORDER BY 1, 3, indnatts";
+      assertThat(replica.rows(indexes)).isEqualTo(replication.source().rows(indexes));
+    }
+  }
+
+  /** Two of the tables swap their names. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void queriesFollowTheirTablesToNewNames(Pairing pairing) throws SQLException {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(
+        SCHEMA,
+        """
+        CREATE TABLE loans (id int PRIMARY KEY); CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY);
+        INSERT INTO loans VALUES (1); INSERT INTO a VALUES (2); INSERT INTO b VALUES (3);
+        CREATE VIEW due AS SELECT loans.id, l AS whole, loans AS own FROM loans JOIN loans l USING (id);
+        CREATE VIEW pair AS SELECT a.id AS x, b.id AS y, a.tableoid = 'a'::regclass AS same FROM a, ONLY b;
+        CREATE MATERIALIZED VIEW total AS SELECT sum(loans.id) FROM loans, a;
+        CREATE FUNCTION lent(int, loans) RETURNS int8 RETURN (SELECT count(*) FROM a, loans WHERE loans.id < a.id);
+        CREATE RULE copy AS ON INSERT TO again DO INSERT INTO loans VALUES (new.id) ON CONFLICT (id) DO UPDATE SET id = loans.id + 10;
+        CREATE POLICY known ON loans USING (EXISTS (SELECT FROM a WHERE a.id > loans.id))
+        """);
+    try (Pairing.Running running = pairing.start(source)) {
+      Database replica = running.replication().replica();
+      PromotionReport report =
+          promoteAfterUnread(
+              running.replication(),
+              """
+              ALTER TABLE loans RENAME TO "Credits"; CREATE TABLE loans (id int PRIMARY KEY);
+              ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b
+              """);
+
+      assertThat(replica.rows("TABLE pair")).as(report::text).containsExactly("2|3|t");
+      assertThat(replica.rows("TABLE due")).containsExactly("1|(1)|(1)");
+      assertThat(replica.value("SELECT sum, lent(0, NULL) FROM total")).isEqualTo("1|1");
+      replica.execute("INSERT INTO again VALUES (1)");
+      assertThat(replica.rows("TABLE \"Credits\"")).containsExactly("11");
+      assertThat(replica.value("SELECT qual FROM pg_policies WHERE policyname = 'known'"))
+          .contains("FROM b a", "a.id > \"Credits\".id");
     }
   }
 

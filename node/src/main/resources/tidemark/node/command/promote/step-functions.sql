@@ -166,6 +166,13 @@ EXCEPTION WHEN dependent_objects_still_exist THEN
   PERFORM tidemark_data.set_view_aside(called, 'former_' || old::oid, called);
 END $$;
 
+-- What a former view has in the place of a column that its table did not get.
+CREATE FUNCTION tidemark.missing_column(name text, heir text) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RAISE 'column % of table % was left out by the promotion', name, heir USING ERRCODE = '42703';
+END $$;
+GRANT EXECUTE ON FUNCTION tidemark.missing_column TO PUBLIC;
+
 -- Grants the new table to the readers of the view that it replaces, and drops the view. If users' objects depend on the
 -- view, it stays and selects from the table, with the rights of whoever asks.
 CREATE FUNCTION tidemark.replace_view(heir regclass, former text) RETURNS void LANGUAGE plpgsql AS $$
@@ -194,8 +201,15 @@ BEGIN
   EXCEPTION WHEN dependent_objects_still_exist THEN
     EXECUTE format(
       'CREATE OR REPLACE VIEW %s WITH (security_invoker) AS SELECT %s FROM %s', old,
-      (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
-       WHERE attrelid = old AND attnum > 0),
+      (SELECT string_agg(
+         CASE
+           WHEN attname IN (SELECT attname FROM pg_attribute WHERE attrelid = heir) THEN quote_ident(attname)
+           ELSE format(
+             'tidemark.missing_column(%L, %L)::%s%s AS %1$I', attname, heir, format_type(atttypid, atttypmod),
+             tidemark_data.collate_clause(attcollation)) END,
+         ', '
+         ORDER BY attnum)
+       FROM pg_attribute WHERE attrelid = old AND attnum > 0),
       heir);
   END;
 END $$;

@@ -106,7 +106,9 @@ public final class ConversionPlanner {
       tables.convert(family);
     }
     add(Stage.OWNER);
-    families.forEach(tables::forbidNulls);
+    for (List<Relation> family : families) {
+      tables.forbidNulls(family);
+    }
     List<List<Relation>> openLast = addIndexes(families);
     List.of(Stage.CODE, Stage.DEFAULT, Stage.OWNED_BY, Stage.IDENTITY).forEach(this::add);
     indexes.addForMaterializedViews();
@@ -210,7 +212,9 @@ public final class ConversionPlanner {
         steps.leaveOut(
             statement.subject(),
             "refreshing it would run another role's code with Tidemark's rights; refresh it yourself if you trust that role");
-      } else if (stage == Stage.IDENTITY && tables.forbidsChildrensNulls(statement)) {
+      } else if (stage == Stage.IDENTITY
+          && role == PromotedRole.HEAD
+          && tables.forbidsChildrensNulls(statement)) {
         steps.leaveOut(
             statement.subject(),
             "a head cannot have an identity column in which a child allows nulls");
@@ -269,7 +273,13 @@ public final class ConversionPlanner {
       case FUNCTION, CODE -> rights.defineNew(object, sql);
       case RULE -> rights.define(object, sql);
       case DEFAULT, PROTECTION, POLICY, TUNING -> rights.alter(object, sql);
-      case OWNED_BY, IDENTITY -> tables.alterColumns(object, sql);
+      case OWNED_BY -> tables.alterColumns(object, sql);
+      case IDENTITY ->
+          tables.alterColumns(
+              object,
+              tables.forbidsChildrensNulls(statement)
+                  ? sql.replaceFirst("^ALTER TABLE ", "ALTER TABLE ONLY ")
+                  : sql);
       case OWNER -> rights.handOver(object, sql);
       // PostgreSQL refreshes a materialized view as its owner.
       case REFRESH ->

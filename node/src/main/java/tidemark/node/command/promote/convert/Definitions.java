@@ -324,6 +324,10 @@ public record Definitions(List<Item> items) {
             .toList());
   }
 
+  Definitions with(List<? extends Item> more) {
+    return new Definitions(Stream.<Item>concat(items.stream(), more.stream()).toList());
+  }
+
   <T extends Item> List<T> all(Class<T> kind) {
     return items.stream().filter(kind::isInstance).map(kind::cast).toList();
   }

@@ -155,6 +155,11 @@ final class ForeignTables implements TableConversion {
     if (column.virtual() && !allHaveVirtualColumns) {
       return List.of();
     }
+    return declare(column);
+  }
+
+  @Override
+  public List<String> declare(Column column) {
     // A virtual column may call only built-in functions, which a head's casts are not (see
     // unsent-coercions.sql). A foreign table stores nothing, and reads the shard's column.
     return List.of(column.asStored().declaration());

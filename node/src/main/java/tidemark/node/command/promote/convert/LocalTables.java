@@ -40,9 +40,7 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
       if (generated.isEmpty() && ConversionPlanner.hasVirtualColumns(session)) {
         sql.add("ALTER TABLE %s ADD %s".formatted(relation.name(), column.declaration()));
       } else if (generated.isEmpty()) {
-        steps.leaveOut(
-            "column " + relation.name() + "." + column.unquoted(),
-            "virtual columns need PostgreSQL 18");
+        TableSteps.leaveOutVirtual(relation, column, steps);
       } else if (!generated.get()) {
         imitated.add(column);
         steps.note(
@@ -75,9 +73,7 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
   public List<String> declare(Column column, Table member) throws SQLException {
     Optional<Stored> stored = Optional.ofNullable(stored(member).get(column.unquoted()));
     if (stored.isEmpty()) {
-      return ConversionPlanner.hasVirtualColumns(session)
-          ? List.of(column.declaration())
-          : List.of();
+      return ConversionPlanner.hasVirtualColumns(session) ? declare(column) : List.of();
     }
     String type =
         column.type().startsWith(stored.get().type()) ? column.type() : stored.get().type();
@@ -87,8 +83,20 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
   }
 
   @Override
+  public List<String> declare(Column column) throws SQLException {
+    return column.virtual() && !ConversionPlanner.hasVirtualColumns(session)
+        ? List.of()
+        : List.of(column.declaration());
+  }
+
+  @Override
   public String clear(Table table) {
     return new TableLayout(table).drop();
+  }
+
+  /** They came in the same release as virtual columns. */
+  boolean hasNotNullConstraints() throws SQLException {
+    return ConversionPlanner.hasVirtualColumns(session);
   }
 
   /** A source may spell a type in another way than this server does. */

@@ -39,6 +39,7 @@ final class NewPartitions {
   private final Map<Integer, TrackedRelation> tracked;
   private final List<Item> items;
   private final Map<Integer, Relation> relations = new HashMap<>();
+  private final Map<Integer, Table> present = new HashMap<>();
   private final Set<Integer> added = new HashSet<>();
   private final Set<Integer> oldBounds = new TreeSet<>();
 
@@ -54,16 +55,16 @@ final class NewPartitions {
     items = new ArrayList<>(read.items());
     read.all(Relation.class).forEach(relation -> relations.put(relation.owner(), relation));
     read.all(Relation.class).forEach(this::updateBound);
-    Map<Integer, Table> tables = catalog.tablesById();
-    List<Table> unread =
+    present.putAll(catalog.tablesById());
+    List<Table> partitioned =
         catalog.parents().stream()
-            .filter(parent -> !tables.containsKey(parent.id()))
-            .filter(parent -> !relations.containsKey(parent.id()))
+            .filter(parent -> !present.containsKey(parent.id()))
             .map(ParentTable::asTable)
             .collect(Collectors.toCollection(ArrayList::new));
+    partitioned.forEach(table -> present.put(table.id(), table));
     // Each pass adds a level.
     for (boolean more = true; more; ) {
-      more = unread.removeIf(this::addPartitioned);
+      more = partitioned.removeIf(this::addPartitioned);
     }
     catalog.tables().forEach(table -> addPartition(table, ""));
   }
@@ -114,21 +115,10 @@ final class NewPartitions {
 
   private boolean addPartitioned(Table table) {
     TrackedRelation now = tracked.get(table.id());
-    if (now == null || now.partitionKey().isEmpty()) {
+    String key = now == null ? "" : keyOf(table, now);
+    if (key.isEmpty()) {
       return false;
     }
-    Map<String, String> columns = new HashMap<>();
-    table.allColumns().forEach(it -> columns.put(Integer.toString(it.number()), it.name()));
-    if (!NUMBER
-        .matcher(now.partitionKey())
-        .results()
-        .allMatch(it -> columns.containsKey(it.group()))) {
-      return false;
-    }
-    String key =
-        NUMBER
-            .matcher(now.partitionKey())
-            .replaceAll(it -> Matcher.quoteReplacement(Sql.name(columns.get(it.group()))));
     if (!now.parents().isEmpty()) {
       return addPartition(table, key);
     }
@@ -136,6 +126,21 @@ final class NewPartitions {
         new Relation(
             table.id(), Sql.name(table), false, List.of(), key, Portability.NONE, List.of(), ""));
     return true;
+  }
+
+  /** Empty if it is not known. */
+  private String keyOf(Table table, TrackedRelation now) {
+    if (relations.containsKey(table.id())) {
+      return now.parents().isEmpty() ? "" : relations.get(table.id()).partitionKey();
+    } else if (!now.hasPlainKey()) {
+      return now.partitionKey();
+    }
+    Map<String, String> columns = new HashMap<>();
+    table.allColumns().forEach(it -> columns.put(Integer.toString(it.number()), it.name()));
+    Matcher numbers = NUMBER.matcher(now.partitionKey());
+    return numbers.results().allMatch(it -> columns.containsKey(it.group()))
+        ? numbers.replaceAll(it -> Matcher.quoteReplacement(Sql.name(columns.get(it.group()))))
+        : "";
   }
 
   /** Returns false if the reading has it already, or there is no telling where it belongs. */
@@ -146,7 +151,9 @@ final class NewPartitions {
     }
     Relation parent = relations.get(now.parents().get(0));
     Optional<Relation> known = Optional.ofNullable(relations.get(table.id()));
-    if (parent == null || known.filter(it -> it.parents().equals(now.parents())).isPresent()) {
+    if (parent == null
+        || known.filter(it -> it.parents().equals(now.parents())).isPresent()
+        || PromotedTables.isBelow(parent.owner(), table.id(), relations)) {
       return false;
     }
     String name = known.map(Relation::name).orElse(Sql.name(table));
@@ -163,7 +170,7 @@ final class NewPartitions {
             boundOf(now)));
     for (Item item : items.stream().filter(it -> it.owner() == parent.owner()).toList()) {
       if (item instanceof Index index) {
-        addIndex(table, name, index);
+        addIndex(table, name, index, true);
       } else if (known.isEmpty()) {
         ownerOf(item, table.id(), name, parent.name()).ifPresent(items::add);
       }
@@ -196,17 +203,21 @@ final class NewPartitions {
     return Optional.empty();
   }
 
-  /** As PostgreSQL does, it takes over one of the table's own if that is alike. */
-  private void addIndex(Table table, String tableName, Index parents) {
+  /**
+   * As PostgreSQL does, it takes over one of the table's own if that is alike, and otherwise passes
+   * the new one on to the table's partitions. Only a table that has {@code moved} has given up the
+   * indexes of its former parent.
+   */
+  private void addIndex(Table table, String tableName, Index parents, boolean moved) {
     Optional<Index> alike =
         read.all(Index.class).stream()
             .filter(own -> own.owner() == table.id() && own.method().equals(parents.method()))
-            .filter(own -> own.unique() == parents.unique())
+            .filter(own -> own.unique() == parents.unique() && (moved || own.parent().isEmpty()))
             .filter(own -> own.constraint().equals(parents.constraint()) && items.contains(own))
             .findFirst();
     alike.ifPresent(items::remove);
     String name = "partition_%s_index_%d".formatted(table.oid(), items.size());
-    items.add(
+    Index index =
         new Index(
             table.id(),
             tableName,
@@ -217,6 +228,18 @@ final class NewPartitions {
             parents.method(),
             parents.constraint(),
             parents.qualifiedName(),
-            parents.parsesOwnType()));
+            parents.parsesOwnType());
+    items.add(index);
+    if (alike.isEmpty() && relations.get(table.id()).isPartitioned()) {
+      for (Relation child : relations.values()) {
+        TrackedRelation now = tracked.get(child.owner());
+        if (child.parents().equals(List.of(table.id()))
+            && now != null
+            && now.parents().equals(child.parents())
+            && present.containsKey(child.owner())) {
+          addIndex(present.get(child.owner()), child.name(), index, false);
+        }
+      }
+    }
   }
 }

@@ -58,7 +58,7 @@ public final class PromotedTables {
   private final Set<String> mismatches = new TreeSet<>();
   private final Set<Integer> newPartitions;
   private final Set<Integer> newTables;
-  private final List<String> unenforced = new ArrayList<>();
+  private final List<String> notRead = new ArrayList<>();
 
   PromotedTables(Catalog catalog, Definitions reading, Age age) {
     this.catalog = catalog;
@@ -112,7 +112,10 @@ public final class PromotedTables {
             .applyTo(ColumnRenames.applyToIndexes(definitions, read, kept), unread);
     newTables = new TreeSet<>(tables.keySet());
     reading.all(Relation.class).forEach(relation -> newTables.remove(relation.owner()));
-    this.definitions = withUniqueIndexesOfNewTables(renamed);
+    InheritedDefaults defaults = new InheritedDefaults(catalog, renamed, read, kept, unread);
+    defaults.partitions().forEach(partition -> kept.put(partition.owner(), partition));
+    notRead.addAll(defaults.missing());
+    this.definitions = withUniqueIndexesOfNewTables(renamed.with(defaults.statements()));
     for (Relation relation : kept.values()) {
       parents(relation)
           .forEach(
@@ -139,7 +142,7 @@ public final class PromotedTables {
         if (made.contains(List.of(id, SqlText.withoutNeedlessQuotes(method)))) {
           continue;
         } else if (!method.equals(index) || !SqlText.qualifiedNames(method).isEmpty()) {
-          unenforced.add("the uniqueness of %s in %s".formatted(method, table.qualifiedName()));
+          notRead.add("the uniqueness of %s in %s".formatted(method, table.qualifiedName()));
           continue;
         }
         String name = "table_%s_unique_%d".formatted(table.oid(), items.size());
@@ -152,7 +155,7 @@ public final class PromotedTables {
     return new Definitions(List.copyOf(items));
   }
 
-  private static boolean isBelow(int relation, int ancestor, Map<Integer, Relation> read) {
+  static boolean isBelow(int relation, int ancestor, Map<Integer, Relation> read) {
     return relation == ancestor
         || (read.containsKey(relation)
             && read.get(relation).parents().stream().anyMatch(id -> isBelow(id, ancestor, read)));
@@ -279,7 +282,7 @@ public final class PromotedTables {
     all(Statement.class).stream()
         .filter(statement -> statement.stage() == Stage.UNSUPPORTED)
         .forEach(each -> omissions.put(each.subject(), "promotion does not make such objects"));
-    unenforced.forEach(each -> omissions.put(each, "its definition had not been read"));
+    notRead.forEach(each -> omissions.put(each, "its definition had not been read"));
     return omissions;
   }
 

@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tidemark.node.base.postgres.Sql;
 
 /** Finds the names in SQL as PostgreSQL prints it, with only {@code pg_catalog} on the path. */
 final class SqlText {
@@ -28,6 +29,13 @@ final class SqlText {
   /** What follows a function, an access method, an argument's name or a storage parameter. */
   private static final Pattern AFTER_OTHER_NAME = Pattern.compile(" ?\\(| =>|=");
 
+  private static final Pattern STARTS_TABLES = Pattern.compile("\\b(?:FROM|UPDATE|INTO) ");
+  private static final Pattern BEFORE_TABLE =
+      Pattern.compile("(?:\\b(?:FROM|JOIN|UPDATE|INTO|USING)|,)\\s++\\(*+(?:ONLY )?\\z");
+
+  /** What follows a function, or a table that has an alias. */
+  private static final Pattern NEEDS_NO_ALIAS = Pattern.compile("\\(| (?:AS )?[a-z_\"]");
+
   private static final String REGCLASS = "'::regclass";
 
   private SqlText() {}
@@ -37,7 +45,7 @@ final class SqlText {
     List<List<String>> names = new ArrayList<>();
     for (String token : TOKEN.matcher(sql).results().map(MatchResult::group).toList()) {
       if (token.endsWith(REGCLASS)) {
-        names.add(parts(token.substring(1, token.length() - REGCLASS.length()).replace("''", "'")));
+        names.add(parts(inRegclass(token)));
       } else if (isName(token)) {
         names.add(parts(token + ")"));
       }
@@ -63,6 +71,47 @@ final class SqlText {
             token ->
                 Matcher.quoteReplacement(
                     isName(token.group()) ? replacement.apply(token.group()) : token.group()));
+  }
+
+  /** Replaces each name that is in a {@code regclass} literal. */
+  static String replaceRegclasses(String sql, Map<String, String> names) {
+    return TOKEN
+        .matcher(sql)
+        .replaceAll(
+            token -> {
+              String text = token.group();
+              String name = text.endsWith(REGCLASS) ? names.get(inRegclass(text)) : null;
+              return Matcher.quoteReplacement(
+                  name == null ? text : "'" + name.replace("'", "''") + REGCLASS);
+            });
+  }
+
+  private static String inRegclass(String literal) {
+    return literal.substring(1, literal.length() - REGCLASS.length()).replace("''", "'");
+  }
+
+  /**
+   * Gives each of these tables its own name as an alias, wherever a query reads or writes it
+   * without one. Its columns are qualified by that name.
+   */
+  static String withAliases(String sql, Set<String> tables) {
+    StringBuilder result = new StringBuilder();
+    boolean inQuery = false;
+    int end = 0;
+    for (MatchResult token : TOKEN.matcher(sql).results().toList()) {
+      String gap = sql.substring(end, token.start());
+      end = token.end();
+      int next = gap.lastIndexOf(';') + 1;
+      inQuery = (inQuery && next == 0) || STARTS_TABLES.matcher(gap).find(next);
+      result.append(gap).append(token.group());
+      if (inQuery
+          && tables.contains(token.group())
+          && BEFORE_TABLE.matcher(gap).find()
+          && !NEEDS_NO_ALIAS.matcher(sql).region(end, sql.length()).lookingAt()) {
+        result.append(" AS ").append(Sql.name(parts(token.group()).get(1)));
+      }
+    }
+    return result.append(sql, end, sql.length()).toString();
   }
 
   /** Replaces those unqualified names that stand where a column can. */

@@ -14,6 +14,9 @@ sealed interface TableConversion permits LocalTables, ForeignTables {
   /** How a parent must declare a column to match its member; empty if the member cannot have it. */
   List<String> declare(Column column, Table member) throws SQLException;
 
+  /** The same for a table whose family has no rows. */
+  List<String> declare(Column column) throws SQLException;
+
   /** The SQL that removes what Tidemark kept beside it. */
   String clear(Table table);
 }

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
@@ -55,6 +57,7 @@ record TableSteps(
               step.needs(Fact.MADE, relation.owner()).provides(Fact.SETTLED, relation.owner()));
       for (Relation relation : others) {
         step.creates(relation.owner()).uses(empty(relation));
+        listMissingColumns(relation);
       }
     }
     for (Relation relation : withRows) {
@@ -209,14 +212,22 @@ record TableSteps(
   }
 
   /** Children first: a parent passes NOT NULL on, and would scan those that lack it. */
-  void forbidNulls(List<Relation> family) {
+  void forbidNulls(List<Relation> family) throws SQLException {
     for (Relation relation : Lists.reverse(family)) {
       Set<String> nullable = nullableBelow(relation.owner(), family);
-      forbidNulls(relation, nullable);
+      forbidNulls(relation, column -> !nullable.contains(column), "", "_tm_not_null");
+      if (home instanceof LocalTables) {
+        for (Column column : relation.columns()) {
+          if (nullable.contains(column.name())) {
+            String only = mustPassOn(relation, column, family) ? "" : "ONLY ";
+            forbidNulls(relation, column.name()::equals, only, "_tm_not_null_" + column.number());
+          }
+        }
+      }
       // Each has a step of its own, since this server may lack the column.
       relation.columns().stream()
           .filter(column -> column.notNull() && column.virtual())
-          .filter(column -> !nullable.contains(column.name()))
+          .filter(column -> home instanceof LocalTables || !nullable.contains(column.name()))
           .forEach(
               column ->
                   steps
@@ -224,25 +235,56 @@ record TableSteps(
                           ConversionPhase.CONVERT,
                           "NOT NULL on %s.%s".formatted(relation.name(), column.unquoted()),
                           alterColumns(
-                              relation.owner(), setNotNull(relation, List.of(column.name()))))
+                              relation.owner(),
+                              setNotNull(
+                                  relation,
+                                  List.of(column.name()),
+                                  nullable.contains(column.name()) ? "ONLY " : "")))
                       .of(relation.owner()));
     }
   }
 
+  /** From 18 on, the NOT NULL of a primary key has to be inherited. */
+  private boolean mustPassOn(Relation table, Column column, List<Relation> family)
+      throws SQLException {
+    List<Integer> above =
+        family.stream()
+            .map(Relation::owner)
+            .filter(id -> outline.withDescendants(id).contains(table))
+            .toList();
+    return home instanceof LocalTables local
+        && local.hasNotNullConstraints()
+        && outline.all(Definitions.Index.class).stream()
+            .filter(index -> above.contains(index.owner()))
+            .filter(index -> index.constraint().startsWith("PRIMARY KEY"))
+            .anyMatch(index -> SqlText.parts(index.constraint()).contains(column.unquoted()));
+  }
+
   /** Whether the statement sets NOT NULL on a column that is {@link #nullableBelow}. */
   boolean forbidsChildrensNulls(Definitions.Statement statement) {
-    return nullableBelow(statement.owner(), outline.all(Relation.class)).stream()
-        .anyMatch(column -> statement.sql().contains(" ALTER " + column + " SET NOT NULL;"));
+    return outline.withDescendants(statement.owner()).size() > 1
+        && nullableBelow(statement.owner(), outline.all(Relation.class)).stream()
+            .anyMatch(column -> statement.sql().contains(" ALTER " + column + " SET NOT NULL;"));
   }
 
   /**
    * A head's planner would take a parent's NOT NULL for its descendants' too. So where one of them
-   * allows nulls, only the shards enforce it.
+   * allows nulls, only the shards enforce it. On a single server, the parent keeps it to itself. A
+   * partition cannot do without it there.
    */
   private Set<String> nullableBelow(int parent, List<Relation> family) {
-    List<Integer> members = outline.rowsOf(parent).stream().map(Table::id).toList();
+    List<Integer> members =
+        outline.rowsOf(parent).stream()
+            .map(Table::id)
+            .filter(
+                id ->
+                    role == PromotedRole.HEAD
+                        || (role == PromotedRole.WHOLE
+                            && id != parent
+                            && outline.table(parent).isPresent()))
+            .toList();
     return family.stream()
-        .filter(member -> home instanceof ForeignTables && members.contains(member.owner()))
+        .filter(member -> members.contains(member.owner()))
         .flatMap(member -> member.columns().stream())
         .filter(column -> !column.notNull())
         .map(Column::name)
@@ -257,12 +299,38 @@ record TableSteps(
     return home instanceof ForeignTables ? sql : rights.alter(table, sql);
   }
 
+  /** A level without partitions has to match those beside it. */
+  private Optional<Table> memberOf(Relation relation) {
+    return Stream.concat(
+            Stream.of(relation),
+            outline.partitionedAbove(relation.owner()).filter(each -> relation.isPartitioned()))
+        .flatMap(each -> outline.rowsOf(each.owner()).stream())
+        .findFirst();
+  }
+
+  /** The columns of the other tables are listed with their members'. */
+  private void listMissingColumns(Relation relation) throws SQLException {
+    if (role != PromotedRole.SHARD && memberOf(relation).isEmpty()) {
+      for (Column column : relation.columns()) {
+        if (home.declare(column).isEmpty()) {
+          leaveOutVirtual(relation, column, steps);
+        }
+      }
+    }
+  }
+
+  static void leaveOutVirtual(Relation relation, Column column, ConversionSteps steps) {
+    steps.leaveOut(
+        "column " + relation.name() + "." + column.unquoted(),
+        "virtual columns need PostgreSQL 18");
+  }
+
   private String empty(Relation relation) throws SQLException {
-    Optional<Table> member = outline.rowsOf(relation.owner()).stream().findFirst();
+    Optional<Table> member = memberOf(relation);
     List<String> columns = new ArrayList<>();
     for (Column column : relation.columns()) {
       columns.addAll(
-          member.isPresent() ? home.declare(column, member.get()) : List.of(column.declaration()));
+          member.isPresent() ? home.declare(column, member.get()) : home.declare(column));
     }
     return "CREATE %sTABLE %s (%s)%s"
         .formatted(
@@ -276,11 +344,12 @@ record TableSteps(
    * Key columns are known to have no nulls. If the others are not, a check keeps new nulls out of
    * them until the old rows have been scanned, which does not hold up readers or writers.
    */
-  private void forbidNulls(Relation relation, Set<String> nullable) {
+  private void forbidNulls(
+      Relation relation, Predicate<String> columns, String only, String interim) {
     Map<Boolean, List<String>> proven =
         relation.columns().stream()
             .filter(column -> column.notNull() && !column.virtual())
-            .filter(column -> !nullable.contains(column.name()))
+            .filter(column -> columns.test(column.name()))
             .collect(
                 Collectors.partitioningBy(
                     column -> steps.constraintsAreProven() || isInEveryKey(relation, column),
@@ -294,7 +363,7 @@ record TableSteps(
           .add(
               ConversionPhase.CONVERT,
               subject,
-              withoutScan(relation, check, setNotNull(relation, now), asOwner))
+              withoutScan(relation, check, setNotNull(relation, now, only), asOwner))
           .of(relation.owner());
     }
     List<String> later = proven.get(false);
@@ -303,7 +372,8 @@ record TableSteps(
     }
     if (!storesRows(relation)) {
       steps
-          .add(ConversionPhase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later)))
+          .add(
+              ConversionPhase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later, only)))
           .of(relation.owner());
       return;
     }
@@ -312,22 +382,22 @@ record TableSteps(
         .add(
             ConversionPhase.CONVERT,
             "the check for " + subject,
-            asOwner.apply(checkNotNull(relation, "_tm_not_null", later)))
+            asOwner.apply(checkNotNull(relation, interim, later)))
         .of(relation.owner());
     steps
         .add(
             ConversionPhase.VALIDATION,
             "validating " + subject,
-            asOwner.apply(alter + "VALIDATE CONSTRAINT _tm_not_null"))
+            asOwner.apply(alter + "VALIDATE CONSTRAINT " + interim))
         .of(relation.owner());
     steps
-        .add(ConversionPhase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later)))
+        .add(ConversionPhase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later, only)))
         .of(relation.owner());
     steps
         .add(
             ConversionPhase.VALIDATION,
             "dropping the check for " + subject,
-            asOwner.apply(alter + "DROP CONSTRAINT _tm_not_null"))
+            asOwner.apply(alter + "DROP CONSTRAINT " + interim))
         .of(relation.owner());
   }
 
@@ -346,10 +416,10 @@ record TableSteps(
         .formatted(relation.name(), name, String.join(" IS DISTINCT FROM NULL AND ", columns));
   }
 
-  private static String setNotNull(Relation relation, List<String> columns) {
+  private static String setNotNull(Relation relation, List<String> columns, String only) {
     return columns.stream()
         .map(name -> "ALTER " + name + " SET NOT NULL")
-        .collect(Collectors.joining(", ", "ALTER TABLE " + relation.name() + " ", ""));
+        .collect(Collectors.joining(", ", "ALTER TABLE " + only + relation.name() + " ", ""));
   }
 
   private static String former(Relation relation) {

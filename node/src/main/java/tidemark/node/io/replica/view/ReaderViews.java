@@ -482,7 +482,7 @@ public final class ReaderViews {
           columns.add(
               each.place(),
               new Shown(
-                  each.number(), each.type() + each.collationOid(), each.typeOid(), each.name()));
+                  each.number(), each.type() + each.collations(), each.typeOid(), each.name()));
         }
         views.put(
             table.id(),
@@ -509,7 +509,7 @@ public final class ReaderViews {
         .map(
             each ->
                 new Shown(
-                    each.number(), each.type() + each.collationOid(), each.typeOid(), each.name()))
+                    each.number(), each.type() + each.collations(), each.typeOid(), each.name()))
         .toList();
   }
 }

@@ -3,7 +3,7 @@
 -- A transaction with an old snapshot can see two versions of a catalog row, hence LIMIT 1.
 jsonb_build_object(
   'number', attnum, 'name', attname, 'type_oid', atttypid::int4, 'type_modifier', atttypmod,
-  'collation_oid', CASE WHEN attcollation >= 16384 THEN attcollation::int4 ELSE 0 END,
+  'collations', CASE WHEN attcollation >= 16384 THEN ARRAY[attcollation::int4] ELSE '{}' END,
   'type', coalesce(
     (SELECT (
          SELECT CASE

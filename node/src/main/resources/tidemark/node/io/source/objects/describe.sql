@@ -54,21 +54,48 @@ SELECT id,
                 SELECT typtype = 'e' OR typbasetype = ANY ('{16,20,21,23,25,1042,1043,1082,1114,1184,1700,2950}')
                 FROM pg_type WHERE oid = used[1]::oid LIMIT 1) IS NOT TRUE)
             THEN '~' || pg_get_expr(c.bound, 0) END END,
-    -- Only of plain columns that are compared in the usual way of a built-in type, so that it runs nobody's code.
+    -- A partition's copy of its parent's default has the same tree, but for the places in the statement.
+    'defaults', CASE
+      WHEN {in_trigger} AND described AND c.bound IS NOT NULL THEN (
+        SELECT json_object_agg(
+          adnum,
+          regexp_replace(adbin::text, ':location \d+', ':location -1', 'g') IS NOT DISTINCT FROM (
+            SELECT (
+              SELECT regexp_replace(adbin::text, ':location \d+', ':location -1', 'g') FROM pg_attrdef
+              WHERE adrelid = attrelid AND adnum = attnum LIMIT 1)
+            FROM pg_attribute
+            WHERE attrelid = (SELECT inhparent FROM pg_inherits WHERE inhrelid = id LIMIT 1)
+              AND attname = (SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum = own.adnum LIMIT 1)
+            LIMIT 1))
+        FROM pg_attrdef own WHERE adrelid = id) END,
+    -- Only one that runs nobody's code. Plain columns that are compared in the usual way go by their numbers. Any other
+    -- key is printed, which locks the table, and may have nothing that is not built in but a plain column's enum.
     'partition_key', CASE
       WHEN {in_trigger} AND described AND c.relkind = 'p' THEN (
-        SELECT format(
-          '%s (%s)', CASE partstrat WHEN 'r' THEN 'RANGE' WHEN 'l' THEN 'LIST' ELSE 'HASH' END,
-          array_to_string(partattrs::int2[], ', '))
-        FROM pg_partitioned_table
-        WHERE partrelid = id AND NOT EXISTS (
-          SELECT FROM generate_series(0, partnatts - 1) i
-          WHERE (
-            SELECT partclass[i] < 16384 AND attcollation = partcollation[i] AND (
-              SELECT opcdefault AND opcintype = CASE atttypid WHEN 1043 THEN 25 ELSE atttypid END FROM pg_opclass
-              WHERE oid = partclass[i] LIMIT 1)
-            FROM pg_attribute WHERE attrelid = id AND attnum = partattrs[i] LIMIT 1) IS NOT TRUE)
-        LIMIT 1) END,
+        SELECT CASE
+          WHEN NOT EXISTS (
+              SELECT FROM generate_series(0, partnatts - 1) i
+              WHERE (
+                SELECT partclass[i] < 16384 AND attcollation = partcollation[i] AND (
+                  SELECT opcdefault AND opcintype = CASE atttypid WHEN 1043 THEN 25 ELSE atttypid END FROM pg_opclass
+                  WHERE oid = partclass[i] LIMIT 1)
+                FROM pg_attribute WHERE attrelid = id AND attnum = partattrs[i] LIMIT 1) IS NOT TRUE)
+            THEN format(
+              '%s (%s)', CASE partstrat WHEN 'r' THEN 'RANGE' WHEN 'l' THEN 'LIST' ELSE 'HASH' END,
+              array_to_string(partattrs::int2[], ', '))
+          WHEN id = ANY ({locked_exclusively}) AND 16384 > ALL (partclass::oid[] || partcollation::oid[])
+              AND coalesce(length(partexprs::text), 0) < 100000 AND current_setting('standard_conforming_strings')::bool
+              AND NOT EXISTS (
+                SELECT FROM regexp_matches(
+                  regexp_replace(partexprs::text, ':(\w*typmod|location) \d+', '', 'g'), '\d{5,}', 'g') used
+                WHERE used[1]::numeric >= 16384)
+              AND NOT EXISTS (
+                SELECT FROM pg_attribute
+                WHERE attrelid = id AND attnum = ANY (partattrs) AND atttypid >= 16384
+                  AND (SELECT typtype = 'e' FROM pg_type WHERE oid = atttypid LIMIT 1) IS NOT TRUE)
+            -- Such a literal names an object, and that function opens any table.
+            THEN regexp_replace(pg_get_partkeydef(id), '.*(::"?(reg|aclitem)|satisfies_hash_partition).*', '') END
+        FROM pg_partitioned_table WHERE partrelid = id LIMIT 1) END,
     'columns', columns.list, 'key', indexes.key, 'indexes', indexes.others, 'writes', {writes}) AS state,
   {thorough}
     OR (
@@ -98,7 +125,7 @@ LEFT JOIN LATERAL (
         json_build_array(
           attnum, attname, atttypid::int4, atttypmod,
           CASE WHEN {thorough} THEN {column} ->> 'type' ELSE format_type(atttypid, atttypmod) END,
-          CASE WHEN attcollation >= 16384 THEN attcollation::int4 ELSE 0 END,
+          collations::int4[],
           CASE WHEN carried THEN 'WAL' WHEN attgenerated = 's' THEN 'STORED' ELSE 'VIRTUAL' END,
           CASE
             WHEN {thorough}
@@ -129,7 +156,10 @@ LEFT JOIN LATERAL (
       -- The catalog already has the types of the columns that the transaction did not touch.
       CASE
         WHEN {thorough} THEN array_agg(atttypid) FILTER (WHERE atttypid >= 16384 AND (own OR NOT {in_trigger}))
-          || array_agg(attcollation) FILTER (WHERE attcollation >= 16384 AND (own OR NOT {in_trigger})) END AS types
+          || string_to_array(
+            string_agg(array_to_string(collations, ' '), ' ')
+              FILTER (WHERE collations <> '{}' AND (own OR NOT carried OR NOT {in_trigger})),
+            ' ')::oid[] END AS types
     FROM (
       SELECT DISTINCT ON (attnum) xmin, age(xmin) BETWEEN -100000000 AND 0 AS own, {is_in_wal} AS carried, attnum,
         attrelid, attname, atttypid, atttypmod,
@@ -138,7 +168,16 @@ LEFT JOIN LATERAL (
         -- instead.
         CASE WHEN {in_trigger} AND atttypid >= 16384 AND atthasmissing THEN set_config('lock_timeout', '1ms', true) END
       FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND described
-      ORDER BY attnum, {thorough} AND NOT {is_own_row}) attribute
+      ORDER BY attnum, {thorough} AND NOT {is_own_row}) attribute,
+      LATERAL (
+        SELECT CASE
+          WHEN {thorough} AND NOT carried THEN ARRAY(
+            SELECT attcollation WHERE attcollation >= 16384
+            UNION SELECT used[1]::oid FROM pg_attrdef, regexp_matches(adbin::text, ':collOid (\d+)', 'g') used
+            WHERE adrelid = id AND adnum = attnum AND used[1]::int8 >= 16384
+            ORDER BY 1)
+          WHEN attcollation >= 16384 THEN ARRAY[attcollation]
+          ELSE '{}' END) named(collations)
     WHERE NOT attisdropped) columns,
   LATERAL (
     SELECT (

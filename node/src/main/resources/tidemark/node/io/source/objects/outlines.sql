@@ -10,7 +10,7 @@ SELECT json_build_object(
   'parents', ARRAY(
     SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = c.oid AND NOT inhdetachpending ORDER BY inhseqno),
   'columns', (
-    SELECT json_agg(json_build_array(attnum, attname, atttypid::int4, atttypmod, {column} ->> 'type', 0, 'WAL'))
+    SELECT json_agg(json_build_array(attnum, attname, atttypid::int4, atttypmod, {column} ->> 'type', '[]'::json, 'WAL'))
     FROM (
       SELECT DISTINCT ON (attnum) attnum, attname, 0::oid AS attcollation,
         CASE WHEN atttypid < 16384 THEN atttypid ELSE 'text'::regtype END::oid AS atttypid,

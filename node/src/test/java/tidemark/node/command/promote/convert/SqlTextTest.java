@@ -3,6 +3,7 @@ package tidemark.node.command.promote.convert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,5 +28,21 @@ class SqlTextTest {
     String sql = example.substring(word.length() + 1);
     assertThat(SqlText.replaceColumns(sql.replace("@", word), Map.of(word, "renamed")))
         .isEqualTo(sql.replace("@", "renamed"));
+  }
+
+  /** {@code @} marks where the alias belongs. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT t.id, t.*::s.t AS t\n   FROM ((s.t@\n     JOIN ONLY s.t t_1 USING (id)) JOIN s.t \"T\" ON (true))",
+        "SELECT s.t(1, 's.t') FROM s.u,\n    s.t@ TABLESAMPLE system (1), s.t() t_1(x s.t)",
+        "CREATE FUNCTION s.f(integer, s.t) RETURNS SETOF s.t RETURN (SELECT 1 FROM s.u, s.t@); ALTER ROUTINE s.f(integer, s.t)",
+        "CREATE RULE r AS ON UPDATE TO s.t DO (UPDATE ONLY s.t@ SET id = 1; DELETE FROM s.u USING s.t@;)",
+        "INSERT INTO s.t@ (id) VALUES (1); INSERT INTO s.t AS x (id) VALUES (1)",
+        "CREATE POLICY p ON s.t AS PERMISSIVE FOR UPDATE TO r USING ((EXISTS ( SELECT FROM s.t t_1)))"
+      })
+  void onlyATableInAQueryGetsAnAlias(String sql) {
+    assertThat(SqlText.withAliases(sql.replace("@", ""), Set.of("s.t")))
+        .isEqualTo(sql.replace("@", " AS \"t\""));
   }
 }
