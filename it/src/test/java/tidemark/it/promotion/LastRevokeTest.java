@@ -293,6 +293,49 @@ class LastRevokeTest {
     }
   }
 
+  /**
+   * Two children are new, and two have changed their parents. A check fails if a promotion runs it
+   * as Tidemark.
+   */
+  @SideBySide
+  @Test
+  void childrenThatWereNotReadInheritToo() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            SCHEMA
+                + """
+                ; CREATE TABLE ledger (id int PRIMARY KEY, v int NOT NULL CHECK (v > 0)); ALTER TABLE ledger OWNER TO pg_monitor;
+                CREATE FUNCTION humble() RETURNS bool IMMUTABLE LANGUAGE plpgsql
+                  AS 'BEGIN ASSERT current_user <> session_user OR current_setting(''application_name'') !~ ''promote''; RETURN true; END';
+                ALTER FUNCTION humble OWNER TO pg_monitor; ALTER TABLE ledger ADD CONSTRAINT hers CHECK (humble());
+                CREATE TABLE former (id int PRIMARY KEY, v int NOT NULL); CREATE TABLE moved (PRIMARY KEY (id)) INHERITS (former);
+                CREATE TABLE above (id int); CREATE TABLE below () INHERITS (above)
+                """)) {
+      Database replica = replication.replica();
+      PromotionReport report =
+          promoteAfterUnread(
+              replication,
+              """
+              CREATE TABLE past (PRIMARY KEY (id)) INHERITS (ledger); CREATE TABLE older () INHERITS (past);
+              ALTER TABLE moved NO INHERIT former;
+              ALTER TABLE moved ADD CONSTRAINT hers CHECK (humble()), ADD CONSTRAINT ledger_v_check CHECK (v > 0), INHERIT ledger;
+              ALTER TABLE below NO INHERIT above; ALTER TABLE above INHERIT below;
+              INSERT INTO past VALUES (1, 1); INSERT INTO older VALUES (2, 1); INSERT INTO moved VALUES (3, 1); INSERT INTO above VALUES (4)
+              """);
+
+      assertThat(replica.rows("SELECT id FROM ledger"))
+          .as(report::text)
+          .containsExactlyInAnyOrder("1", "2", "3");
+      assertThat(replica.rows("TABLE former")).isEmpty();
+      assertThat(report.leftOut()).allMatch(each -> each.why().contains("grants"));
+      assertThat(replica.rows("TABLE below")).containsExactly("4");
+      assertThat(
+              Stream.of("5, 0", "5, NULL", "5, 1")
+                  .map(row -> refusal(replica, "INSERT INTO older VALUES (" + row + ")")))
+          .containsExactly("23514", "23502", "");
+    }
+  }
+
   /** Two of the tables swap their names. */
   @SideBySide
   @ParameterizedTest

@@ -54,7 +54,7 @@ final class OwnerRights {
 
   /** All the less privileged roles whose code a query or a write of the table may run, sorted. */
   List<String> rolesWithCodeIn(int table) {
-    return Stream.concat(Stream.of(table), partitionedAbove(table))
+    return Stream.concat(Stream.of(table), above(table))
         .flatMap(id -> authors.getOrDefault(id, List.of()).stream())
         .map(Author::role)
         .distinct()
@@ -178,8 +178,7 @@ final class OwnerRights {
   }
 
   private Optional<Author> authorOf(int object, List<Relation> tables) {
-    return Stream.of(
-            Stream.of(object), tables.stream().map(Relation::owner), partitionedAbove(object))
+    return Stream.of(Stream.of(object), tables.stream().map(Relation::owner), above(object))
         .flatMap(ids -> ids)
         .flatMap(id -> author(id).stream())
         .findFirst();
@@ -187,10 +186,10 @@ final class OwnerRights {
 
   /**
    * The partitioned ancestors, whose partition keys PostgreSQL evaluates when it works on the
-   * table.
+   * table, and those whose checks it has inherited since the definitions were read.
    */
-  private Stream<Integer> partitionedAbove(int table) {
-    return promotedTables.partitionedAbove(table).map(Relation::owner);
+  private Stream<Integer> above(int table) {
+    return promotedTables.lendingCodeTo(table).map(Relation::owner);
   }
 
   private String nameOf(int object) {

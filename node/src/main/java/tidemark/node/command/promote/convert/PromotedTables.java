@@ -58,11 +58,17 @@ public final class PromotedTables {
   private final Set<String> mismatches = new TreeSet<>();
   private final Set<Integer> newPartitions;
   private final Set<Integer> newTables;
+  private final Set<Integer> withRows;
+
+  /** The children that have a parent which they lack in the reading. */
+  private final Set<Integer> newHeirs = new HashSet<>();
+
   private final List<String> notRead = new ArrayList<>();
 
   PromotedTables(Catalog catalog, Definitions reading, Age age) {
     this.catalog = catalog;
     this.age = age;
+    withRows = catalog.tablesById().keySet();
     NewPartitions completed = new NewPartitions(catalog, reading, age == Age.EXACT);
     oldBounds = completed.oldBounds();
     Definitions definitions = completed.definitions();
@@ -176,7 +182,12 @@ public final class PromotedTables {
                     id, name, false, List.of(), "", Portability.ANY_SERVER, List.of(), ""));
     ColumnRenames renames = ColumnRenames.between(defined.columns(), columns);
     List<Column> merged = columns.stream().map(column -> merge(column, defined, renames)).toList();
-    List<Integer> parents = defined.parents().stream().filter(each -> !hasLeft(id, each)).toList();
+    List<Integer> parents = inheritedFrom(id);
+    if (parents.isEmpty()) {
+      parents = defined.parents().stream().filter(each -> !hasLeft(id, each)).toList();
+    } else if (!defined.parents().containsAll(parents)) {
+      newHeirs.add(id);
+    }
     boolean sameName = bare(defined.name()).equals(bare(name));
     if (!sameName
         || !parents.equals(defined.parents())
@@ -195,6 +206,12 @@ public final class PromotedTables {
             parents,
             defined.bound()));
     return true;
+  }
+
+  /** Its parents in the catalog, unless it is a partition. */
+  private List<Integer> inheritedFrom(int id) {
+    TrackedRelation now = catalog.source().relations().get(id);
+    return now == null ? List.of() : now.parents().stream().filter(withRows::contains).toList();
   }
 
   /** Columns are matched by number, which outlasts a rename. */
@@ -391,6 +408,21 @@ public final class PromotedTables {
         .flatMap(relation -> parents(relation).stream())
         .filter(Relation::isPartitioned)
         .flatMap(parent -> Stream.concat(Stream.of(parent), partitionedAbove(parent.owner())));
+  }
+
+  /** The ancestors whose code the table may run, though its own definitions do not say so. */
+  Stream<Relation> lendingCodeTo(int id) {
+    return relation(id).stream()
+        .flatMap(relation -> parents(relation).stream())
+        .flatMap(
+            parent ->
+                parent.isPartitioned() || newHeirs.contains(id)
+                    ? withAncestors(parent)
+                    : lendingCodeTo(parent.owner()));
+  }
+
+  private Stream<Relation> withAncestors(Relation table) {
+    return Stream.concat(Stream.of(table), parents(table).stream().flatMap(this::withAncestors));
   }
 
   /** Empty unless it is a table that the promoted database gets. */

@@ -281,6 +281,7 @@ record TableSteps(
                     role == PromotedRole.HEAD
                         || (role == PromotedRole.WHOLE
                             && id != parent
+                            && !outline.isNewTable(id)
                             && outline.table(parent).isPresent()))
             .toList();
     return family.stream()
@@ -345,14 +346,16 @@ record TableSteps(
    * them until the old rows have been scanned, which does not hold up readers or writers.
    */
   private void forbidNulls(
-      Relation relation, Predicate<String> columns, String only, String interim) {
+      Relation relation, Predicate<String> columns, String only, String interim)
+      throws SQLException {
+    List<Table> keyed = keyedTables(relation);
     Map<Boolean, List<String>> proven =
         relation.columns().stream()
             .filter(column -> column.notNull() && !column.virtual())
             .filter(column -> columns.test(column.name()))
             .collect(
                 Collectors.partitioningBy(
-                    column -> steps.constraintsAreProven() || isInEveryKey(relation, column),
+                    column -> steps.constraintsAreProven() || isInEveryKey(keyed, column),
                     Collectors.mapping(Column::name, Collectors.toList())));
     String subject = "NOT NULL on " + relation.name();
     UnaryOperator<String> asOwner = sql -> alterColumns(relation.owner(), sql);
@@ -401,8 +404,18 @@ record TableSteps(
         .of(relation.owner());
   }
 
-  private boolean isInEveryKey(Relation relation, Column column) {
-    return outline.rowsOf(relation.owner()).stream()
+  /**
+   * The tables whose keys decide if a NOT NULL is set at once. From 18 on, a parent's primary key
+   * cannot wait for its children's to be validated, so those are scanned.
+   */
+  private List<Table> keyedTables(Relation relation) throws SQLException {
+    return home instanceof LocalTables local && hasRows(relation) && local.hasNotNullConstraints()
+        ? outline.table(relation.owner()).stream().toList()
+        : outline.rowsOf(relation.owner());
+  }
+
+  private static boolean isInEveryKey(List<Table> tables, Column column) {
+    return tables.stream()
         .allMatch(
             table ->
                 table.key().stream()
