@@ -502,7 +502,7 @@ WITH locked AS MATERIALIZED (
     UNION ALL SELECT 'the comment on ', classoid, objoid, objsubid FROM pg_description
     WHERE objoid >= 16384
       AND (classoid IN ('pg_collation'::regclass, 'pg_rewrite'::regclass, 'pg_statistic_ext'::regclass)
-        OR classoid = 'pg_constraint'::regclass AND objoid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0)
+        OR classoid = 'pg_constraint'::regclass AND objoid IN (SELECT oid FROM pg_constraint WHERE contypid IN (SELECT oid FROM typ))
         OR classoid = 'pg_class'::regclass AND objoid IN (SELECT typrelid FROM typ))
     UNION ALL SELECT 'the privileges on ', 'pg_class'::regclass, attrelid, attnum FROM pg_attribute
     WHERE attrelid < 16384 AND attacl IS NOT NULL
