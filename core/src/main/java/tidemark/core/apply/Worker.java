@@ -375,7 +375,7 @@ public final class Worker {
         return false;
       } else if (change.kind() == Change.Kind.REPLAY) {
         ordinal++;
-      } else if (!batch.admits(change.table())) {
+      } else if (mayStopBefore(change) && !batch.admits(change.table())) {
         return false;
       } else if (origin != Origin.DEFERRED_CHUNK
           && !closed.isEmpty()
@@ -394,6 +394,14 @@ public final class Worker {
       }
     }
     return true;
+  }
+
+  /**
+   * A piece of a resync is taken whole, which its size allows. New queues would not bring its rows
+   * again, and an ordinal that counted them would skip changes of the next part.
+   */
+  private boolean mayStopBefore(Change change) {
+    return ordinal == 0 || change.kind() != Change.Kind.LOAD;
   }
 
   /** Returns whether the batch can take further changes. */

@@ -17,6 +17,15 @@ public record NewQueues(Lsn start, Catalog catalog) {
    */
   public record KnownCatalog(Lsn since, Catalog catalog) {}
 
+  /**
+   * Where the copies' catalogs are taken. A channel may be amid any commit after an early closure,
+   * and that commit's parts depend on the closure. So the queues must not begin before one that
+   * capture has no record of.
+   */
+  public static Lsn notBefore(Lsn released, List<Lsn> unrecordedClosures) {
+    return unrecordedClosures.stream().reduce(released, Lsn::max);
+  }
+
   /** {@code copies} have all applied as much as the slot has {@code released}. */
   public static NewQueues after(Lsn released, List<KnownCatalog> copies) {
     KnownCatalog oldest = Collections.min(copies, Comparator.comparing(KnownCatalog::since));

@@ -114,6 +114,30 @@ class ReplayTest {
     assertThat(second.steps()).containsExactly(new StagedChanges.Arrive(0, 1, 2));
   }
 
+  /** The rows are only in these queues, so no position may count some of them. */
+  @Test
+  void aPieceIsTakenWholeEvenByTheSmallestBatch() {
+    TimedLsn commit = at(++lastCommit);
+    List<Change> piece =
+        List.of(
+            new Change(Change.Kind.LOAD, TABLE, 0, 0, row("1", "a", "b")),
+            new Change(Change.Kind.LOAD, TABLE, 0, 0, row("2", "a", "b")));
+    ByteWriter body = new ByteWriter(0);
+    new FrameItem.Part(commit, 200, FrameItem.NO_STREAM, piece).writeTo(body);
+    worker.receive(new Frame(0, 0, false, worker.received(), commit, false, body.toArray()));
+    BatchLimit smallest = BatchLimit.NONE.halved(BatchLimit.MAX_HALVINGS);
+
+    ChannelProgress progress =
+        worker.fill(
+            new Batch(COPYING, COPYING.tablesById(), Map.of(), smallest),
+            new ApplyLimit(commit, TimedLsn.MAX, DurableWatermark.UNKNOWN),
+            stage,
+            1);
+
+    assertThat(progress.ordinal()).isZero();
+    assertThat(progress.applied()).isEqualTo(commit);
+  }
+
   @Test
   void aCopyThatAwaitsAResyncLetsNoOtherShardWaitForAMovedRow() {
     Catalog stale =

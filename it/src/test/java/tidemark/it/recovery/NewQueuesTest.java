@@ -55,6 +55,17 @@ class NewQueuesTest {
       CREATE TRIGGER hold BEFORE INSERT ON tidemark_data.arrival FOR EACH ROW EXECUTE FUNCTION public.hold();
       ALTER TABLE tidemark_data.arrival ENABLE ALWAYS TRIGGER hold""";
 
+  private static final String LEDGER =
+      "CREATE TABLE altered (k int PRIMARY KEY); CREATE TABLE debits (k int PRIMARY KEY); CREATE TABLE credits (k int PRIMARY KEY)";
+
+  /** With two shards, all three are on the first. */
+  private static final Map<String, String> LEDGER_PLAN =
+      Map.of("public.altered", "0", "public.debits", "0", "public.credits", "2");
+
+  /** A batch that waits for a lock would still commit after its node has gone. */
+  private static final String END_WORKERS =
+      "SELECT pg_terminate_backend(pid, 20000) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'";
+
   private static final Duration STAYS_CLOSED = Duration.ofSeconds(3);
 
   @SideBySide
@@ -138,14 +149,7 @@ class NewQueuesTest {
       replication.replica().execute(HOLD_AT_THE_END);
       try (OpenTransaction unused =
           OpenTransaction.on(replication.replica(), "BEGIN; SELECT pg_advisory_xact_lock(1)")) {
-        String triggers =
-            "DO $$ DECLARE t name; BEGIN FOR t IN SELECT evtname FROM pg_event_trigger LOOP EXECUTE format('ALTER EVENT TRIGGER %%I %s', t); END LOOP; END $$";
-        source.execute(
-            "BEGIN; %s; ALTER TABLE altered DROP v; %s; %s; COMMIT"
-                .formatted(
-                    triggers.formatted("DISABLE"),
-                    triggers.formatted("ENABLE ALWAYS"),
-                    ROWS.formatted(1, 100)));
+        source.execute(unreported("ALTER TABLE altered DROP v", ROWS.formatted(1, 100)));
         String amid = "SELECT min(ordinal) > 0 FROM tidemark_data.channel WHERE channel >= 0";
         eventually(() -> assertThat(replication.replica().value(amid)).isEqualTo("t"));
         loseQueuesAndRewindSlot(replication);
@@ -157,6 +161,78 @@ class NewQueuesTest {
       replication.awaitOpen();
       replication.assertSame();
     }
+  }
+
+  /**
+   * Without the closure, the commit after it would come again with barriers that one has passed.
+   */
+  @SideBySide
+  @Test
+  void channelsOnBothSidesOfACommitAfterAnEarlyClosureGoOn() {
+    Database source = Servers.newDatabase();
+    source.execute(LEDGER);
+    Database replica = Servers.newDatabase();
+    try (Replication replication =
+        Replication.between(source, replica, it -> it.channels(4).plan(LEDGER_PLAN))) {
+      keepSlot(replication);
+      try (ReplicaLock unused = ReplicaLock.onTable(replica, "credits")) {
+        postAfterUnreportedDdl(source, replica);
+        loseQueuesAndRewindSlot(replication);
+        replica.execute(END_WORKERS);
+      }
+      replication.run().restart();
+
+      replication.catchUp();
+      replication.awaitOpen();
+      replication.assertSame();
+      assertThat(replication.run().log()).doesNotContain("all tables are copied again");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void shardsOnBothSidesOfALostEarlyClosureAreFilledAgain() {
+    Database source = Servers.newDatabase();
+    source.execute(LEDGER);
+    try (Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
+        Replication replication =
+            replicate(source, site, cluster(source.uri(), site).plan(LEDGER_PLAN))) {
+      replication.assertSame();
+      Database ahead = site.copiesOf(0).get(0).database();
+      Database behind = site.copiesOf(1).get(0).database();
+      try (ReplicaLock unused = ReplicaLock.onTable(ahead, "credits");
+          ReplicaLock unusedToo =
+              new ReplicaLock(behind, "LOCK tidemark_data.channel IN EXCLUSIVE MODE")) {
+        postAfterUnreportedDdl(source, ahead);
+        replication.run().kill();
+        dataDirectory(replication).erase();
+        ahead.execute(END_WORKERS);
+        behind.execute(END_WORKERS);
+      }
+      replication.run().restart();
+
+      replication.catchUp();
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+  }
+
+  /** Returns once the copy has the debit. */
+  private static void postAfterUnreportedDdl(Database source, Database copy) {
+    String debits = "SELECT count(*) FROM " + ReplicaLock.storageOf(copy, "debits");
+    source.execute(
+        unreported(
+            "ALTER TABLE altered ADD v int",
+            "INSERT INTO altered VALUES (1, 1); INSERT INTO debits VALUES (1); INSERT INTO credits VALUES (1)"));
+    eventually(() -> assertThat(copy.value(debits)).isEqualTo("1"));
+  }
+
+  /** One transaction, whose DDL fires no event trigger. */
+  private static String unreported(String ddl, String rows) {
+    String triggers =
+        "DO $$ DECLARE t name; BEGIN FOR t IN SELECT evtname FROM pg_event_trigger LOOP EXECUTE format('ALTER EVENT TRIGGER %%I %s', t); END LOOP; END $$";
+    return "BEGIN; %s; %s; %s; %s; COMMIT"
+        .formatted(triggers.formatted("DISABLE"), ddl, triggers.formatted("ENABLE ALWAYS"), rows);
   }
 
   /** Copies the slot once it has passed all that the start has written. */

@@ -386,7 +386,6 @@ public final class ClusterBootstrap {
     Setup earlier = Setup.in(stored).orElseThrow();
     Lsn released = source.released(scope, earlier.slot());
     List<Target> targets = new ArrayList<>();
-    List<NewQueues.KnownCatalog> catalogs = new ArrayList<>();
     Lsn consistent = Lsn.MAX;
     Lsn madeAt = source.positionProbe(scope, earlier.id()).read().flushed();
     for (Copy copy : firstCopies(config)) {
@@ -403,9 +402,6 @@ public final class ClusterBootstrap {
       targets.add(new Target(copy.shard(), each, whole));
       consistent = consistent.min(each.applied());
       madeAt = madeAt.max(each.applied());
-      CatalogVersions.Entry known = new CatalogVersions(each.session()).at(released);
-      catalogs.add(
-          new NewQueues.KnownCatalog(EarlyClosures.resumable(known.since()), known.source()));
     }
     if (!consistent.covers(released)
         && (config.queue().replicationFactor() == 1
@@ -417,13 +413,29 @@ public final class ClusterBootstrap {
           "the queues are gone and the replica is behind the slot, so all tables are copied again");
     }
     checkNothingLost(consistent, released);
+    Optional<NewQueues> queues =
+        newQueues(
+            targets,
+            released,
+            new EarlyClosureRecord(zooKeeper, leadership, earlier.slot().name()));
+    if (queues.isEmpty()) {
+      String what = "the queues are gone, and held a table's closure that a shard lacks";
+      if (paused || !source.isIdleSlotOfReplica(scope, earlier.slot())) {
+        throw new ProblemException(
+            what,
+            "The source's WAL does not have that closure.",
+            "Bring the queue and coordination nodes' data directories back, or run \"tidemark resync --all\".");
+      }
+      requestResync(scope, installation, earlier, zooKeeper, leadership);
+      throw new IOException(what + ", so all tables are copied again");
+    }
     LOG.info("found a replica at {} but no queues; rebuilding them from the source", consistent);
     Lsn taken = released;
     for (Target target : targets) {
       target.installation().leaveEarlyClosure();
       taken = taken.max(target.installation().taken().orElse(madeAt));
     }
-    Setup setup = earlier.withNewQueues(NewQueues.after(released, catalogs), madeAt, taken);
+    Setup setup = earlier.withNewQueues(queues.get(), madeAt, taken);
     // The copies' stamp has to come after whatever attempts have been forgotten.
     Optional<SourceNotes> noted = source.notes(scope, earlier.slot());
     long lastAttempt = noted.isPresent() ? noted.get().attempt() : 0;
@@ -432,6 +444,31 @@ public final class ClusterBootstrap {
         zooKeeper, leadership, known -> known.completedBy(duplicate).noted(lastAttempt));
     attach(targets, setup, zooKeeper, leadership);
     return setup;
+  }
+
+  /** Empty if the shards are on both sides of an early closure that is not on record. */
+  private static Optional<NewQueues> newQueues(
+      List<Target> targets, Lsn released, EarlyClosureRecord record) throws SQLException {
+    List<Lsn> unrecorded = new ArrayList<>();
+    for (Target target : targets) {
+      unrecorded.addAll(target.installation().earlyClosuresAbove(released));
+    }
+    unrecorded.removeIf(record::has);
+    Lsn first = NewQueues.notBefore(released, unrecorded);
+    List<NewQueues.KnownCatalog> catalogs = new ArrayList<>();
+    for (Target target : targets) {
+      Installation copy = target.installation();
+      CatalogVersions.Entry known = new CatalogVersions(copy.session()).at(first);
+      boolean beginsLater = !first.covers(known.since());
+      if (!unrecorded.isEmpty()
+          && !beginsLater
+          && !copy.earlyClosuresAbove(released).contains(first)) {
+        return Optional.empty();
+      }
+      catalogs.add(
+          new NewQueues.KnownCatalog(EarlyClosures.resumable(known.since()), known.source()));
+    }
+    return Optional.of(NewQueues.after(released, catalogs));
   }
 
   private void attach(

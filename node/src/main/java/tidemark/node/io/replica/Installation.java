@@ -369,6 +369,14 @@ public final class Installation {
     return session.first(Sql.load(Installation.class, "taken.sql"), row -> new Lsn(row.getLong(1)));
   }
 
+  /** The early closures above an LSN that a channel has finished, and so all have reached. */
+  public List<Lsn> earlyClosuresAbove(Lsn lsn) throws SQLException {
+    return session.list(
+        "SELECT DISTINCT lsn FROM tidemark_data.catalog WHERE lsn > ? AND lsn % 8 = 1"
+            + " AND lsn <= (SELECT max(applied_lsn) FROM tidemark_data.channel WHERE channel >= 0)",
+        row -> new Lsn(row.getLong(1)), lsn.bits());
+  }
+
   /** See {@code leave-early-closure.sql}. */
   public void leaveEarlyClosure() throws SQLException {
     session.execute(Sql.load(Installation.class, "leave-early-closure.sql"));

@@ -35,6 +35,7 @@ import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.setup.EarlyClosureRecord;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.GateLinks;

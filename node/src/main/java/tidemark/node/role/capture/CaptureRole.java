@@ -18,6 +18,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.ClusterBootstrap;
+import tidemark.node.bootstrap.setup.EarlyClosureRecord;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;

@@ -29,6 +29,7 @@ import tidemark.core.source.WalEvent;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.EarlyClosureRecord;
 import tidemark.node.io.source.SchemaProbe;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;

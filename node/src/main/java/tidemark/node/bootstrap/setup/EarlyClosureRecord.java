@@ -1,4 +1,4 @@
-package tidemark.node.role.capture;
+package tidemark.node.bootstrap.setup;
 
 import java.util.List;
 import java.util.Map;
@@ -12,7 +12,7 @@ import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /** Keeps the {@link EarlyClosures} in ZooKeeper, where only the leader can write them. */
-final class EarlyClosureRecord {
+public final class EarlyClosureRecord {
   private static final String PATH = "/early-closures";
 
   /** A new attempt can resume a little below what its predecessor knew to be published. */
@@ -30,7 +30,7 @@ final class EarlyClosureRecord {
   private final Lsn inherited;
   private long triggers;
 
-  EarlyClosureRecord(ZooKeeperSession zooKeeper, Leadership leadership, String slot)
+  public EarlyClosureRecord(ZooKeeperSession zooKeeper, Leadership leadership, String slot)
       throws Exception {
     this.leadership = leadership;
     this.slot = slot;
@@ -45,7 +45,7 @@ final class EarlyClosureRecord {
     inherited = byCommit.isEmpty() ? Lsn.ZERO : new Lsn(byCommit.lastKey());
   }
 
-  void copyTo(EarlyClosures closures) {
+  public void copyTo(EarlyClosures closures) {
     byCommit.forEach(
         (commit, texts) ->
             closures.add(
@@ -55,8 +55,12 @@ final class EarlyClosureRecord {
                     .toList()));
   }
 
+  boolean has(Lsn commit) {
+    return byCommit.containsKey(commit.bits());
+  }
+
   /** The last commit that an earlier attempt added; zero if there is none. */
-  Lsn inherited() {
+  public Lsn inherited() {
     return inherited;
   }
 
@@ -64,7 +68,7 @@ final class EarlyClosureRecord {
    * Returns false if an earlier attempt has taken that commit. Forgets old ones at or below {@code
    * published}.
    */
-  boolean add(Lsn commit, List<SchemaChange> changes, Lsn published) throws Exception {
+  public boolean add(Lsn commit, List<SchemaChange> changes, Lsn published) throws Exception {
     if (inherited.covers(commit)) {
       return false;
     }
@@ -76,12 +80,12 @@ final class EarlyClosureRecord {
     return true;
   }
 
-  long triggers() {
+  public long triggers() {
     return triggers;
   }
 
   /** For when all has been closed that their lapses up to this version call for. */
-  void setTriggers(long version) throws Exception {
+  public void setTriggers(long version) throws Exception {
     if (version != triggers) {
       leadership.write(PATH, new Stored(slot, byCommit, version));
       triggers = version;
