@@ -258,6 +258,7 @@ final class CopyState {
   void foundEmpty(boolean withAllShards) {
     empty = true;
     lastSeen = TimedLsn.ZERO;
+    rebuiltAt = Lsn.ZERO;
     emptiedWithAllShards = withAllShards;
   }
 

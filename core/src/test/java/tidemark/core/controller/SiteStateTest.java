@@ -134,6 +134,20 @@ class SiteStateTest {
     }
   }
 
+  @Test
+  void aCopyThatIsFoundEmptyHasNoFloorFromItsLastRebuild() {
+    SiteState site = site(Specs.sharded(1, 1, 2));
+    CopyState copy = site.read(0);
+    Lsn floor = new Lsn(900);
+    copy.connected(
+        new CopyEvent.Connected(copy.name(), at(900), CURSORS, floor, floor, false, Lsn.ZERO), 0);
+    assertThat(site.reports(0).get(0).has(Symptom.FLOOR_UNPUBLISHED)).isTrue();
+
+    copy.foundEmpty(false);
+
+    assertThat(site.reports(0).get(0).has(Symptom.FLOOR_UNPUBLISHED)).isFalse();
+  }
+
   private static ClusterSnapshot.Site snapshot(ClusterState cluster, SiteState site) {
     return site.snapshot(
         cluster.watermarks(),

@@ -88,7 +88,8 @@ class SimulationTest {
     "CLUSTER, 3440",
     "CLUSTER, 6813",
     "CLUSTER, 7698",
-    "REBUILDS, 269"
+    "REBUILDS, 269",
+    "REBUILDS, 13152"
   })
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void aSeedThatLostAnIntactShardKeepsEveryPromise(Scenario.Kind kind, long seed) {
