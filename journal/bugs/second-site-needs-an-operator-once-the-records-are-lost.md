@@ -15,6 +15,8 @@ It goes back only with the source, so it lists no attempt of a lost history. Cop
 
 To compare the start time of the source's server would have been less exact: it stays the same in a restore with memory, and changes in a harmless restart. An unlogged table is emptied by a crash, and `pg_write_all_data` can write it.
 
+At first a promotion listed that comment as left out, which `SourceLostTest.theSchemaIsThatOfTheFinalLsn` showed.
+
 For a while the test avoided this bug, by letting the second site follow a commit first. It is as it was again.
 
 **What it does not cover.** The copy still waits for an operator if the source has no record of its attempt either: it has missed 100 attempts or a whole resync, or a user's event trigger cannot be kept from firing, so that the comment is not written.

@@ -29,6 +29,9 @@ FROM (
   WHERE (oid >= 16384 OR proacl IS NOT NULL) AND pronamespace NOT IN (TABLE temporary_schema)
   UNION ALL SELECT xmin FROM pg_namespace WHERE oid NOT IN (TABLE temporary_schema)
   UNION ALL SELECT xmin FROM pg_description WHERE objoid >= 16384
+    AND (classoid, objoid) NOT IN ( -- Capture rewrites this comment at each start.
+      SELECT tableoid, oid FROM pg_constraint
+      WHERE conname = 'anchor' AND connamespace IN (SELECT oid FROM pg_namespace WHERE nspname ~ '^tidemark_[0-9a-f]+_[0-9]+$'))
   -- ALTER SEQUENCE ... OWNED BY changes nothing else.
   UNION ALL SELECT xmin FROM pg_depend
   WHERE classid = 'pg_class'::regclass AND objid IN (SELECT seqrelid FROM pg_sequence EXCEPT TABLE temporary_relation)
