@@ -236,3 +236,53 @@ def waiting_site_refuses_if_only_its_spare_is_whole(rig):
     rig.source.sql("ALTER TABLE holds DROP _tm_unfit; INSERT INTO holds VALUES (1)")
     assert eventually(lambda: holds() == [(1,)], 120), f"the set-up has failed: the site stays closed: {holds()}"
     assert answer == [(0,)], f"the head refuses the whole state: {answer}"
+
+
+@expected_to_fail("a-promotion-cannot-do-without-its-chosen-copy", fails_with="the peer cannot be promoted: .*needs a server")
+@case(Cluster, **TWO_COPIES)
+def chosen_copy_is_lost_in_a_promotion(rig):
+    """The copy that a promotion has chosen dies for good before it takes writes. Its peer has every row."""
+    rig.follow()
+    assert rig.command("verify")[0] == 0, "the set-up has failed"
+    rig.kill()
+    rig.source.stop()
+    shutil.rmtree(rig.folder / "one")
+    # The step after the decision makes the head read-only, and waits for this.
+    with contextlib.closing(session(rig.head)) as holder:
+        ask(holder, "BEGIN READ WRITE; LOCK pg_db_role_setting IN SHARE MODE")
+        command = subprocess.Popen(["./tidemark", "promote", "--yes", "--source-lost", "--config", rig.config], start_new_session=True,
+                                   stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        decided = "SELECT decision LIKE '%' || token || '%' FROM tidemark.promotion WHERE decision IS NOT NULL"
+        assert eventually(lambda: attempt(rig.b, decided) in ([(True,)], [(False,)]), 120, 0.005), "the set-up has failed: no decision"
+        os.killpg(command.pid, signal.SIGKILL)
+        command.wait()
+    chosen, peer = (rig.b, rig.a) if rig.b.sql(decided)[0][0] else (rig.a, rig.b)
+    chosen.stop()
+    code, said = rig.command("promote", "--yes", "--source-lost")
+    if code != 0:  # The way out that the entry gives.
+        for server in rig.head, peer:
+            server.sql("BEGIN READ WRITE; UPDATE tidemark.promotion SET decision = NULL, final_lsn = NULL; COMMIT")
+        again = rig.command("promote", "--yes", "--source-lost")
+        assert again[0] == 0, f"the set-up has failed: {again[1]}"
+    assert peer.sql("INSERT INTO bystander DEFAULT VALUES; SELECT count(*) FROM accounts") == [(1000,)], "the set-up has failed"
+    assert code == 0, f"the peer cannot be promoted: {' '.join(said.split())[-200:]}"
+
+
+@expected_to_fail("a-spare-head-opens-if-no-gate-has-seen-the-promotion", fails_with="the spare head answers without")
+@case(Cluster, **TWO_HEADS)
+def spare_head_opens_if_no_gate_has_seen_the_promotion(rig):
+    """One head and its copy are promoted while Tidemark is stopped, and are away when it starts."""
+    rig.follow()
+    pairs = (rig.first, rig.second), (rig.second, rig.first)
+    found = eventually(lambda: next((pair for pair in pairs if pair[0].lsn()), None), 120)
+    assert found and rig.command("verify")[0] == 0, "the set-up has failed"
+    active, spare = found
+    rig.kill()
+    code, said = rig.command("promote", "--yes", "--source-lost", "--replica", active.uri)
+    assert code == 0, f"the set-up has failed: {said}"
+    promoted = next(copy for copy in (rig.a, rig.b) if f"Write to postgresql://postgres@{copy.host}" in said)
+    promoted.sql("INSERT INTO bystander DEFAULT VALUES")
+    active.stop()
+    promoted.stop()
+    rig.start()
+    assert not eventually(lambda: attempt(spare, "TABLE bystander") == [], 180), "the spare head answers without the promoted database's row"

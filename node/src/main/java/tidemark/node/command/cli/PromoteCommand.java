@@ -168,6 +168,8 @@ final class PromoteCommand implements Callable<Integer> {
     }
     if (!sourceLost) {
       Promotion.checkNoResyncIsPending(given.orElseThrow().replica());
+    } else if (given.isEmpty()) {
+      promotion.checkHeadNotReplaced();
     }
     promotion.previewWarnings(withQueues).forEach(System.err::println);
     if (!withQueues) {

@@ -35,6 +35,8 @@ public final class Promotion {
   private final ReachableServers reachable;
   private boolean acceptsOldGrants;
   private boolean goesBack;
+  private boolean canQueuesGoBack;
+  private List<String> doubtsOfHead = List.of();
   private List<Site> otherSites = List.of();
   private List<String> warnedOf = List.of();
   private volatile Optional<OldSource> source = Optional.empty();
@@ -85,6 +87,11 @@ public final class Promotion {
               .formatted(reachable.servers().stream().map(SiteServer::uri).toList()));
     }
     ForeignHeadCheck.check(reachable.servers());
+  }
+
+  /** For a site that has a state, and was found through its head. */
+  public void checkHeadNotReplaced() throws SQLException {
+    doubtsOfHead = ReplacedHeadCheck.check(reachable);
   }
 
   /** The inputs of an earlier attempt, if one got as far as fencing the servers. */
@@ -160,7 +167,8 @@ public final class Promotion {
     }
     if (!withQueues) {
       reachable.check(best, Lsn.ZERO);
-      lines.addAll(best.caveats());
+      lines.addAll(reachable.doubts(best));
+      lines.addAll(doubtsOfHead);
     }
     return lines;
   }
@@ -175,6 +183,7 @@ public final class Promotion {
 
   /** Applies all that the queues hold. */
   public PromotionInputs drainQueues(Config config) throws SQLException, InterruptedException {
+    canQueuesGoBack = config.canQueuesGoBack();
     return new ReplicationDrain(config, reachable, listener).toGate();
   }
 
@@ -281,6 +290,7 @@ public final class Promotion {
 
   public PromotionReport run(PromotionInputs inputs) throws Exception {
     long started = System.nanoTime();
+    List<String> doubts = new ArrayList<>(doubtsOfHead);
     for (SiteServer server : reachable.servers()) {
       server.closeTablesThatARestoreLeftEmpty();
     }
@@ -296,6 +306,10 @@ public final class Promotion {
       ReachableServers.Best best = reachable.best(inputs.gate());
       reachable.check(best, inputs.gate());
       new PreFenceChecks(best).beforeFencing(inputs);
+      // Queues prove nothing if they may have been restored together with the replica.
+      if (inputs.gate().equals(Lsn.ZERO) || canQueuesGoBack) {
+        doubts.addAll(reachable.doubts(best));
+      }
       Lsn last = Lsn.ZERO;
       for (SiteServer shard : best.shards()) {
         last = last.max(shard.lastCommit());
@@ -304,7 +318,7 @@ public final class Promotion {
           inputs.sourceLost() ? Optional.of(last) : Optional.empty(),
           best.head().orElse(best.shards().get(0)).uri());
     }
-    return convert(fence(inputs), started);
+    return convert(fence(inputs.withNotes(doubts)), started);
   }
 
   /**

@@ -48,6 +48,16 @@ public record PromotionInputs(
         seconds);
   }
 
+  PromotionInputs withNotes(List<String> more) {
+    return new PromotionInputs(
+        gate,
+        definitions,
+        sequences,
+        stop,
+        Stream.concat(notes.stream(), more.stream()).toList(),
+        seconds);
+  }
+
   PromotionInputs withStop(String version) {
     return new PromotionInputs(gate, definitions, sequences, version, notes, seconds);
   }

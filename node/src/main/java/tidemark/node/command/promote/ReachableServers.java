@@ -30,6 +30,10 @@ import tidemark.node.io.replica.Installation;
 final class ReachableServers {
   private static final long CLOCK_SKEW_MICROS = 5_000_000;
 
+  private static final String RESTARTED =
+      "The replica has been restarted since Tidemark last checked it. If it was restored"
+          + " from an older disk, readers have seen more than it holds.";
+
   /**
    * The best state that the servers can give.
    *
@@ -144,9 +148,7 @@ final class ReachableServers {
     List<String> caveats = new ArrayList<>();
     if (!shards.get(0).isBehindHead()) {
       if (!copies.get(shards.get(0)).proved()) {
-        caveats.add(
-            "The replica has been restarted since Tidemark last checked it. If it was restored"
-                + " from an older disk, readers have seen more than it holds.");
+        caveats.add(RESTARTED);
       }
     } else if (head.filter(each -> HeadEpoch.isAtLeast(heads.get(each).epoch(), fence)).isEmpty()) {
       caveats.add("The last active head did not answer, so what it had published is not known.");
@@ -174,6 +176,28 @@ final class ReachableServers {
       }
     }
     return behind;
+  }
+
+  /**
+   * Reasons why readers may have seen more than the servers that answer can tell. For servers that
+   * are not fenced yet.
+   */
+  List<String> doubts(Best best) throws SQLException {
+    List<String> doubts = new ArrayList<>(best.caveats());
+    boolean hasHead = false;
+    boolean hasServed = false;
+    for (SiteServer server : servers) {
+      hasHead |= server.isHead();
+      hasServed |= server.isHead() && server.hasServedSinceItsStart();
+    }
+    if (hasHead && !hasServed) {
+      doubts.add(RESTARTED);
+    }
+    if (hasHead && absent.size() > 1) {
+      doubts.add(
+          "Several servers did not answer. If a head and its copies are among them, readers may have seen more than is promoted.");
+    }
+    return doubts;
   }
 
   /** Fails if that state lies below what readers have seen, or below {@code floor}. */

@@ -211,6 +211,12 @@ final class SiteServer {
     return lsn.covers(lastCommit()) && lsn.covers(new CatalogVersions(session).latest().since());
   }
 
+  /** Whether a gate has opened this head since it last started. The fence removes that trace. */
+  boolean hasServedSinceItsStart() throws SQLException {
+    return session.queryBoolean(
+        "SELECT EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in))");
+  }
+
   Published published() throws SQLException {
     return session
         .first(

@@ -36,6 +36,7 @@ import tidemark.node.role.gate.diagnosis.StatusPoster;
 import tidemark.node.role.gate.diagnosis.UpstreamPoller;
 import tidemark.node.role.gate.publish.CopyConnection;
 import tidemark.node.role.gate.publish.HeadConnection;
+import tidemark.node.role.gate.publish.PromotedServers;
 import tidemark.node.role.gate.publish.PublishSession;
 import tidemark.node.role.gate.publish.ReaderLimit;
 import tidemark.node.role.gate.rebuild.QuarantineRecovery;
@@ -143,17 +144,21 @@ public final class GateRole {
    * together, once all threads exist: otherwise the first ones at work would delay the last by a
    * second.
    */
-  private void startConnections(Scope scope, LeaderTerm term, RebuildProgress rebuilds) {
+  private void startConnections(Scope scope, LeaderTerm term, RebuildProgress rebuilds)
+      throws Exception {
     new LeadershipRequests(term).start(scope);
     CountDownLatch together = new CountDownLatch(1);
     for (Site site : config.sites()) {
       ReaderLimit readers = new ReaderLimit(config, site);
+      PromotedServers promoted = new PromotedServers(term, site);
       if (!site.heads().isEmpty()) {
-        new HeadConnection(term, site, readers)
+        new HeadConnection(term, site, readers, promoted)
             .start(scope); // At once, since it has the most steps to take.
       }
       site.copies()
-          .forEach(copy -> new CopyConnection(term, site, copy, readers).start(scope, together));
+          .forEach(
+              copy ->
+                  new CopyConnection(term, site, copy, readers, promoted).start(scope, together));
       site.copies().forEach(copy -> new RebuildRunner(term, copy, rebuilds).start(scope));
     }
     together.countDown();

@@ -101,6 +101,16 @@ public record ForeignServer(Session session, String name) {
 
   /** The copies that this database reads, one of each shard; none unless it is a head. */
   public static List<DatabaseUri> copiesRead(Session session) throws SQLException {
+    return copiesBehind(session, "tidemark_\\d+");
+  }
+
+  /** All copies that its site had when this head was last active. */
+  public static List<DatabaseUri> copiesProbed(Session session) throws SQLException {
+    return copiesBehind(session, "tidemark_probe_\\d+");
+  }
+
+  private static List<DatabaseUri> copiesBehind(Session session, String servers)
+      throws SQLException {
     List<DatabaseUri> copies = new ArrayList<>();
     allOptions(session)
         .forEach(
@@ -108,7 +118,7 @@ public record ForeignServer(Session session, String name) {
               options
                   .keySet()
                   .removeIf(key -> !SERVER_KEYWORDS.contains(key) && !LOGIN_KEYWORDS.contains(key));
-              if (name.matches("tidemark_\\d+") && options.containsKey("host")) {
+              if (name.matches(servers) && options.containsKey("host")) {
                 copies.add(new DatabaseUri(options));
               }
             });

@@ -427,6 +427,23 @@ public final class HeadSession {
     session.call("SELECT tidemark_data.stand_by(?); COMMIT", activeEpoch);
   }
 
+  /**
+   * Ends any lease, and makes the head read-only. One that a promotion has fenced meanwhile belongs
+   * to no queues, and is left alone.
+   */
+  public void retire() throws SQLException {
+    beginForOwnQueues();
+    session.execute("DELETE FROM tidemark.serving; SELECT setval('tidemark.lease_end', 1)");
+    if (!session.queryBoolean(
+        "SELECT true FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase"
+            + " WHERE datname = current_database() AND setrole = 0 AND 'default_transaction_read_only=on' = ANY (setconfig)")) {
+      session.execute(
+          "ALTER DATABASE %s SET default_transaction_read_only = on"
+              .formatted(Sql.name(session.text("SELECT current_database()"))));
+    }
+    session.execute("COMMIT");
+  }
+
   /** The epochs of other queues cannot be compared with ours. */
   private void beginForOwnQueues() throws SQLException {
     session.execute("BEGIN");

@@ -51,6 +51,7 @@ public final class CopyConnection {
   private final String name;
   private final Replica replica;
   private final ReaderLimit readers;
+  private final PromotedServers promoted;
 
   /** Whether the session that has just failed found no replica in the database. */
   private volatile Optional<CopyNotBuiltException> foundEmpty = Optional.empty();
@@ -60,7 +61,9 @@ public final class CopyConnection {
 
   private boolean hasRecordedNodes;
 
-  public CopyConnection(LeaderTerm term, Site site, Copy copy, ReaderLimit readers) {
+  public CopyConnection(
+      LeaderTerm term, Site site, Copy copy, ReaderLimit readers, PromotedServers promoted) {
+    this.promoted = promoted;
     this.readers = readers;
     this.term = term;
     this.site = site;
@@ -99,13 +102,16 @@ public final class CopyConnection {
     try {
       session = connect(scope);
     } catch (CopyNotBuiltException e) {
+      promoted.foundUnpromoted(copy.uri());
       foundEmpty = Optional.of(e);
       throw e;
     } catch (PromotedException e) {
+      promoted.found(copy.uri());
       LOG.warn("{}", e.getMessage());
       controller.post(new CopyEvent.FoundPromoted(name));
       return;
     }
+    promoted.foundUnpromoted(copy.uri());
     startMaintenance(scope);
     CopyEvent.Answer answer;
     long renewedNanos = System.nanoTime();

@@ -7,6 +7,8 @@ import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.controller.HeadAction;
@@ -21,6 +23,7 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.replica.PromotedException;
 import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.head.HeadSession;
 import tidemark.node.io.replica.head.ProbeSession;
@@ -58,11 +61,13 @@ public final class HeadConnection {
   private final HeadLayout layout;
   private final String recordPath;
   private final ReaderLimit readers;
+  private final PromotedServers promoted;
 
   /** As the present session has last read or written it. */
   private volatile ZooKeeperSession.Versioned<ActiveHeadRecord> recorded;
 
-  public HeadConnection(LeaderTerm term, Site site, ReaderLimit readers) {
+  public HeadConnection(LeaderTerm term, Site site, ReaderLimit readers, PromotedServers promoted) {
+    this.promoted = promoted;
     this.readers = readers;
     this.term = term;
     this.site = site;
@@ -99,7 +104,8 @@ public final class HeadConnection {
     DatabaseUri head = site.heads().get(connect.head());
     EndlessLease ownLease = EndlessLease.of(head, site);
     ShardPasswords passwords = new ShardPasswords(head, site.copies());
-    HeadSession session = new HeadSession(scope, head, layout);
+    HeadSession session = connect(scope, head);
+    checkSiteNotPromoted(session);
     long token = HeadEpoch.of(layout.queues(), term.leadership().nextEpoch());
     scope.spawnQuietlyWithRetry(
         "the passwords of " + name, inner -> passwords.passOnChanges(token));
@@ -114,6 +120,7 @@ public final class HeadConnection {
 
     while (true) {
       HeadAction action = controller.take(HeadAction.class, name);
+      checkSiteNotPromoted(session);
       if (action instanceof HeadAction.Activate activate) {
         boolean isFirst = recorded.value().epoch() == 0;
         EndlessLease lease =
@@ -140,6 +147,26 @@ public final class HeadConnection {
       } else {
         controller.post(run(action, session));
       }
+    }
+  }
+
+  private HeadSession connect(Scope scope, DatabaseUri head) throws Exception {
+    try {
+      HeadSession session = new HeadSession(scope, head, layout);
+      promoted.foundUnpromoted(head);
+      return session;
+    } catch (PromotedException e) {
+      promoted.found(head);
+      throw e;
+    }
+  }
+
+  private void checkSiteNotPromoted(HeadSession session) throws SQLException, IOException {
+    Set<String> servers = promoted.locations();
+    if (!servers.isEmpty()) {
+      session.retire();
+      throw new IOException(
+          "the head stays closed, since its site has been promoted on " + new TreeSet<>(servers));
     }
   }
 
