@@ -24,6 +24,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Commands;
@@ -316,6 +317,55 @@ class StoppedSourceTest {
   }
 
   @SideBySide
+  @ParameterizedTest
+  @CsvSource({"destroy, 0", "promote, 2"})
+  void givingUpAfterAKilledOneGivesTheSourceBack(String command, int code) throws Exception {
+    try (Postgres server = Site.smallServer();
+        Postgres other = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Replication replication = Replication.between(source, other.createDatabase("replica"))) {
+        replication.catchUp();
+        List<String> access = source.rows(ACCESS);
+        holdAfterTheStop(replication, ChildProcess::kill);
+        replication.run().kill();
+        if (command.equals("promote")) {
+          other.database("postgres").execute("DROP DATABASE replica (FORCE)");
+          other.createDatabase("replica");
+        }
+
+        finish(replication.cluster().command(command, "--yes"), code);
+
+        assertThat(source.rows(ACCESS)).isEqualTo(access);
+        assertThat(refusal(source, WRITE)).isEmpty();
+      }
+    }
+  }
+
+  /** The stop is still provisional, since the second attempt did not touch the source. */
+  @SideBySide
+  @Test
+  void givingUpTheSourceOfAPromotedSiteOnlySaysHowToOpenIt() throws Exception {
+    try (Postgres server = Site.smallServer();
+        Replication replication = replicate(server)) {
+      Database source = replication.source();
+      List<String> access = source.rows(ACCESS);
+      holdAfterTheStop(replication, ChildProcess::kill);
+      replication.run().kill();
+      promote(replication.cluster(), "--source-lost", "--replica=" + replication.replica().uri());
+
+      Matcher undo =
+          Pattern.compile("BEGIN READ WRITE;.*COMMIT;")
+              .matcher(finish(replication.cluster().command("destroy", "--yes"), 0));
+
+      assertKeepsOut(source);
+      assertThat(undo.find()).isTrue();
+      source.execute(undo.group());
+      assertThat(source.rows(ACCESS)).isEqualTo(access);
+    }
+  }
+
+  @SideBySide
   @Test
   void aSourceThatIsStoppedForOneSiteServesNoOtherAndIsNotGivenBack() {
     try (Postgres server = Site.smallServer();
@@ -367,6 +417,8 @@ class StoppedSourceTest {
       String count = "SELECT count(*) FROM postings";
       replication.awaitRows(spare, count, source.value(count));
       assertThat(replication.replica().value(count)).isNotEqualTo(source.value(count));
+      assertThat(finish(replication.cluster().command("resync", "--all", "--yes"), 1))
+          .contains("has been promoted", "take the site out");
     }
   }
 

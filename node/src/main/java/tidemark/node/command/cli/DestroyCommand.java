@@ -20,12 +20,15 @@ import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.ExternalServices;
 import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.command.promote.Promotion;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
+import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCleanup;
 import tidemark.node.io.source.objects.SourceObjects;
@@ -109,6 +112,11 @@ final class DestroyCommand implements Callable<Integer> {
           "Remove these? The replica cannot be resumed afterwards.", "nothing was removed");
     }
     if (removal.isPresent()) {
+      Optional<String> id = known.flatMap(SameReplicatorCheck::replicator);
+      if (id.isPresent() && removal.get().hasProvisionalStop(id.get()) && noneIsPromoted(config)) {
+        Promotion.giveSourceBack((DatabaseUri) config.source(), id, System.err::println);
+      }
+      removal.get().warning().ifPresent(System.err::println);
       removal.get().execute();
     }
     if (config.existing().isPresent()) {
@@ -120,6 +128,22 @@ final class DestroyCommand implements Callable<Integer> {
     }
     System.out.println(
         replicator.json ? Json.write(removed) : any ? "Removed." : "Nothing to remove.");
+  }
+
+  /** A promotion with {@code --source-lost} leaves an earlier one's stop provisional. */
+  private static boolean noneIsPromoted(Config config) {
+    try (Scope scope = new Scope()) {
+      for (Site site : config.sites()) {
+        for (DatabaseUri server : site.servers()) {
+          if (PromotedCheck.isPromoted(Database.replica(server).open(scope, "destroy"))) {
+            return false;
+          }
+        }
+      }
+      return true;
+    } catch (SQLException | ProblemException e) {
+      return false;
+    }
   }
 
   private static List<String> describe(ExternalServices existing) {

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
@@ -21,6 +22,7 @@ import tidemark.node.bootstrap.setup.FullResyncRequest;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.SourcePositionCheck;
 import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.SourceNotes;
 import tidemark.node.role.LocalNodes;
@@ -62,7 +64,10 @@ final class FullResyncRun {
     Database replica = Database.replica(config.replica());
     try (Scope scope = new Scope()) {
       Session first = replica.open(scope, "resync");
-      if (new Installation(first).stored().isEmpty()) {
+      Optional<Problem> promoted = PromotedCheck.problem(first, config.replica());
+      if (promoted.isPresent()) {
+        throw new ProblemException(List.of(promoted.get()));
+      } else if (new Installation(first).stored().isEmpty()) {
         throw new ProblemException(
             "nothing has been copied to " + config.replica() + " yet",
             "",

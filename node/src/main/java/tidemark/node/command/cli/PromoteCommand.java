@@ -83,8 +83,6 @@ final class PromoteCommand implements Callable<Integer> {
         System.err.println("going on with the other steps");
       }
       return 0;
-    } catch (ConfigException e) {
-      throw e;
     } catch (ProblemException e) {
       if (!sourceLost && config.filter(PromoteCommand::canBePlanned).isPresent()) {
         Promotion.giveSourceBack((DatabaseUri) config.get().source(), id, System.err::println);

@@ -123,9 +123,12 @@ final class OldSource implements AutoCloseable {
           Database.source(uri).open(scope, "promote").withNetworkTimeout(DDL_TIMEOUT))) {
         OldSource source = open(scope, uri, listener);
         if (SourceStop.isProvisional(source.session)) {
-          source.adopt(
-              SourceStop.find(source.session)
-                  .filter(found -> replicator.equals(Optional.of(found.note().replicator()))));
+          Optional<SourceStop> found = SourceStop.find(source.session);
+          if (found.map(stop -> stop.note().replicator()).equals(replicator)) {
+            source.adopt(found);
+          } else if (found.isPresent()) {
+            found.get().warning(source.session).ifPresent(listener::say);
+          }
         }
       }
     } catch (SQLException | ProblemException e) {
@@ -156,10 +159,8 @@ final class OldSource implements AutoCloseable {
   private synchronized void adopt(Optional<SourceStop> earlier) throws SQLException {
     SourceAccess now = SourceAccess.read(session);
     stop = earlier;
-    before =
-        earlier
-            .map(found -> now.undoneTo(found.note().before(), role))
-            .filter(access -> !access.equals(now));
+    SourceAccess undone = earlier.isPresent() ? earlier.get().undone(session) : now;
+    before = Optional.of(undone).filter(access -> !access.equals(now));
   }
 
   private boolean isStopped() throws SQLException {

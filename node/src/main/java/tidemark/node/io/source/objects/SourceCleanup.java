@@ -88,6 +88,17 @@ public final class SourceCleanup {
     return describe(others);
   }
 
+  /** Whether a planned promotion of this replicator has stopped the source, and fenced nothing. */
+  public boolean hasProvisionalStop(String replicator) throws SQLException {
+    return stop.filter(found -> found.note().replicator().equals(replicator)).isPresent()
+        && SourceStop.isProvisional(session);
+  }
+
+  /** To be said before the stop's note goes, which is the only record of how the source was. */
+  public Optional<String> warning() throws SQLException {
+    return stop.isPresent() ? stop.get().warning(session) : Optional.empty();
+  }
+
   public void execute() throws SQLException {
     if (stop.isPresent()) {
       stop.get().remove(session);

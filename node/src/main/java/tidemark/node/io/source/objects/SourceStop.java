@@ -91,6 +91,28 @@ public record SourceStop(String schema, Note note) {
         spelling);
   }
 
+  /** How the source would be without what is left of this stop, whichever role has made it. */
+  public SourceAccess undone(Session source) throws SQLException {
+    String owner =
+        source.text(
+            "SELECT pg_get_userbyid(nspowner)::text FROM pg_namespace WHERE nspname = ?", schema);
+    return SourceAccess.read(source)
+        .undoneTo(note.before(), source.text("SELECT session_user::text"))
+        .undoneTo(note.before(), owner);
+  }
+
+  /** What to tell an operator who leaves the source stopped. Empty if it is not. */
+  public Optional<String> warning(Session source) throws SQLException {
+    if (!isProvisional(source) && !isFinal(source)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "WARNING: a promotion has stopped the source, and it stays stopped. If no site has been promoted, run there: BEGIN READ WRITE; %s COMMIT;"
+            .formatted(
+                SourceAccess.read(source)
+                    .changeTo(undone(source), source.text("SELECT current_database()::text"))));
+  }
+
   /** The statement that makes the stop provisional, or final. */
   public static String marking(String database, boolean provisional) {
     return "ALTER DATABASE %s SET default_transaction_read_only = '%s';"
