@@ -140,6 +140,56 @@ class NamesakesTest {
 
   @SideBySide
   @Test
+  void theReplicasOwnFunctionMakesWayUnlessItIsACopyOfTheSources() {
+    String copied =
+        """
+        CREATE FUNCTION twice(int) RETURNS int IMMUTABLE SECURITY DEFINER RETURN 2 * $1;
+        CREATE FUNCTION half(int) RETURNS int LANGUAGE sql AS 'SELECT $1 / 2';
+        """;
+    onOneServer(
+        MALLORY
+            + copied
+            + """
+            CREATE FUNCTION "Rate"() RETURNS int RETURN 1; CREATE TABLE loans (id int PRIMARY KEY, rate int DEFAULT "Rate"());
+            CREATE FUNCTION fee(int) RETURNS int RETURN 1; ALTER FUNCTION fee OWNER TO mallory
+            """,
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute(
+              copied
+                  + """
+                  CREATE FUNCTION "Rate"() RETURNS int RETURN 2; CREATE FUNCTION fee(int) RETURNS text RETURN 'mine';
+                  CREATE VIEW mine AS SELECT "Rate"(), fee(0), twice(2), half(2)
+                  """);
+
+          PromotionReport report = promote(replication.cluster());
+
+          assertThat(replica.value("TABLE mine")).isEqualTo("2|mine|4|1");
+          assertThat(replica.value("INSERT INTO loans VALUES (1) RETURNING rate, fee(0)"))
+              .isEqualTo("1|1");
+          assertThat(report.leftOut()).isEmpty();
+          assertThat(report.text())
+              .contains("public.\"Rate\"()", "public.fee(integer)")
+              .doesNotContain("twice", "half");
+        });
+  }
+
+  @SideBySide
+  @Test
+  void aForeignKeyThatTheSourceDoesNotEnforceIsListed() {
+    onOneServer(
+        """
+        CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY REFERENCES accounts);
+        CREATE TABLE loans (id int PRIMARY KEY REFERENCES accounts); ALTER TABLE loans DISABLE TRIGGER ALL
+        """,
+        replication ->
+            assertThat(whatIsLeftOut(promote(replication.cluster())))
+                .containsExactly(
+                    "the disabling of the triggers of constraint loans_id_fkey on table public.loans"));
+  }
+
+  @SideBySide
+  @Test
   void noGrantComesWithoutItsProtection() {
     String schema =
         """

@@ -499,6 +499,9 @@ WITH locked AS MATERIALIZED (
     UNION ALL SELECT 'the options of ', 'pg_type'::regclass, y.oid, 0
     FROM typ y JOIN pg_range ON rngtypid = y.oid JOIN pg_opclass c ON c.oid = rngsubopc
     WHERE greatest(rngcanonical::oid, rngsubdiff::oid) <> 0 OR NOT opcdefault
+    UNION ALL SELECT 'the disabling of the triggers of ', tableoid, oid, 0 FROM pg_constraint
+    WHERE contype = 'f' AND conrelid IN (SELECT oid FROM rel)
+      AND oid IN (SELECT tgconstraint FROM pg_trigger WHERE tgenabled IN ('D', 'R'))
     UNION ALL SELECT 'the comment on ', classoid, objoid, objsubid FROM pg_description
     WHERE objoid >= 16384
       AND (classoid IN ('pg_collation'::regclass, 'pg_rewrite'::regclass, 'pg_statistic_ext'::regclass)

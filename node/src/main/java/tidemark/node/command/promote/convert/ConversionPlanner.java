@@ -49,6 +49,7 @@ public final class ConversionPlanner {
   private final IndexSteps indexes;
   private final RowProofs proofs;
   private final SharedSchemas sharedSchemas;
+  private final OwnFunctions ownFunctions;
   private final GrantReach reach;
   private final StandIns standIns;
   private final FormerColumnNames formerNames;
@@ -73,6 +74,7 @@ public final class ConversionPlanner {
             ? new ForeignTables(promotedTables, tableShards, allHaveVirtualColumns, rights, logins)
             : new LocalTables(session, tableShards);
     sharedSchemas = new SharedSchemas(session, promotedTables);
+    ownFunctions = new OwnFunctions(session, promotedTables);
     standIns = new StandIns(session, promotedTables, steps);
     formerNames = new FormerColumnNames(promotedTables);
     reach = new GrantReach(promotedTables);
@@ -225,6 +227,7 @@ public final class ConversionPlanner {
         if (!NAME_NO_COLUMN.contains(stage)) {
           sql = formerNames.around(sql, statement.owner(), statement.sql());
         }
+        sql = ownFunctions.makeWay(statement, steps) + sql;
         relate(steps.add(phase, statement.subject(), sql), statement);
       }
     }
