@@ -105,6 +105,37 @@ class CheckAndPlanTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void checkSeesRedundancyThatIsNone() throws IOException {
+    try (Scratch scratch = Scratch.create("check")) {
+      String replica = Servers.newDatabase().uri();
+      Path file = scratch.folder().resolve("cluster.toml");
+      Files.writeString(
+          file,
+          """
+          source = "%s"
+          sites.main.replica = "%s"
+          sites.spare.replica = "%s"
+          nodes.one = {roles = ["coordination", "queue", "capture", "gate", "apply"], port = 7100}
+          nodes.two = {roles = ["queue"], port = 7110}
+          """
+              .formatted(
+                  withTables(Servers.newDatabase()).uri(),
+                  replica,
+                  replica.replace("127.0.0.1", "localhost")));
+
+      JsonNode found = json(run(scratch, 2, List.of("--config=" + file), "check", "--json"));
+
+      assertThat(found.get("errors").findValuesAsText("message"))
+          .singleElement()
+          .asString()
+          .contains("are the same database");
+      assertThat(found.get("warnings").findValuesAsText("message"))
+          .contains("each frame is stored on only one of the 2 queue nodes");
+    }
+  }
+
   /** A slot has to be made in a transaction of its own. */
   private static void assertPredicted(JsonNode script, Database trial, Database real) {
     trial.execute(script.get("sql").asText().split("(?=SELECT pg_create_logical)"));

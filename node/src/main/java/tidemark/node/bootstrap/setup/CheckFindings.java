@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -73,6 +74,9 @@ public record CheckFindings(
     /** The replicator that each head and copy belongs to, if any. */
     private final Map<DatabaseUri, String> owners = new LinkedHashMap<>();
 
+    /** The first address at which each database has answered. */
+    private final Map<String, DatabaseUri> addresses = new HashMap<>();
+
     Collector(Config config) {
       this.config = config;
     }
@@ -110,6 +114,7 @@ public record CheckFindings(
                 uri.toString(),
                 session.text("SHOW server_version").split(" ")[0],
                 session.queryBoolean("SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"));
+        checkIsAnother(uri, session);
         look.at(scope, session);
       } catch (SQLException e) {
         errors.add(database.cannotUse(e));
@@ -117,6 +122,21 @@ public record CheckFindings(
         errors.addAll(e.problems());
       }
       servers.add(server);
+    }
+
+    /** A clone has the same system identifier, but has not started in the same microsecond. */
+    private void checkIsAnother(DatabaseUri uri, Session session) throws SQLException {
+      String identity =
+          session.text(
+              "SELECT concat_ws('/', extract(epoch FROM pg_postmaster_start_time()), oid, datname) FROM pg_database WHERE datname = current_database()");
+      DatabaseUri first = addresses.putIfAbsent(identity, uri);
+      if (first != null && !first.isSameDatabase(uri)) {
+        errors.add(
+            new Problem(
+                "%s and %s are the same database".formatted(first, uri),
+                "",
+                "The source and each head and copy need a database of their own."));
+      }
     }
 
     private void source(Scope scope, Session session) throws SQLException {
@@ -221,6 +241,14 @@ public record CheckFindings(
     }
 
     private void nodes() {
+      int bookies = config.membersWith(NodeConfig.Role.QUEUE).size();
+      if (bookies > 1 && config.queue().replicationFactor() == 1) {
+        warnings.add(
+            new Problem(
+                "each frame is stored on only one of the %d queue nodes".formatted(bookies),
+                "queue.copies is 1, which is the default with fewer than three.",
+                "To outlive the loss of one, have three queue nodes, and leave queue.copies out."));
+      }
       if (config.tls().isEmpty() && !config.members().stream().allMatch(Collector::isOnLoopback)) {
         warnings.add(
             new Problem(
