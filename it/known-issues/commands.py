@@ -79,3 +79,17 @@ def superuser_makes_a_table_under_explain_on_the_old_source(rig):
     assert code == 0, said
     attempt(rig.source, "BEGIN READ WRITE; EXPLAIN ANALYZE CREATE TABLE late AS SELECT 1 AS id; COMMIT")
     assert attempt(rig.source, "TABLE late") != [(1,)], "a superuser has made a table on the old source"
+
+
+@expected_to_fail("pg-upgrade-refuses-a-replica", fails_with="reg[*] data types")
+@case()
+def pg_upgrade_of_the_replica(rig):
+    """The replica's server is to get a new major release."""
+    rig.follow()
+    rig.kill()
+    replica, new = rig.replica, Path(f"{rig.replica.folder}.new")
+    replica.tool("pg_ctl", "-D", replica.folder, "-m", "fast", "stop")
+    replica.tool("initdb", "-D", new, "-A", "trust", "--no-sync", "-E", "UTF8", "--locale=C.utf8")
+    done = subprocess.run([replica.binaries / "pg_upgrade", "--check", "-b", replica.binaries, "-d", replica.folder, "-D", new],
+                          user="postgres", cwd=new, capture_output=True, text=True)
+    assert done.returncode == 0, " ".join(done.stdout.split())
