@@ -55,7 +55,7 @@ def data_directory_is_lost_beside_a_promoted_first_site(rig):
     assert run.poll() is None, f"run has ended with {run.poll()}"
 
 
-@expected_to_fail("a-cluster-cannot-lose-most-of-its-bookies-by-configuration", fails_with="too few queue nodes answer")
+@expected_to_fail("a-cluster-cannot-lose-most-of-its-bookies-by-configuration", fails_with="the row has not arrived", race=True)
 @case(Cluster, servers="replica", sites="replica = {replica}", nodes={name: f"roles = {ALL_ROLES}" for name in ("n1", "n2", "n3")})
 def three_nodes_become_one(rig):
     """All nodes are stopped, and two are taken out of the configuration."""
@@ -65,7 +65,4 @@ def three_nodes_become_one(rig):
     rig.configure(rig.sites)
     rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
     rig.start()
-    arrived = lambda: attempt(rig.replica, "TABLE bystander") == [(1,)]
-    waits = lambda: "too few queue nodes answer" in rig.status()["summary"]
-    assert eventually(lambda: arrived() or waits(), 150), "nothing has happened"
-    assert eventually(arrived, 30), "too few queue nodes answer"
+    assert eventually(lambda: attempt(rig.replica, "TABLE bystander") == [(1,)], 60), f"the row has not arrived: {rig.status()['summary']}"
