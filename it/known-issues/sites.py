@@ -286,3 +286,15 @@ def spare_head_opens_if_no_gate_has_seen_the_promotion(rig):
     promoted.stop()
     rig.start()
     assert not eventually(lambda: attempt(spare, "TABLE bystander") == [], 180), "the spare head answers without the promoted database's row"
+
+
+@expected_to_fail("an-emptied-promoted-site-waits-for-a-restart", fails_with="the empty database is not built")
+@case(Cluster, servers="a b", sites="sites.main.replica = {a}\nsites.recovery.replica = {b}", nodes={})
+def an_emptied_site_after_a_drill(rig):
+    """After a drill, the second site gets an empty database at the same address."""
+    rig.follow()
+    code, said = rig.command("promote", "--yes", "--source-lost", "--site", "recovery")
+    assert code == 0, f"the set-up has failed: {said}"
+    assert eventually(lambda: any(site["state"] == "promoted" for site in rig.status().get("sites", [])), 150), "the set-up has failed"
+    rig.b.wipe()
+    assert rig.reaches(rig.b, 45), "the empty database is not built"
