@@ -44,3 +44,47 @@ def prepared_statement_fails_after_a_label_is_renamed(rig):
         rig.same("TABLE holds", seconds=90)
         answer = attempt(reader, "EXECUTE states")
         assert answer == [("closed",)] or reader.closed, f"the prepared statement gives {answer}"
+
+
+@expected_to_fail("prepared-statement-fails-after-a-type-is-replaced", fails_with=r"the prepared statement gives 42883")
+@case()
+def statement_prepared_in_a_rebuild_fails_for_good(rig):
+    """The replica returns empty, and an open transaction holds up its rebuild. A reader prepares a look-up by an enum."""
+    def wait_for(condition):
+        deadline = time.monotonic() + 180
+        while not condition(attempt(rig.replica, "TABLE holds")):
+            assert time.monotonic() < deadline, "a wait has run out"
+            time.sleep(0.1)
+
+    rig.follow("CREATE TYPE state AS ENUM ('open'); CREATE TABLE holds (id int PRIMARY KEY, state state); INSERT INTO holds VALUES (1, 'open')")
+    writer = left_open(rig, "BEGIN; INSERT INTO bystander DEFAULT VALUES")
+    replica = rig.replica
+    replica.stop()
+    settings = (replica.folder / "postgresql.conf").read_text()
+    shutil.rmtree(replica.folder)
+    replica.tool("initdb", "-D", replica.folder, "-A", "trust", "--no-sync", "-E", "UTF8", "--locale=C.utf8")
+    (replica.folder / "postgresql.conf").write_text(settings)
+    replica.start()
+    wait_for(refused)
+    with contextlib.closing(session(replica)) as reader:
+        ask(reader, "PREPARE find AS SELECT id FROM holds WHERE state = $1")
+        ask(writer, "COMMIT")
+        wait_for(lambda answer: isinstance(answer, list))
+        answer = attempt(reader, "EXECUTE find('open')")
+        assert answer == [(1,)] or reader.closed, f"the prepared statement gives {answer}"
+
+
+USUAL_LOCK_TABLE = {"extra": "max_connections = 100\nshared_buffers = 128MB"}
+
+
+@expected_to_fail("readers-of-a-parent-fill-the-lock-table", fails_with=r"readers get .*53200")
+@case(source=USUAL_LOCK_TABLE, replica=USUAL_LOCK_TABLE)
+def readers_of_a_parent_fill_the_lock_table(rig):
+    """A year of daily partitions. Forty transactions each look up one row by its key."""
+    rig.source.sql("CREATE TABLE events (id int, day int, v int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day); CREATE INDEX ON events (v);"
+                   + "".join(f"CREATE TABLE events_{day} PARTITION OF events FOR VALUES FROM ({day}) TO ({day + 1});" for day in range(365)))
+    rig.follow("INSERT INTO events VALUES (5, 5, 5)")
+    with contextlib.ExitStack() as stack:
+        for reader in [stack.enter_context(contextlib.closing(session(rig.replica))) for _ in range(40)]:
+            answer = attempt(reader, "BEGIN; SELECT v FROM events WHERE id = 5 AND day = 5")
+            assert answer == [(5,)], f"readers get {answer}"

@@ -6,8 +6,9 @@ Open. Lost data.
 
 **How it showed.** A message that begins with `<?xml version="1.0" encoding="UTF-8"?>` lacks that on the replica, also after a promotion. `doc::text`, `xmlserialize` and a hash of either differ.
 A value that begins with newlines loses one, and another through a head. Likewise a `tsquery` loses the grouping of `a & (b & c)`, and so is no longer equal to that, and a `seg` its digits after the sixth.
+The same holds for any extension's type that prints less than it stores, and `check` knows only `seg`: PostGIS's `box2d` keeps about 15 digits.
 
-**Cause.** Values travel as their output functions print them, and these three print less than is stored.
+**Cause.** Values travel as their output functions print them, and these print less than is stored.
 
 **What was tried.** [The sync now copies the stored text](verify-did-not-see-what-xml-had-lost.md) of `xml` and `xml[]`, `verify` compares it, and `check` warns. The rest is left:
 - **The stream.** `pgoutput` calls the type's output or send function. For `<a/>` with and without that declaration it gives the same bytes, as text and in binary, so nothing after it can tell them apart.

@@ -9,11 +9,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.StandInTypes;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.UserType;
 
 /**
  * The catalogs on the way from one to another, for a server that cannot get there at once.
@@ -68,8 +71,8 @@ public final class CatalogSteps {
   }
 
   /**
-   * The earlier catalog, in which these {@link #typeUsersInTheWay} are closed and have built-in
-   * types only. So has every parent that uses a type which is to be replaced.
+   * The earlier catalog, in which these {@link #typeUsersInTheWay} are closed and have stand-ins
+   * for the types that are to be replaced. So has every parent that uses such a type.
    */
   public Catalog stripping(Collection<Integer> ids) {
     if (ids.isEmpty()) {
@@ -78,14 +81,18 @@ public final class CatalogSteps {
     Set<Integer> stripped = Set.copyOf(ids);
     Map<Integer, ClosureReason> closed = new TreeMap<>(before.closed());
     ids.forEach(id -> closed.putIfAbsent(id, intermediateClosure()));
+    Set<Integer> staying = new HashSet<>(before.types().stream().map(UserType::id).toList());
+    staying.removeAll(broken);
+    StandInTypes standIns = new StandInTypes(before.types(), staying);
+    Predicate<Table.Column> isReplaced = column -> column.uses(broken);
     List<Table> tables = new ArrayList<>(before.tables());
     tables.replaceAll(
-        table -> stripped.contains(table.id()) ? TypeUpdater.withoutOwnTypes(table) : table);
+        table -> stripped.contains(table.id()) ? standIns.of(table, isReplaced) : table);
     List<ParentTable> parents = new ArrayList<>();
     for (ParentTable parent : before.parents()) {
       if (parent.asTable().uses(broken)) {
         closed.putIfAbsent(parent.id(), intermediateClosure());
-        parents.add(parent.withColumns(TypeUpdater.withoutOwnTypes(parent.asTable()).allColumns()));
+        parents.add(parent.withColumns(standIns.of(parent.asTable(), isReplaced).allColumns()));
       } else {
         parents.add(parent);
       }

@@ -378,8 +378,8 @@ final class CatalogUpdater {
   }
 
   /** A table that any replica can create, so that readers get 40001 and not "does not exist". */
-  private static Table placeholder(Table table) {
-    return TypeUpdater.withoutOwnTypes(
+  private Table placeholder(Table table) {
+    return types.withoutOwnTypes(
         table.bare(
             table.allColumns().stream()
                 .filter(column -> !column.name().startsWith(RelationState.RESERVED_PREFIX))

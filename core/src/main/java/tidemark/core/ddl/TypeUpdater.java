@@ -1,19 +1,21 @@
 package tidemark.core.ddl;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tidemark.core.ddl.RelationState.Unsupported;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.ObjectKind;
+import tidemark.core.schema.StandInTypes;
 import tidemark.core.schema.Table;
-import tidemark.core.schema.TypeOid;
 import tidemark.core.schema.UserType;
 
 /**
@@ -223,9 +225,13 @@ final class TypeUpdater {
       int id = relation.id();
       Optional<Table> old = Optional.ofNullable(earlier.get(id));
       boolean usedBroken = relation.uses(broken) && old.filter(it -> it.uses(broken)).isPresent();
-      boolean unknown = redescribed.contains(id) ? !hasTrustedTypes(relation, old) : usedBroken;
+      Predicate<Table.Column> isUnknown =
+          redescribed.contains(id)
+              ? column -> !hasTrustedTypes(column, old)
+              : column -> usedBroken && column.uses(broken);
+      boolean unknown = relation.allColumns().stream().anyMatch(isUnknown);
       if (unknown) {
-        draft.relations.put(id, withoutOwnTypes(relation));
+        draft.relations.put(id, standIns(draft.types.keySet()).of(relation, isUnknown));
         stripped.add(id);
       }
       if (unknown || usedBroken) {
@@ -239,26 +245,23 @@ final class TypeUpdater {
     return !stripped.contains(relation);
   }
 
-  private boolean hasTrustedTypes(Table relation, Optional<Table> earlier) {
-    List<Table.Column> trusted = earlier.map(Table::allColumns).orElse(List.of());
-    return relation.allColumns().stream()
-        .filter(column -> !Table.ownTypes(List.of(column)).isEmpty())
-        .allMatch(
-            column ->
-                draft.types.keySet().containsAll(Table.ownTypes(List.of(column)))
-                    && (!outdated || trusted.contains(column)));
+  private boolean hasTrustedTypes(Table.Column column, Optional<Table> earlier) {
+    Set<Integer> own = Table.ownTypes(List.of(column));
+    return own.isEmpty()
+        || (draft.types.keySet().containsAll(own)
+            && (!outdated || earlier.filter(it -> it.allColumns().contains(column)).isPresent()));
   }
 
-  /** For a closed relation, which holds no rows: its columns of users' types become text. */
-  static Table withoutOwnTypes(Table relation) {
-    return relation.bare(
-        relation.allColumns().stream()
-            .map(
-                column ->
-                    Table.ownTypes(List.of(column)).isEmpty()
-                        ? column
-                        : new Table.Column(
-                            column.number(), column.name(), TypeOid.TEXT, -1, "text"))
-            .toList());
+  /** For a closed relation, which holds no rows. */
+  Table withoutOwnTypes(Table relation) {
+    return standIns(Set.of()).of(relation, column -> !Table.ownTypes(List.of(column)).isEmpty());
+  }
+
+  private StandInTypes standIns(Set<Integer> available) {
+    return new StandInTypes(
+        Stream.of(before.types(), described.values(), draft.types.values())
+            .flatMap(Collection::stream)
+            .toList(),
+        available);
   }
 }

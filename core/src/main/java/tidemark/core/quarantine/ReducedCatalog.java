@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.StandInTypes;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
 import tidemark.core.schema.UserType;
@@ -253,9 +254,20 @@ public final class ReducedCatalog {
     return catalog.closing(relations.stream().collect(Collectors.toMap(id -> id, id -> closure)));
   }
 
-  /** The table in a form that needs nothing but PostgreSQL itself. */
+  /**
+   * The table in a form that needs nothing but PostgreSQL itself. For a shard: no reader sees it.
+   */
   public static Table plain(Table table) {
-    return table.bare(reduce(table.allColumns(), StorageForm.PLAIN, Set.of()));
+    StandInTypes builtIn = new StandInTypes(List.of(), Set.of());
+    return table.bare(
+        table.allColumns().stream()
+            .map(
+                column ->
+                    TypeOid.isBuiltIn(column.typeOid())
+                        ? builtIn.of(column)
+                        : new Table.Column(
+                            column.number(), column.name(), TypeOid.TEXT, -1, "text"))
+            .toList());
   }
 
   /** The ids of all tables, and then those of the parents. */
@@ -281,13 +293,13 @@ public final class ReducedCatalog {
    * Columns keep their types where they can, so that a reader's query is still valid and gets as
    * far as being refused with an error to retry on.
    */
-  private static List<Table.Column> reduce(
+  private List<Table.Column> reduce(
       List<Table.Column> columns, StorageForm form, Set<Integer> omitted) {
     List<Table.Column> reduced = new ArrayList<>();
     for (Table.Column column : columns) {
       boolean plain = form == StorageForm.PLAIN;
       if (omitted.contains(column.typeOid()) || (plain && !TypeOid.isBuiltIn(column.typeOid()))) {
-        reduced.add(new Table.Column(column.number(), column.name(), TypeOid.TEXT, -1, "text"));
+        reduced.add(new StandInTypes(source.types(), Set.of()).of(column));
       } else if (plain || column.uses(omitted)) {
         String type = column.type().split(" COLLATE ", 2)[0];
         reduced.add(

@@ -9,6 +9,7 @@ import java.util.UUID;
  */
 public final class TypeOid {
   public static final int BOOL = 16;
+  public static final int BYTEA = 17;
   public static final int NAME = 19;
   public static final int INT8 = 20;
   public static final int INT2 = 21;

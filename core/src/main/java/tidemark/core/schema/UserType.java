@@ -47,6 +47,15 @@ public record UserType(
     return collation ? "COLLATION" : "TYPE";
   }
 
+  /** Whether it is a type that an extension creates, and no array of one. */
+  public boolean isOfExtension() {
+    return !own && !collation && statement.contains("CREATE EXTENSION ");
+  }
+
+  public boolean isDomain() {
+    return own && labels.isEmpty() && statement.contains("CREATE DOMAIN " + name + " AS ");
+  }
+
   public boolean isIn(String schema) {
     return name.startsWith(schema + ".")
         || name.startsWith('"' + schema.replace("\"", "\"\"") + "\".");

@@ -7,6 +7,9 @@ import static tidemark.it.fixture.Replication.refusal;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -77,6 +80,46 @@ class DefaultPrivilegesTest {
             .noneMatch(sql -> sql.contains("USER MAPPING"));
       }
     }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void aViewThatIsMadeAnewGetsNoMoreAndNoLessThanItHad(Pairing pairing) {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(
+        "CREATE SCHEMA a; CREATE TYPE a.state AS ENUM ('open'); CREATE SCHEMA plain",
+        "CREATE TABLE a.cards (id int PRIMARY KEY, pin text, note varchar(10), s a.state)",
+        "CREATE TABLE plain.t (id int)");
+    try (Pairing.Running running = pairing.start(source)) {
+      Replication replication = running.replication();
+      Database replica = replication.replica();
+      replication.catchUp();
+      replica.execute(
+          "GRANT USAGE ON SCHEMA a, plain TO pg_checkpoint; GRANT SELECT (id) ON a.cards TO pg_checkpoint",
+          "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO pg_checkpoint, PUBLIC");
+      for (String change :
+          List.of(
+              "ALTER TABLE a.cards ALTER note TYPE varchar(20)",
+              "ALTER TYPE a.state RENAME VALUE 'open' TO 'shut'",
+              "ALTER SCHEMA a RENAME TO b")) {
+        source.execute(change);
+        replication.awaitOpen();
+        assertReadsOnlyId(replica, change.endsWith(" b") ? "b.cards" : "a.cards");
+      }
+
+      replica.execute("ALTER DEFAULT PRIVILEGES GRANT USAGE ON SCHEMAS TO pg_signal_backend");
+      replication.assertSameAfter("ALTER SCHEMA plain RENAME TO other");
+      assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT 'other.t'::regclass")).isEmpty();
+      assertThat(refusal(replica, "SET ROLE pg_signal_backend; SELECT 'other.t'::regclass"))
+          .isEqualTo("42501");
+    }
+  }
+
+  private static void assertReadsOnlyId(Database replica, String table) {
+    assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT pin FROM " + table))
+        .isEqualTo("42501");
+    assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT id FROM " + table)).isEmpty();
   }
 
   private static Database source() {

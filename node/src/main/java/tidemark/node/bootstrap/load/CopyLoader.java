@@ -18,6 +18,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.UserType;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
@@ -196,10 +197,32 @@ public final class CopyLoader {
 
   /** On a single server: creates a refusing view for each table whose name is still free. */
   public void createPlaceholders(Catalog catalog) throws SQLException {
-    List<Table> missing =
-        fenced(session -> new PlaceholderViews(session).missing(catalog, relation -> true));
+    if (catalog.types().stream().anyMatch(UserType::isOfExtension)
+        && !withoutName(catalog).isEmpty()) {
+      createExtensions(catalog);
+    }
+    List<Table> missing = withoutName(catalog);
     for (List<Table> some : Lists.partition(missing, PLACEHOLDERS_PER_TRANSACTION)) {
       execute(PlaceholderViews.script(some));
+    }
+  }
+
+  private List<Table> withoutName(Catalog catalog) throws SQLException {
+    return fenced(session -> new PlaceholderViews(session).missing(catalog, relation -> true));
+  }
+
+  /**
+   * So that placeholders have their types. One that is rejected is tried again by {@link #create}.
+   */
+  private void createExtensions(Catalog catalog) throws SQLException {
+    for (UserType type : catalog.types().stream().filter(UserType::isOfExtension).toList()) {
+      try {
+        execute(type.statement());
+      } catch (SQLException e) {
+        if (!Database.isRejection(e)) {
+          throw e;
+        }
+      }
     }
   }
 

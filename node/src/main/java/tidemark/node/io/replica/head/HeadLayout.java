@@ -118,6 +118,7 @@ public record HeadLayout(
    */
   void follow(Session session, CatalogDiff diff, Lsn since) throws SQLException {
     ReaderViews views = new ReaderViews(diff);
+    views.lock(session);
     views.freeNames(session);
     session.execute(steps(diff, views, since).forward());
     views.reattachDependents(session);

@@ -10,6 +10,7 @@ import java.util.function.IntPredicate;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.PrivateObjects;
 
 /**
  * Views that a schema change has replaced, kept for what users have built on them.
@@ -96,9 +97,12 @@ final class FormerViews {
 
   /**
    * Ends the keeping of grants for the relations that are no longer absent. Each one's heir gets
-   * them, unless a {@code REVOKE} on its placeholder may have gone unnoticed.
+   * them and no others, or none if a {@code REVOKE} on its placeholder may have gone unnoticed.
+   *
+   * @param watched whether such a {@code REVOKE} was refused, if the server can do that
    */
-  void passOnGrants(IntPredicate isAbsent, Map<Integer, Successor> heirs) throws SQLException {
+  void passOnGrants(IntPredicate isAbsent, Map<Integer, Successor> heirs, boolean watched)
+      throws SQLException {
     for (Former former : list()) {
       Origin origin = former.origin();
       if (!origin.keepsGrants() || isAbsent.test(origin.relation())) {
@@ -109,7 +113,10 @@ final class FormerViews {
       script.add(
           "COMMENT ON VIEW %s IS %s".formatted(former.view(), Sql.literal(Json.write(ended))));
       Successor heir = heirs.get(origin.relation());
-      if (heir != null && session.queryBoolean(REFUSES_GRANTS)) {
+      if (heir != null) {
+        script.add(PrivateObjects.relation(heir.view()));
+      }
+      if (heir != null && watched && session.queryBoolean(REFUSES_GRANTS)) {
         script.addAll(
             session.texts(
                 Sql.load(FormerViews.class, "privileges.sql"),

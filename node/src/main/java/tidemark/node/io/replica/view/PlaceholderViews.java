@@ -12,7 +12,9 @@ import java.util.stream.Stream;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.StandInTypes;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.UserType;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -20,14 +22,14 @@ import tidemark.node.base.postgres.Sql;
 /**
  * Views that hold a table's name and columns on a server that cannot show the table, and raise
  * 40001. Without one, PostgreSQL would raise 42P01, which no client retries. They need no storage
- * and no user-defined type, so they can be created before anything else.
+ * and have {@link StandInTypes}, so they can be created before anything else.
  */
 public record PlaceholderViews(Session session) {
   /** A table that even a placeholder cannot describe must not hold up the others. */
   private static final String IF_POSSIBLE =
       "BEGIN EXECUTE %s; EXCEPTION WHEN syntax_error_or_access_rule_violation OR program_limit_exceeded THEN END";
 
-  /** The tables and parents among these relations whose names are free on the server. */
+  /** The tables and parents among these relations whose names are free, with stand-in types. */
   public List<Table> missing(Catalog catalog, IntPredicate relations) throws SQLException {
     Map<String, Table> byName = new HashMap<>();
     Stream.concat(catalog.tables().stream(), catalog.parents().stream().map(ParentTable::asTable))
@@ -36,13 +38,30 @@ public record PlaceholderViews(Session session) {
     if (byName.isEmpty()) {
       return List.of();
     }
-    return session
-        .texts(
+    List<String> free =
+        session.texts(
             "SELECT name FROM unnest(?::text[]) name WHERE to_regclass(name) IS NULL AND to_regtype(name) IS NULL ORDER BY name",
-            (Object) byName.keySet().toArray(String[]::new))
-        .stream()
-        .map(byName::get)
-        .toList();
+            (Object) byName.keySet().toArray(String[]::new));
+    return free.isEmpty()
+        ? List.of()
+        : free.stream().map(byName::get).map(standIns(catalog)::of).toList();
+  }
+
+  /** An extension's type is never retired, so a placeholder may use one that the server has. */
+  private StandInTypes standIns(Catalog catalog) throws SQLException {
+    List<UserType> wanted = catalog.types().stream().filter(UserType::isOfExtension).toList();
+    List<String> present =
+        wanted.isEmpty()
+            ? List.of()
+            : session.texts(
+                Sql.load(PlaceholderViews.class, "extension-types.sql"),
+                (Object) wanted.stream().map(UserType::name).toArray(String[]::new));
+    return new StandInTypes(
+        catalog.types(),
+        wanted.stream()
+            .filter(type -> present.contains(type.name()))
+            .map(UserType::id)
+            .collect(Collectors.toSet()));
   }
 
   /**
@@ -78,7 +97,8 @@ public record PlaceholderViews(Session session) {
   void createForAbsent(ReducedCatalog catalog, int most, Function<Table, String> condition)
       throws SQLException {
     Map<String, Table> absent = new HashMap<>();
-    catalog.absent().forEach(table -> absent.put(Sql.name(table), table));
+    StandInTypes standIns = new StandInTypes(catalog.source().types(), Set.of());
+    catalog.absent().forEach(table -> absent.put(Sql.name(table), standIns.of(table)));
     NameClaims claims = new NameClaims(catalog.held());
     for (String name :
         session.texts(
@@ -159,7 +179,7 @@ public record PlaceholderViews(Session session) {
 
   private static String definition(Table table, String condition) {
     String columns =
-        ReducedCatalog.plain(table).columns().stream()
+        table.columns().stream()
             .map(column -> Sql.name(column.name()) + " " + column.type())
             .collect(Collectors.joining(", "));
     return Sql.template(

@@ -28,6 +28,7 @@ import tidemark.core.schema.UserType;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.layout.PrivateObjects;
 
 /**
  * The views that readers use, on a single server or a head, across one change of catalog. Those
@@ -234,7 +235,7 @@ public final class ReaderViews {
     relations.add(NO_RELATION);
     FormerViews formers = new FormerViews(session);
     // During a sync, nothing refuses a REVOKE on a placeholder.
-    formers.passOnGrants(relation -> false, Map.of());
+    formers.passOnGrants(relation -> false, successors(), false);
     formers.reattach(relations, successors());
   }
 
@@ -253,7 +254,8 @@ public final class ReaderViews {
   }
 
   /**
-   * Statements that give the next view the privileges that the old one has now.
+   * Statements that give the next view the privileges that the old one has now, and no others:
+   * default privileges would undo a {@code REVOKE}.
    *
    * @param columns those of the old view. A column's privileges follow its number, not its name.
    */
@@ -263,17 +265,36 @@ public final class ReaderViews {
         next.columns().stream().collect(Collectors.toMap(Shown::number, Shown::name));
     List<Shown> kept =
         columns.stream().filter(column -> names.containsKey(column.number())).toList();
-    return session.texts(
-        Sql.load(ReaderViews.class, "privileges.sql"),
-        next.qualified(),
-        kept.stream().map(Shown::name).toArray(String[]::new),
-        kept.stream().map(column -> names.get(column.number())).toArray(String[]::new),
-        old);
+    List<String> script = new ArrayList<>(List.of(PrivateObjects.relation(next.qualified())));
+    script.addAll(
+        session.texts(
+            Sql.load(ReaderViews.class, "privileges.sql"),
+            next.qualified(),
+            kept.stream().map(Shown::name).toArray(String[]::new),
+            kept.stream().map(column -> names.get(column.number())).toArray(String[]::new),
+            old));
+    return script;
   }
 
   private static List<String> suspensions(Session session, List<String> views) throws SQLException {
     return session.texts(
         Sql.load(ReaderViews.class, "suspend.sql"), (Object) views.toArray(String[]::new));
+  }
+
+  /**
+   * Locks the views that are about to change, and nothing under them, which {@code LOCK} would. A
+   * reader locks a view before its tables, so the other order is a deadlock.
+   */
+  public void lock(Session session) throws SQLException {
+    if (!before.isEmpty()) {
+      session.execute(
+          String.join(
+              ";\n",
+              session.texts(
+                  "SELECT format('ALTER VIEW %s RESET (check_option)', name) FROM unnest(?::text[]) name"
+                      + " WHERE tidemark.is_replicated_view(to_regclass(name))",
+                  (Object) before.values().stream().map(View::qualified).toArray(String[]::new))));
+    }
   }
 
   /** On a single server, this comes before {@link #freeNames}. */
@@ -283,6 +304,7 @@ public final class ReaderViews {
 
   /** Frees the old names, and the columns that are about to change. */
   public void freeNames(Session session) throws SQLException {
+    passOnUsage(session);
     session.execute(schemas().hold());
     Set<Integer> broken = diff.brokenTypes();
     List<String> aside = new ArrayList<>();
@@ -314,6 +336,18 @@ public final class ReaderViews {
     session.execute(String.join(";\n", aside));
   }
 
+  /** For each schema with views that the source has renamed. */
+  private void passOnUsage(Session session) throws SQLException {
+    for (Map.Entry<Integer, String> now : diff.after().source().schemas().entrySet()) {
+      String name = now.getValue();
+      String earlier = diff.before().source().schemas().getOrDefault(now.getKey(), name);
+      if (!earlier.equals(name)
+          && after.values().stream().anyMatch(view -> view.schema().equals(name))) {
+        session.call("SELECT tidemark_data.pass_on_usage(?::name, ?::name)", earlier, name);
+      }
+    }
+  }
+
   /** Those that the new views are in, or come from. */
   private Schemas schemas() {
     return Schemas.of(
@@ -326,7 +360,7 @@ public final class ReaderViews {
   public void reattachDependents(Session session) throws SQLException {
     if (!changed.isEmpty()) {
       FormerViews formers = new FormerViews(session);
-      formers.passOnGrants(this::isAbsent, successors());
+      formers.passOnGrants(this::isAbsent, successors(), true);
       formers.reattach(changed, successors());
       session.execute(schemas().requireSame());
     }

@@ -97,6 +97,39 @@ BEGIN
   PERFORM set_config('tidemark.schema_versions', tidemark_data.schema_versions(names), true);
 END $$;
 
+-- A schema that the source has renamed is a new one here, and gets the old one's USAGE. One that a user has made, granted
+-- or put anything in is left as it is. A type may have had it made earlier.
+CREATE FUNCTION tidemark_data.pass_on_usage(old_name name, new_name name) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  usage aclitem[] := (
+    SELECT coalesce(nspacl, acldefault('n', nspowner)) FROM pg_namespace n
+    WHERE nspname = old_name AND EXISTS (SELECT FROM tidemark_data.view_schema WHERE schema = n.oid AND name = old_name));
+  heir oid := (SELECT oid FROM pg_namespace WHERE nspname = new_name);
+  statement text;
+BEGIN
+  IF usage IS NULL THEN
+    RETURN;
+  ELSIF heir IS NULL THEN
+    EXECUTE format('CREATE SCHEMA %I', new_name);
+    PERFORM tidemark.make_schema_private(quote_ident(new_name)::regnamespace);
+  ELSIF (SELECT nspacl IS NOT NULL OR pg_get_userbyid(nspowner) <> current_user FROM pg_namespace WHERE oid = heir)
+    OR EXISTS (SELECT FROM pg_class WHERE relnamespace = heir AND relkind <> 'c' AND NOT tidemark.is_replicated_view(oid))
+    OR EXISTS (
+      SELECT FROM pg_proc p WHERE pronamespace = heir AND proname <> 'tidemark_text_equal'
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (p.tableoid, p.oid) AND deptype IN ('e', 'i')))
+  THEN
+    RETURN;
+  END IF;
+  FOR statement IN
+    SELECT format(
+      'GRANT USAGE ON SCHEMA %I TO %s%s', new_name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
+      CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
+    FROM aclexplode(usage) WHERE privilege_type = 'USAGE'
+  LOOP
+    EXECUTE statement;
+  END LOOP;
+END $$;
+
 CREATE FUNCTION tidemark_data.require_same_schemas(names name[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF tidemark_data.schema_versions(names) <> current_setting('tidemark.schema_versions') THEN

@@ -1,0 +1,102 @@
+package tidemark.it.reading;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.it.fixture.Pairing;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Site;
+
+/** A statement that is prepared while a table is closed gives no wrong answer once it is open. */
+class StandInsTest {
+  private static final String USERS =
+      """
+      CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE TYPE state AS ENUM ('open');
+      CREATE DOMAIN login AS citext; CREATE DOMAIN code AS char(4);
+      CREATE TABLE users (id int PRIMARY KEY, email citext, state state, tags hstore, login login, code code);
+      INSERT INTO users VALUES (1, 'Ann@example.com', 'open', 'a=>1', 'Ann', 'x');
+      CREATE TABLE bystander (id int)
+      """;
+
+  /** An open transaction holds up the resync's snapshot, so the table stays closed. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void whileItsTypesAreReplaced(Pairing pairing) throws SQLException {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(USERS);
+    try (Pairing.Running running = pairing.start(source)) {
+      Replication replication = running.replication();
+      replication.catchUp();
+      try (Connection holder = source.connect();
+          Statement holding = holder.createStatement();
+          Connection reader = replication.replica().connect();
+          Statement reading = reader.createStatement()) {
+        holding.execute("BEGIN; LOCK users");
+        source.execute(
+            "ALTER TYPE state RENAME VALUE 'open' TO 'shut'; ALTER DOMAIN login RENAME TO account; ALTER DOMAIN code RENAME TO mark");
+        eventually(
+            () -> assertThat(refusal(replication.replica(), "TABLE users")).isEqualTo("40001"));
+        replication.catchUp();
+        prepare(reading);
+        String answer = refusal(replication.replica(), "SELECT tags -> 'a' FROM users");
+        holding.execute("ROLLBACK");
+        replication.awaitOpen();
+        assertFinds(reading);
+        assertThat(answer).isEqualTo("40001");
+      }
+    }
+  }
+
+  /** An open transaction holds up the rebuild. */
+  @SideBySide
+  @Test
+  void whileAnEmptiedServerIsRebuilt() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(USERS);
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = Replication.between(source, site, UnaryOperator.identity());
+        Connection writer = source.connect();
+        Statement writing = writer.createStatement()) {
+      replication.catchUp();
+      writing.execute("BEGIN; INSERT INTO bystander VALUES (1)");
+      Site.Server server = site.servers().get(0);
+      server.postgres().halt();
+      server.wipe();
+      server.postgres().restart();
+      eventually(() -> assertThat(refusal(server.database(), "TABLE users")).isEqualTo("40001"));
+      try (Connection reader = server.database().connect();
+          Statement reading = reader.createStatement()) {
+        prepare(reading);
+        writing.execute("COMMIT");
+        replication.awaitOpen();
+        assertFinds(reading);
+      }
+    }
+  }
+
+  private static void prepare(Statement reading) throws SQLException {
+    reading.execute(
+        "PREPARE find AS SELECT id FROM users WHERE email = $1 AND login = $2 AND code = $3");
+    assertThatThrownBy(() -> assertFinds(reading))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
+  }
+
+  private static void assertFinds(Statement reading) throws SQLException {
+    assertThat(reading.executeQuery("EXECUTE find('ann@example.com', 'ann', 'x ')").next())
+        .isTrue();
+  }
+}

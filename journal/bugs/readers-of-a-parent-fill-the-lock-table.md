@@ -1,0 +1,16 @@
+# A few readers of a table with many partitions fill the replica's lock table
+
+Open. Stop.
+
+**Found by.** A tester of clients.
+
+**How it showed.** A table had 365 partitions, and both servers the default `max_connections` and `max_locks_per_transaction`. Twenty open transactions each looked up one row through the parent.
+The source answered all, with 148 locks. The replica gave seven of them 53200 (`out of shared memory`), with 33,672 locks. Rows were still published.
+
+**Cause.** A parent is a view over all its partitions, so none is pruned before it is locked. Each has three tables and their indexes: about 2,600 locks for each reader.
+
+**Why it is open.** No fix was built. PostgreSQL locks every table that a view names before it plans, so the parent would have to be a partitioned table, which is another layout.
+
+**How to avoid it.** Read the partition by its name. Or raise `max_locks_per_transaction` on the replica: with a key and one index, to about 7 times the partitions times the share of `max_connections` that reads the parent at once.
+
+**Test.** `readers_of_a_parent_fill_the_lock_table` in `it/known-issues/readers.py`, expected to fail.
