@@ -1,4 +1,4 @@
-# On a promoted head, `ONLY` found no rows, a parent fired the wrong triggers, and an aggregate could misread a date
+# On a promoted head, a statement with `ONLY` found no rows, a parent fired the wrong triggers, and an aggregate could misread a date
 
 Fixed. Wrong answer.
 
@@ -15,13 +15,14 @@ A developer, while fixing [promoted-head-changed-a-childs-row-with-its-parents](
 The third is [as in `fan_out`](fan-out-swapped-day-and-month.md).
 
 **Fix.** The first two are refused with 0A000, and the third is answered (`promoted-head.sql`). Each table has extended statistics on an expression, which the planner folds whenever it opens the table.
-That runs [the search for `ONLY`](only-was-missed-after-a-quote.md), and turns `enable_partitionwise_aggregate` off for the transaction if a shard would misread the reader's styles.
+That searches for `ONLY`, which it [can still miss](a-promoted-head-can-still-miss-only.md), and turns `enable_partitionwise_aggregate` off for the transaction if a shard would misread the reader's styles.
 A trigger refuses to change a child's row through its parent if either has a row trigger for that change. An update passes the child's index across shards if it leaves its columns alone.
 `TRUNCATE` of a parent is refused if a descendant has such an index, or a trigger for it.
 
 No other kind of relation makes the first two right. A plain table with foreign children also has no rows under `ONLY`, a view or a foreign table cannot have row security, and a partitioned table cannot inherit.
 
-**Cost.** Every plan pays for the search, about 1 ms for each table on a busy machine. As before a promotion, it can also find `ONLY` in a string or comment. A materialized view with `ONLY` is left unfilled, and the report lists it.
-Through a parent, a child's rows are changed one by one and with all their columns, so a deferrable key is checked after each, and an update fails if only the child generates one of the columns.
+**Cost.** [The search](the-search-for-only-slowed-a-promoted-head.md) takes about 0.04 ms for each table of a plan. A materialized view with `ONLY` is left unfilled, and the report lists it.
+Where a trigger or an index across shards may differ, a child's rows are changed through a parent one by one and with all their columns. So a deferrable key is checked after each, and an update fails if only the child generates one of the columns.
+A trigger that is made after the promotion has all such changes of the parent refused, until `SELECT tidemark.guard_changes('schema.parent')` narrows that to the child's rows.
 
 **Test.** `PromotedHeadTest`

@@ -37,6 +37,13 @@ class PromotedHeadTest {
         CREATE MATERIALIZED VIEW kept AS SELECT id FROM ONLY loans;
         CREATE FUNCTION inlined() RETURNS SETOF int LANGUAGE sql STABLE AS 'SELECT id FROM ONLY loans';
         CREATE FUNCTION wipe() RETURNS void LANGUAGE plpgsql AS 'BEGIN DELETE FROM ONLY loans; END';
+        CREATE FUNCTION counted() RETURNS int8 LANGUAGE sql AS 'SELECT count(*) FROM ONLY loans';
+        CREATE TABLE inbox (id int PRIMARY KEY);
+        CREATE RULE joined AS ON INSERT TO inbox DO ALSO INSERT INTO log SELECT id FROM ONLY loans JOIN orders USING (id);
+        CREATE TABLE seats (id int PRIMARY KEY); INSERT INTO seats VALUES (1);
+        ALTER TABLE seats ENABLE ROW LEVEL SECURITY; CREATE POLICY reads ON seats FOR SELECT USING (true);
+        CREATE POLICY quota ON seats FOR INSERT WITH CHECK ((SELECT count(*) FROM ONLY seats) < 1);
+        GRANT SELECT, INSERT ON seats TO pg_monitor;
         GRANT SELECT ON loans TO pg_monitor
         """);
     try (Pairing.Running running =
@@ -57,11 +64,23 @@ class PromotedHeadTest {
               "SELECT * FROM inlined()",
               "SELECT wipe()",
               "DELETE FROM orders",
+              "SELECT counted()",
+              "CREATE PROCEDURE later() LANGUAGE sql AS 'DELETE FROM ONLY today'; CALL later()",
+              "INSERT INTO inbox VALUES (1)",
+              "SET ROLE pg_monitor; INSERT INTO seats VALUES (2)",
+              "SELECT E'it\\'s', $$'$$ /* ' */ FROM ONLY /* b */ (public.\"loans\") WHERE note = 'a'",
               "ALTER TABLE loans RENAME TO lent; TABLE ONLY lent");
       List<String> answered =
           List.of(
               "SET ROLE pg_monitor; SELECT FROM loans WHERE note <> 'from only loans' FETCH FIRST ROW ONLY",
               "TABLE ONLY days",
+              "DO $$ BEGIN UPDATE loans SET note = ''\n-- update only loans that are open\nWHERE id = 1; END $$",
+              "UPDATE loans SET note = E'It\\'s private, only loans.\\n'",
+              "/* a */ SELECT FROM loans WHERE note IN ('(only loans)', $$, only loans$$, $a$, only loans$a$) /* b */",
+              "SELECT 1 AS \", only loans\" FROM loans /* /* */ , only loans */",
+              "BEGIN; LOCK TABLE ONLY loans; TABLE loans; COMMIT",
+              "SET ROLE pg_monitor; TABLE seats",
+              "UPDATE seats SET id = id",
               "TABLE orders; TABLE loans",
               "INSERT INTO orders VALUES (1); TABLE log",
               "DO $$ BEGIN ALTER TABLE ONLY loans ALTER note SET DEFAULT ''; UPDATE loans SET note = DEFAULT; END $$",
@@ -114,6 +133,57 @@ class PromotedHeadTest {
                   "'extra_float_digits', '0', 'rate <> 1 / 3::float8'"))
           .allSatisfy(
               style -> assertThat(head.value("SELECT counted(" + style + ")")).isEqualTo("0"));
+    }
+  }
+
+  /** The head tests this condition itself, and so deletes row by row. */
+  @SideBySide
+  @Test
+  void rowsAreDeletedThoughOnlySomePartitionsHaveATrigger() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        """
+        CREATE TABLE ledger (id int PRIMARY KEY, at timestamptz DEFAULT '2020-01-01');
+        CREATE TABLE past (PRIMARY KEY (id)) INHERITS (ledger);
+        CREATE TABLE older (PRIMARY KEY (id)) INHERITS (past);
+        INSERT INTO ledger VALUES (1); INSERT INTO past VALUES (2); INSERT INTO older VALUES (3);
+        CREATE TABLE audited () INHERITS (ledger);
+        CREATE TABLE days (LIKE ledger INCLUDING ALL) PARTITION BY LIST (id);
+        CREATE TABLE watched PARTITION OF days FOR VALUES IN (1);
+        CREATE TABLE other PARTITION OF days DEFAULT;
+        CREATE TABLE weeks (LIKE ledger INCLUDING ALL) PARTITION BY LIST (id);
+        CREATE TABLE indexed PARTITION OF weeks FOR VALUES IN (1); CREATE UNIQUE INDEX ON indexed (at);
+        CREATE TABLE plain PARTITION OF weeks DEFAULT;
+        INSERT INTO days VALUES (1), (2); INSERT INTO weeks VALUES (1), (2);
+        CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER audit AFTER DELETE ON audited FOR EACH ROW EXECUTE FUNCTION skip();
+        CREATE TRIGGER watch AFTER DELETE ON watched FOR EACH ROW EXECUTE FUNCTION skip()
+        """);
+    try (Pairing.Running running =
+        Pairing.OLD_TO_NEW_SHARDS.start(
+            source, cluster -> cluster.plan(Map.of("public.indexed", "0-3")))) {
+      Database head = running.replication().replica();
+      running.replication().catchUp();
+      promote(running.replication().cluster());
+
+      // Where no trigger differs, a change through a parent is sent whole. A later one is noticed.
+      assertThat(head.rows("EXPLAIN DELETE FROM past WHERE id = 3"))
+          .noneMatch(line -> line.contains("Foreign Scan"));
+      String later =
+          "BEGIN; CREATE TRIGGER later AFTER UPDATE ON older FOR EACH ROW EXECUTE FUNCTION skip(); %s; UPDATE past SET at = at WHERE id = %d; ROLLBACK";
+      String narrow = "SELECT tidemark.guard_changes('public.past')";
+      assertThat(refusal(head, later.formatted("", 3))).isEqualTo(UNSUPPORTED);
+      assertThat(refusal(head, later.formatted(narrow, 3))).isEqualTo(UNSUPPORTED);
+      assertThat(refusal(head, later.formatted(narrow, 2))).isEmpty();
+
+      assertSoftly(
+          softly -> {
+            for (String table : List.of("past", "ledger", "days", "weeks")) {
+              String delete = "DELETE FROM " + table + " WHERE at < now()";
+              softly.assertThat(refusal(head, delete)).as(delete).isEmpty();
+              softly.assertThat(head.rows("TABLE " + table)).as(table).isEmpty();
+            }
+          });
     }
   }
 

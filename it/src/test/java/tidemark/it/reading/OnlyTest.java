@@ -55,6 +55,7 @@ class OnlyTest {
           "SELECT #### 1",
           "SELECT * FROM s.größe$2()",
           "INSERT INTO report DEFAULT VALUES",
+          "INSERT INTO inbox VALUES (1)",
           "SET ROLE pg_read_all_data; TABLE notes",
           "SET ROLE pg_read_all_data; TABLE notes_by_function",
           "BEGIN; DECLARE c CURSOR FOR TABLE ONLY ledger");
@@ -98,6 +99,8 @@ class OnlyTest {
           "CREATE FUNCTION s.not_only() RETURNS int SET jit = off LANGUAGE sql AS 'SELECT id FROM ONLY ledger'",
           "CREATE FUNCTION s.all_ids() RETURNS int8 LANGUAGE sql AS 'SELECT count(*) FROM ledger'",
           "CREATE TABLE report (n int DEFAULT s.max())",
+          "CREATE TABLE inbox (id int)",
+          "CREATE RULE joined AS ON INSERT TO inbox DO ALSO INSERT INTO report SELECT id FROM ONLY ledger JOIN past USING (id)",
           "CREATE TABLE notes AS SELECT 2 AS id; ALTER TABLE notes ENABLE ROW LEVEL SECURITY",
           "CREATE POLICY own ON notes USING (id IN (SELECT id FROM ONLY ledger))",
           "CREATE TABLE notes_by_function AS TABLE notes; ALTER TABLE notes_by_function ENABLE ROW LEVEL SECURITY",

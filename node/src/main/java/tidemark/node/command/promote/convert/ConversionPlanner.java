@@ -95,6 +95,12 @@ public final class ConversionPlanner {
         ConversionPhase.OPEN,
         "the end of skipping validation",
         "UPDATE tidemark.promotion SET trusted = false");
+    if (role == PromotedRole.HEAD) {
+      steps.add(
+          ConversionPhase.OPEN,
+          "refusing ONLY in views, rules, policies and functions",
+          "SELECT tidemark.guard_definitions()");
+    }
     steps.require(ConversionPhase.CONVERT, "the list of owners", rights.register());
     sharedSchemas.protectOwnObjects(steps);
     add(Stage.FOUNDATION);

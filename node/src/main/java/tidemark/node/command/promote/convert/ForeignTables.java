@@ -28,9 +28,9 @@ final class ForeignTables implements TableConversion {
    */
   private static final String PARENTS_KEY = "LIST (num_nulls(%s, NULL::\"char\"))";
 
-  /** Triggers fire in the order of their names, and a user's may skip the row. */
+  /** See promoted-head.sql, which also knows the names of the descendants' partitions. */
   private static final String GUARD_DESCENDANTS =
-      "CREATE TRIGGER \"!tm_descendants\" BEFORE %s ON %s FOR EACH %s EXECUTE FUNCTION tidemark.guard_descendants(%s)";
+      "CREATE TRIGGER \"!tm_descendants\" BEFORE UPDATE OR DELETE OR TRUNCATE ON %s EXECUTE FUNCTION tidemark.guard_descendants(%s)";
 
   private final PromotedTables outline;
   private final TableShards tableShards;
@@ -90,25 +90,19 @@ final class ForeignTables implements TableConversion {
                     descendants.isEmpty() ? key : PARENTS_KEY.formatted(any))));
     TableLayout layout = new TableLayout(table);
     sql.add(
-        "CREATE STATISTICS tidemark.%s ON (tidemark.not_only(%s)) FROM %s"
+        "CREATE STATISTICS tidemark.%s ON (tidemark.not_only(%s, NULL)) FROM %s"
             .formatted(layout.name("guard"), Sql.literal(layout.name("guard")), relation.name()));
     List<String> remotes = new ArrayList<>();
     for (Table descendant : descendants) {
       for (int shard : shardsOf(descendant)) {
         remotes.add(Sql.literal("tidemark." + new TableLayout(descendant).name("on" + shard)));
         int number = remotes.size();
-        String name = layout.name("child" + number);
         String bound = "%s FOR VALUES IN (%d)".formatted(relation.name(), -number);
-        sql.add(partition(name, bound, descendant, shard));
-        sql.add(
-            GUARD_DESCENDANTS.formatted(
-                "UPDATE OR DELETE", "tidemark." + name, "ROW", remotes.get(number - 1)));
+        sql.add(partition(layout.name("child" + number), bound, descendant, shard));
       }
     }
     if (!remotes.isEmpty()) {
-      sql.add(
-          GUARD_DESCENDANTS.formatted(
-              "TRUNCATE", relation.name(), "STATEMENT", String.join(", ", remotes)));
+      sql.add(GUARD_DESCENDANTS.formatted(relation.name(), String.join(", ", remotes)));
     }
     String own = relation.name();
     if (!descendants.isEmpty() && only.isEmpty()) {

@@ -153,8 +153,12 @@ record TableSteps(
         steps.add(
             phase,
             "opening " + family.get(0).name(),
-            family.stream()
-                .map(relation -> "DROP TRIGGER IF EXISTS _tm_closed ON " + relation.name())
+            Stream.concat(
+                    family.stream()
+                        .filter(relation -> role == PromotedRole.HEAD)
+                        .map(relation -> call("guard_changes", relation.name())),
+                    family.stream()
+                        .map(relation -> "DROP TRIGGER IF EXISTS _tm_closed ON " + relation.name()))
                 .collect(Collectors.joining("; ")));
     family.stream().filter(this::hasRows).forEach(each -> step.needs(Fact.MADE, each.owner()));
     family.forEach(

@@ -5,7 +5,6 @@
 -- the rules and policies of the relations that the session has locked, and the SQL functions that those depend on.
 -- A function that is only named counts if the reader's search path leads to it. Otherwise any role could have every
 -- count() refused, by a function of that name.
--- A promoted head keeps this function for its tables, in which ONLY would find no rows (promoted-head.sql).
 CREATE FUNCTION tidemark_data.refuse_only(schema name, parent name, path text) RETURNS boolean
   LANGUAGE plpgsql STABLE PARALLEL SAFE SET jit = off SET enable_seqscan = off AS $$
 DECLARE
@@ -35,7 +34,7 @@ DECLARE
     WHERE (nspname, relname) = (schema, parent));
   -- A name with Unicode escapes may be any, and PostgreSQL cuts a long one short.
   only_of_a_view text := format(
-    $re$(?:from|join|(?<!\malter )table|using|update|into|[,(])%1$sonly\M%1$s(?:[(]%1$s)?(?:%2$s*u&"|%3$s)$re$, gap_with_nesting, qualifier,
+    $re$(?:from|join|table|using|[,(])%1$sonly\M%1$s(?:[(]%1$s)?(?:%2$s*u&"|%3$s)$re$, gap_with_nesting, qualifier,
     (SELECT string_agg(format($re$(?:%1$s?%2$s%3$s[.]%3$s)?%4$s(?!\s*[.])$re$, qualifier, part[1], gap_with_nesting, part[2]), '|')
      FROM (
          SELECT ARRAY[schema, parent]
@@ -112,31 +111,21 @@ BEGIN
               WHERE proname = function AND oid >= 16384 AND prolang = 14
                 AND coalesce(place = named_place, place = ANY (searched))
               OFFSET 0) in_sql(body)) found(named))
-    SELECT FROM texts WHERE CASE WHEN statement ~* $re$\monly\M$re$ THEN statement ~* only_of_a_view END)
+    SELECT FROM texts WHERE CASE WHEN strpos(lower(statement), 'only') > 0 THEN statement ~* only_of_a_view END)
     OR EXISTS (
       SELECT FROM unnest(views) own(oid),
         LATERAL (
-          SELECT holder, writing_rule
+          SELECT holder
           FROM pg_depend,
             LATERAL (
-              SELECT ev_class, concat(ev_qual, ev_action), CASE WHEN ev_type <> '1' THEN oid END FROM pg_rewrite
-              WHERE (tableoid, oid) = (classid, objid)
+              SELECT ev_class, concat(ev_qual, ev_action) FROM pg_rewrite WHERE (tableoid, oid) = (classid, objid)
               UNION ALL
-              SELECT polrelid, concat(polqual, polwithcheck), NULL FROM pg_policy WHERE (tableoid, oid) = (classid, objid)
-            ) part(holder, tree, writing_rule)
+              SELECT polrelid, concat(polqual, polwithcheck) FROM pg_policy WHERE (tableoid, oid) = (classid, objid)
+            ) part(holder, tree)
           WHERE (refclassid, refobjid) = ('pg_class'::regclass, own.oid)
-            AND (holder <> own.oid OR writing_rule IS NOT NULL)
-            AND tree COLLATE "C" ~ format(':relid %s ([^{}]* )?:inh false', own.oid)
+            AND holder <> own.oid AND tree COLLATE "C" ~ format(':relid %s ([^{}]* )?:inh false', own.oid)
           OFFSET 0) users,
-        LATERAL (SELECT mode FROM pg_locks WHERE relation = holder AND pid = pg_backend_pid() OFFSET 0) in_use
-      -- In a tree, the target of an INSERT looks like ONLY too.
-      WHERE CASE WHEN writing_rule IS NULL THEN true
-        WHEN mode = 'RowExclusiveLock' THEN strpos(pg_get_ruledef(writing_rule), ' ONLY ') > 0 END) THEN
-    IF EXISTS (SELECT FROM pg_class WHERE oid = ANY (views) AND relkind = 'p') THEN
-      RAISE 'a promoted head cannot use ONLY %.%', quote_ident(schema), quote_ident(parent) USING ERRCODE = '0A000',
-        DETAIL = 'The table is partitioned over the shards, so PostgreSQL would find no rows in it.',
-        HINT = 'Leave out ONLY. If the table has children, keep their rows out with a condition.';
-    END IF;
+        LATERAL (SELECT FROM pg_locks WHERE relation = holder AND pid = pg_backend_pid() OFFSET 0) in_use) THEN
     RAISE 'the replica cannot read ONLY %.%', quote_ident(schema), quote_ident(parent) USING ERRCODE = '0A000',
       DETAIL = 'The table is a view here, for which PostgreSQL would return the rows of its children too.',
       HINT = 'Leave out ONLY, and take the children''s rows away with EXCEPT ALL or a condition.';

@@ -1,0 +1,80 @@
+"""What a promoted head answers wrongly, also after it is restored from a dump."""
+from promotion import promote
+from runner import *
+
+LOANS = """CREATE TABLE loans (id int PRIMARY KEY, total numeric, placed timestamptz, due timestamptz);
+    INSERT INTO loans VALUES (1, 1, '2026-03-10 00:00Z', '2026-04-09 00:00Z');"""
+LATE = "SELECT id FROM public.loans WHERE age(due, placed) > '30 days'"
+
+
+def restored(rig, *options):
+    """A session in a new database, into which the promoted head's dump is restored."""
+    dump, uri = rig.folder / "dump", rig.replica.uri.rsplit("/", 1)[0] + "/restored"
+    rig.replica.sql("CREATE DATABASE restored")
+    rig.replica.sql("ALTER DATABASE restored SET TimeZone = 'Europe/Berlin'")
+    for command in ((f"{PGBIN}/pg_dump", *options, "-f", dump, rig.replica.uri), ("psql", uri, "-v", "ON_ERROR_STOP=1", "-f", dump)):
+        subprocess.run(command, check=True, capture_output=True)
+    return contextlib.closing(connect(uri, "SELECT"))
+
+
+def late_loans_after_a_restore(rig, query, *options):
+    rig.follow(LOANS)
+    promote(rig)
+    rig.replica.sql(f"SET TimeZone = 'Europe/Berlin'; CREATE MATERIALIZED VIEW late AS {LATE}")
+    if rig.replica.sql(f"SET TimeZone = 'Europe/Berlin'; {query}") != [(1,)]:
+        raise RuntimeError("the head is wrong before the restore")
+    with restored(rig, *options) as head:
+        assert (got := ask(head, query)) == [(1,)], f"the restored head finds {got}"
+
+
+@expected_to_fail("a-restored-promoted-head-can-answer-wrongly", fails_with=r"the restored head finds \[\]")
+@case(shards=2, replica={"extra": "timezone = UTC"})
+def schema_only_restore_sends_age_to_the_shards(rig):
+    """Such a dump refreshes no materialized view, so the functions keep their labels."""
+    late_loans_after_a_restore(rig, LATE, "--schema-only")
+
+
+@expected_to_fail("a-restored-promoted-head-can-answer-wrongly", fails_with=r"the restored head finds \[\]")
+@case(shards=2, replica={"extra": "timezone = UTC"})
+def restore_fills_a_materialized_view_before_the_labels(rig):
+    """The views are refreshed by schema, and public comes before tidemark."""
+    late_loans_after_a_restore(rig, "TABLE late")
+
+
+def thirds_after_a_restore(rig, more):
+    rig.follow(LOANS + """CREATE DOMAIN cents AS numeric(12, 2);
+        CREATE FUNCTION is_a_third(x numeric) RETURNS bool IMMUTABLE RETURN (x / 3)::cents = 0.33;""" + more)
+    promote(rig)
+    query = "SELECT id FROM loans WHERE is_a_third(total)"
+    if rig.replica.sql(query) != [(1,)]:
+        raise RuntimeError("the head is wrong before the restore")
+    with restored(rig) as head:
+        assert (got := ask(head, query)) == [(1,)], f"the restored head finds {got}"
+
+
+@expected_to_fail("a-restored-promoted-head-can-answer-wrongly", fails_with=r"the restored head finds \[\]")
+@case(shards=2)
+def restored_function_of_a_domain_loses_its_cast(rig):
+    """The function is restored with the domain that calls it, before the copies of the casts."""
+    thirds_after_a_restore(rig, "CREATE DOMAIN third AS numeric CHECK (is_a_third(VALUE))")
+
+
+def count_with_only(rig, query):
+    rig.follow(LOANS)
+    promote(rig)
+    got = attempt(rig.replica, query)
+    assert got == [(1,)] or str(got).startswith("0A000"), f"ONLY counts {got}"
+
+
+@expected_to_fail("a-promoted-head-can-still-miss-only", fails_with=r"ONLY counts \[\(0,\)\]")
+@case(shards=2)
+def only_is_missed_in_a_later_view(rig):
+    """The promotion did not know of the view."""
+    count_with_only(rig, "DO $do$ BEGIN CREATE VIEW own AS TABLE ONLY loans; END $do$; SELECT count(*) FROM own")
+
+
+@expected_to_fail("a-promoted-head-can-still-miss-only", fails_with=r"ONLY counts \[\(0,\)\]")
+@case(shards=2)
+def only_is_missed_in_a_long_message(rig):
+    """No message of more than 8 kB is searched."""
+    count_with_only(rig, "SELECT count(*) FROM ONLY loans" + " " * 9000)
