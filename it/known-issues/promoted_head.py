@@ -17,46 +17,16 @@ def restored(rig, *options):
     return contextlib.closing(connect(uri, "SELECT"))
 
 
-def late_loans_after_a_restore(rig, query, *options):
-    rig.follow(LOANS)
-    promote(rig)
-    rig.replica.sql(f"SET TimeZone = 'Europe/Berlin'; CREATE MATERIALIZED VIEW late AS {LATE}")
-    if rig.replica.sql(f"SET TimeZone = 'Europe/Berlin'; {query}") != [(1,)]:
-        raise RuntimeError("the head is wrong before the restore")
-    with restored(rig, *options) as head:
-        assert (got := ask(head, query)) == [(1,)], f"the restored head finds {got}"
-
-
 @expected_to_fail("a-restored-promoted-head-can-answer-wrongly", fails_with=r"the restored head finds \[\]")
 @case(shards=2, replica={"extra": "timezone = UTC"})
 def schema_only_restore_sends_age_to_the_shards(rig):
     """Such a dump refreshes no materialized view, so the functions keep their labels."""
-    late_loans_after_a_restore(rig, LATE, "--schema-only")
-
-
-@expected_to_fail("a-restored-promoted-head-can-answer-wrongly", fails_with=r"the restored head finds \[\]")
-@case(shards=2, replica={"extra": "timezone = UTC"})
-def restore_fills_a_materialized_view_before_the_labels(rig):
-    """The views are refreshed by schema, and public comes before tidemark."""
-    late_loans_after_a_restore(rig, "TABLE late")
-
-
-def thirds_after_a_restore(rig, more):
-    rig.follow(LOANS + """CREATE DOMAIN cents AS numeric(12, 2);
-        CREATE FUNCTION is_a_third(x numeric) RETURNS bool IMMUTABLE RETURN (x / 3)::cents = 0.33;""" + more)
+    rig.follow(LOANS)
     promote(rig)
-    query = "SELECT id FROM loans WHERE is_a_third(total)"
-    if rig.replica.sql(query) != [(1,)]:
+    if rig.replica.sql(f"SET TimeZone = 'Europe/Berlin'; {LATE}") != [(1,)]:
         raise RuntimeError("the head is wrong before the restore")
-    with restored(rig) as head:
-        assert (got := ask(head, query)) == [(1,)], f"the restored head finds {got}"
-
-
-@expected_to_fail("a-restored-promoted-head-can-answer-wrongly", fails_with=r"the restored head finds \[\]")
-@case(shards=2)
-def restored_function_of_a_domain_loses_its_cast(rig):
-    """The function is restored with the domain that calls it, before the copies of the casts."""
-    thirds_after_a_restore(rig, "CREATE DOMAIN third AS numeric CHECK (is_a_third(VALUE))")
+    with restored(rig, "--schema-only") as head:
+        assert (got := ask(head, LATE)) == [(1,)], f"the restored head finds {got}"
 
 
 def count_with_only(rig, query):

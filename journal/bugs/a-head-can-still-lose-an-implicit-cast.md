@@ -13,7 +13,8 @@ To a promoted head, Tidemark never connects again. The cast from `cidr` to `inet
 
 **Fix.** The restore itself makes the copies, before the views and functions: one of Tidemark's domains has a default, and to read that runs a check which makes them (`unsent-coercions.sql`).
 On a promoted head, the refresh of a materialized view at the end of the restore labels the functions that must not be sent (`labels-in-dumps.sql`). The two functions of `inet` are now among those.
-[Three ways around this are open](a-restored-promoted-head-can-answer-wrongly.md).
+A promotion moves that view and that domain to a schema `!tidemark_…`, so that they precede the users' materialized views, and the functions that their domains call.
+[Some ways around this are open](a-restored-promoted-head-can-answer-wrongly.md).
 
 **Cost.** A restore of a head's dump changes `pg_catalog` in its database, and takes a superuser, as its foreign servers did before. No index on a head can use those two functions.
 

@@ -1,21 +1,22 @@
-# A promoted head that is restored from a dump can still answer wrongly
+# A head that is restored from a dump can still answer wrongly
 
 Open. Wrong answer.
 
 **Found by.** A tester of the fix for [a-head-can-still-lose-an-implicit-cast](a-head-can-still-lose-an-implicit-cast.md).
 
 **How it showed.** Each time a row was missed, with no error.
-1. After `pg_dump --schema-only`, the shards compute `age` in their own time zone.
-2. A full restore fills the users' materialized views in that way.
-3. A function that a domain's check calls loses its implicit casts.
+1. After `pg_dump --schema-only` of a promoted head, the shards compute `age` in their own time zone.
+2. `pg_restore -j3` filled a user's materialized view in that way, in one of two runs.
 
-**Cause.** A restore labels the functions when it refreshes a view of Tidemark's, and copies the casts when it makes a domain of Tidemark's. It does the first only with data, and both in the order of the schemas' names.
+By the same cause, on a head that is not promoted, a function of your own that a domain's check calls can lose its implicit casts. That was seen only on a promoted one, where it is fixed.
+
+**Cause.** A restore labels the functions when it refreshes a view of Tidemark's, which it does only with data, and first only if it has one job. It copies the casts when it makes a domain of Tidemark's, which only a promotion moves to a schema that comes first.
 
 **What was tried.** [A rule whose constant sets the labels](../experiments/attempts/a-restored-promoted-head-can-answer-wrongly.sql), since a dump has rules after indexes and before any refresh. A plain restore was then right.
 But `pg_restore -j3` made the rule first, in both of two runs, and so failed to make a unique index across shards with `AT TIME ZONE`. That is worse. No other object of a dump without data is known to run code after all indexes.
 
-**How to avoid it.** Back a promoted head up by its files. After a restore, run `SELECT tidemark.label_functions()`, refresh your materialized views, and make such functions again.
+**How to avoid it.** Restore a whole dump, with one job. Otherwise run `SELECT tidemark.label_functions()` afterwards, and refresh your materialized views. On a head that is not promoted, make such functions again.
 
-**Cost.** None: nothing was changed.
+**Cost.** None beyond the above.
 
-**Test.** The cases of `promoted_head.py` that restore, in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `schema_only_restore_sends_age_to_the_shards` in [it/known-issues](../../it/known-issues), expected to fail.

@@ -17,6 +17,7 @@ And it was changed to look for a blank before the word in a rule, where PostgreS
 The promotion finds the tables on which a view, rule, policy or set-returning function uses `ONLY`, and only those pay for looking at what is in use.
 
 **Cost.** [It misses more](a-promoted-head-can-still-miss-only.md). On 18 with two shards and a busy machine, a read by key takes 0.14 ms of the head's CPU, 0.10 without the search, and 0.55 on one of those tables.
+On 15, a message of 4,000 updates takes 0.85 s of it, and 0.46 without: each plan still copies the message to learn its length.
 A rule or policy for one kind of write that has `ONLY` also refuses that table's use after another kind, in the same transaction.
 
 **Test.** `OnlyTest`, `PromotedHeadTest.onlyIsRefused`

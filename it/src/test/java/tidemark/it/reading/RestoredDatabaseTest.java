@@ -229,10 +229,13 @@ class RestoredDatabaseTest {
           CREATE VIEW thirds AS SELECT id FROM loans WHERE (total / 3)::cents = 0.33;
           CREATE FUNCTION is_a_third(x numeric) RETURNS bool IMMUTABLE RETURN (x / 3)::cents = 0.33;
           CREATE FUNCTION in_berlin() RETURNS SETOF int LANGUAGE sql SET TimeZone = 'Europe/Berlin'
-            AS 'SELECT id FROM loans WHERE age(due, placed) > ''30 days'' '
+            AS 'SELECT id FROM public.loans WHERE age(due, placed) > ''30 days'' '
           """);
       if (promoted) {
         finish(replication.cluster().command("promote", "--yes"), 0);
+        head.execute(
+            "CREATE DOMAIN third AS numeric CHECK (is_a_third(VALUE))",
+            "CREATE MATERIALIZED VIEW late AS SELECT * FROM public.in_berlin()");
       }
       replication.run().kill();
       replaceByItsDump(site.heads().get(0), folder);
@@ -250,6 +253,9 @@ class RestoredDatabaseTest {
                   UNION ALL SELECT 'time zone' FROM in_berlin()
                   """))
           .containsExactlyInAnyOrder("view", "function", "query", "time zone");
+      if (promoted) {
+        assertThat(head.rows("TABLE late")).containsExactly("1");
+      }
     }
   }
 
