@@ -69,3 +69,34 @@ def table_made_under_explain_is_dropped(rig):
     """All triggers are on."""
     rig.follow()
     ask_between(rig, "EXPLAIN ANALYZE CREATE TABLE made AS SELECT 1 AS id", "TABLE public.made", "DROP TABLE made")
+
+
+@expected_to_fail("a-commit-that-comes-again-with-other-changes-stops-the-site", fails_with=r"has come again with other changes")
+@case(rig=lambda: Rig(source={"binaries": release("18")}, config="channels = 1"))
+def large_commit_comes_again_with_other_changes(rig):
+    """It is read while it is open, and has unreported DDL. The queues are lost when the channel is amid it."""
+    def until(query):
+        deadline = time.monotonic() + 180
+        while not rig.replica.sql(query):
+            if time.monotonic() > deadline:
+                raise TimeoutError(query)
+            time.sleep(0.2)
+
+    rig.follow("CREATE TABLE odd (id int PRIMARY KEY); CREATE TABLE debits (id int PRIMARY KEY, note text); CREATE TABLE credits (id int PRIMARY KEY)")
+    (credits,), = rig.replica.sql("SELECT oid::regclass::text FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_credits_[0-9]+$'")
+    with contextlib.closing(session(rig.replica)) as locker:
+        ask(locker, f"BEGIN; LOCK {credits} IN SHARE MODE")
+        writer = left_open(rig, """BEGIN; SET event_triggers = off; ALTER TABLE odd RENAME id TO x; INSERT INTO odd SELECT generate_series(1, 100);
+            INSERT INTO debits SELECT g, repeat('x', 1500) FROM generate_series(1, 20000) g; INSERT INTO credits VALUES (1)""")
+        rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+        until("SELECT 1 FROM tidemark_data.stage LIMIT 1")
+        ask(writer, "COMMIT")
+        until("SELECT 1 FROM tidemark_data.channel WHERE ordinal > 100")
+        rig.kill()
+        rig.replica.sql("SELECT pg_terminate_backend(pid, 20000) FROM pg_stat_activity WHERE application_name ~ '^tidemark'")
+    shutil.rmtree(rig.folder / "one")
+    rig.start()
+    deadline = time.monotonic() + 180
+    while not rig.caught_up(1) and time.monotonic() < deadline:
+        assert "has come again with other changes" not in rig.log(), "the commit has come again with other changes"
+    rig.same("SELECT count(*) FROM debits")

@@ -11,13 +11,16 @@ import tidemark.core.log.TimedLsn;
  * @param ordinal how many changes of the next part are there too, not counting the finished chunks
  *     of a replay. With {@code applied} it is the channel's <em>position</em>, which holds whatever
  *     frames the changes come in.
+ * @param digest of the changes that {@code ordinal} counts, those of a replay left out. New queues
+ *     must bring the same ones.
  * @param resolved the resolved LSN: no part is left to apply at or below it. A channel with nothing
  *     to write advances it without storing it.
  */
-public record ChannelProgress(TimedLsn applied, long ordinal, TimedLsn resolved, Cursor cursor) {
+public record ChannelProgress(
+    TimedLsn applied, long ordinal, long digest, TimedLsn resolved, Cursor cursor) {
   /** A channel that holds the source's state at {@code copied}, and has read no frame. */
   public static ChannelProgress start(TimedLsn copied, QueueOffset queueStart) {
-    return new ChannelProgress(copied, 0, copied, Cursor.start(queueStart));
+    return new ChannelProgress(copied, 0, 0, copied, Cursor.start(queueStart));
   }
 
   /**
@@ -26,11 +29,12 @@ public record ChannelProgress(TimedLsn applied, long ordinal, TimedLsn resolved,
    * @param frame the first frame that is still needed; all before it may be trimmed
    * @param item how many of that frame's items are done
    * @param passed how many of the next part's changes were in chunks that are done
+   * @param passedDigest the digest of those
    * @param attempt the capture attempt that the staged chunks came from
    */
-  public record Cursor(QueueOffset frame, int item, long passed, long attempt) {
+  public record Cursor(QueueOffset frame, int item, long passed, long passedDigest, long attempt) {
     public static Cursor start(QueueOffset queueStart) {
-      return new Cursor(queueStart, 0, 0, 0);
+      return new Cursor(queueStart, 0, 0, 0, 0);
     }
 
     /**

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import tidemark.core.Invariant;
+import tidemark.core.ProblemException;
 import tidemark.core.gate.ApplyLimit;
 import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
@@ -29,6 +30,9 @@ public final class Worker {
    */
   private static final long HUGE_BYTES = 1 << 20;
 
+  /** A multiplier that spreads bits: 2^64 over the golden ratio. */
+  private static final long ODD = 0x9E3779B97F4A7C15L;
+
   /** Where a list of a part's changes comes from. */
   private enum Origin {
     DEFERRED_CHUNK,
@@ -43,8 +47,10 @@ public final class Worker {
   // The progress so far. ChannelProgress and its Cursor say what each field means.
   private TimedLsn applied;
   private long ordinal;
+  private long digest;
   private TimedLsn resolved;
   private long passed;
+  private long passedDigest;
   private long attempt;
 
   /** By stream, the part's last chunk that a batch has taken. It is staged until that commits. */
@@ -83,8 +89,10 @@ public final class Worker {
     pendingFrames = new PendingFrames(channel, recovered.cursor());
     applied = recovered.applied();
     ordinal = recovered.ordinal();
+    digest = recovered.digest();
     resolved = recovered.resolved();
     passed = recovered.cursor().passed();
+    passedDigest = recovered.cursor().passedDigest();
     attempt = recovered.cursor().attempt();
   }
 
@@ -171,11 +179,12 @@ public final class Worker {
       // Each step finishes one item or one frame.
     }
     resolve(applyLimit);
-    return new ChannelProgress(applied, ordinal, resolved, cursor());
+    return new ChannelProgress(applied, ordinal, digest, resolved, cursor());
   }
 
   private ChannelProgress.Cursor cursor() {
-    return new ChannelProgress.Cursor(pendingFrames.frame(), pendingFrames.item(), passed, attempt);
+    return new ChannelProgress.Cursor(
+        pendingFrames.frame(), pendingFrames.item(), passed, passedDigest, attempt);
   }
 
   /**
@@ -276,12 +285,14 @@ public final class Worker {
     if ((streamed
             && !applyChunks(part.stream(), StagedChanges.Staged::changes, part, batch, staged))
         || !replay(part, batch, staged)
-        || !applyChanges(part.changes(), part, Origin.PART, batch, staged)) {
+        || !applyCounted(part.changes(), part, Origin.PART, batch, staged)) {
       return false;
     }
     applied = part.commit();
     ordinal = 0;
+    digest = 0;
     passed = 0;
+    passedDigest = 0;
     taken.clear();
     return true;
   }
@@ -340,11 +351,12 @@ public final class Worker {
       }
       List<Change> changes = decoder.apply(chunk.get());
       Origin origin = stream == part.stream() ? Origin.STREAMED_CHUNK : Origin.DEFERRED_CHUNK;
-      if (!applyChanges(changes, part, origin, batch, staged)) {
+      if (!applyCounted(changes, part, origin, batch, staged)) {
         return false;
       }
       taken.put(stream, chunk.get().number());
       if (origin == Origin.STREAMED_CHUNK) {
+        passedDigest = digestWith(changes);
         passed += changes.size();
       } else {
         // New queues would bring a streamed chunk again, but never this one. So the ordinal, which
@@ -356,6 +368,42 @@ public final class Worker {
     }
     mayFillAhead = !stageChanged && batch.fragments().isEmpty() && -room < HUGE_BYTES;
     return false;
+  }
+
+  /**
+   * Like {@link #applyChanges}, and keeps the digest. Capture drops rows that do not fit its
+   * catalog, and in a transaction that it reads while it is open, timing decides which. So new
+   * queues may bring a part with other changes, among which the ordinal means nothing.
+   */
+  private boolean applyCounted(
+      List<Change> changes, FrameItem.Part part, Origin origin, Batch batch, StagedChanges staged) {
+    long done = ordinal - passed;
+    if (origin == Origin.DEFERRED_CHUNK || (origin != Origin.PART && done > changes.size())) {
+      return applyChanges(changes, part, origin, batch, staged);
+    }
+    if (ordinal > 0
+        && (done > changes.size() || digestWith(changes.subList(0, (int) done)) != digest)) {
+      throw new ProblemException(
+          "the commit at %s has come again with other changes".formatted(part.commit().lsn()),
+          "Channel %d had applied some of it when the queues were lost. Nothing was skipped."
+              .formatted(channel),
+          "Run \"tidemark resync --all\".");
+    }
+    boolean finished = applyChanges(changes, part, origin, batch, staged);
+    if (!finished || origin != Origin.PART) {
+      digest = digestWith(changes.subList(0, (int) (ordinal - passed)));
+    }
+    return finished;
+  }
+
+  /** Of the passed changes and these. It tells how many of each kind there are for each table. */
+  private long digestWith(List<Change> changes) {
+    long sum = passedDigest;
+    for (Change change : changes) {
+      long mixed = (((long) change.table() << 32) + change.kind().name().hashCode()) * ODD;
+      sum += (mixed ^ (mixed >>> 32)) * ODD;
+    }
+    return sum;
   }
 
   /** Applies those of the changes that lie beyond the ordinal. Returns whether all are done. */

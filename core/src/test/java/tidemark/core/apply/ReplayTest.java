@@ -1,6 +1,7 @@
 package tidemark.core.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.core.Fixtures.at;
 import static tidemark.core.Fixtures.row;
 
@@ -75,7 +76,10 @@ class ReplayTest {
 
     ChannelProgress.Cursor start = ChannelProgress.Cursor.start(QueueOffset.start(half.applied()));
     Worker next =
-        new Worker(0, new ChannelProgress(half.applied(), half.ordinal(), half.resolved(), start));
+        new Worker(
+            0,
+            new ChannelProgress(
+                half.applied(), half.ordinal(), half.digest(), half.resolved(), start));
     next.receive(new Frame(0, 0, false, next.received(), commit, false, body.toArray()));
     Batch rest = new Batch(COPYING, COPYING.tablesById());
     next.fill(rest, all, stage, 1 << 20);
@@ -100,7 +104,7 @@ class ReplayTest {
     new FrameItem.Part(commit, 200, FrameItem.NO_STREAM, changes).writeTo(body);
     ApplyLimit all = new ApplyLimit(commit, TimedLsn.MAX, DurableWatermark.UNKNOWN);
     ChannelProgress.Cursor start = ChannelProgress.Cursor.start(QueueOffset.start(before));
-    Worker next = new Worker(0, new ChannelProgress(before, 2, before, start));
+    Worker next = new Worker(0, new ChannelProgress(before, 2, 0, before, start));
     next.receive(new Frame(0, 0, false, next.received(), commit, false, body.toArray()));
 
     Batch first = new Batch(COPYING, COPYING.tablesById());
@@ -136,6 +140,39 @@ class ReplayTest {
 
     assertThat(progress.ordinal()).isZero();
     assertThat(progress.applied()).isEqualTo(commit);
+  }
+
+  /** The first time, capture had dropped the row of the table that is now closed. */
+  @Test
+  void aPartThatComesAgainWithOtherChangesIsRefused() {
+    Change closed = new Change(Change.Kind.INSERT, TABLE, 0, 0, row("1", "a", "b"));
+    Change first = new Change(Change.Kind.INSERT, TABLE + 1, 0, 0, row("1", "a", "b"));
+    Change second = new Change(Change.Kind.INSERT, TABLE + 1, 0, 0, row("2", "a", "b"));
+    ChannelProgress half =
+        takeOne(ChannelProgress.start(at(0), QueueOffset.start(at(0))), first, second);
+
+    assertThat(takeOne(half, first, second).applied()).isEqualTo(at(1));
+    assertThatThrownBy(() -> takeOne(half, closed, first, second))
+        .hasMessageContaining("has come again with other changes");
+  }
+
+  /** From new queues, which have one part. */
+  private ChannelProgress takeOne(ChannelProgress from, Change... changes) {
+    ChannelProgress.Cursor start = ChannelProgress.Cursor.start(QueueOffset.start(at(0)));
+    Worker next =
+        new Worker(0, new ChannelProgress(at(0), from.ordinal(), from.digest(), at(0), start));
+    ByteWriter body = new ByteWriter(0);
+    new FrameItem.Part(at(1), 200, FrameItem.NO_STREAM, List.of(changes)).writeTo(body);
+    next.receive(new Frame(0, 0, false, next.received(), at(1), false, body.toArray()));
+    Catalog catalog =
+        Catalog.of(List.of(Fixtures.table(TABLE), Fixtures.table(TABLE + 1)))
+            .withClosed(COPYING.closed());
+    BatchLimit smallest = BatchLimit.NONE.halved(BatchLimit.MAX_HALVINGS);
+    return next.fill(
+        new Batch(catalog, catalog.tablesById(), Map.of(), smallest),
+        new ApplyLimit(at(1), TimedLsn.MAX, DurableWatermark.UNKNOWN),
+        stage,
+        1 << 20);
   }
 
   @Test

@@ -156,9 +156,9 @@ class WorkerTest {
     QueueOffset start = worker.received();
     Frame again = new Frame(0, 2, true, start, at(10), false, rollbacks());
 
-    assertRefused(new ChannelProgress.Cursor(start, 1, 0, 1), again);
-    assertRefused(new ChannelProgress.Cursor(start, 0, 5, 1), again);
-    assertThat(new ChannelProgress.Cursor(start, 0, 0, 1).leadsTo(again)).isTrue();
+    assertRefused(new ChannelProgress.Cursor(start, 1, 0, 0, 1), again);
+    assertRefused(new ChannelProgress.Cursor(start, 0, 5, 0, 1), again);
+    assertThat(new ChannelProgress.Cursor(start, 0, 0, 0, 1).leadsTo(again)).isTrue();
   }
 
   /** The attempt's earlier frames may have chunks that the worker has never staged. */
@@ -167,7 +167,7 @@ class WorkerTest {
     QueueOffset second = new QueueOffset(1, 100, at(5));
 
     assertRefused(
-        new ChannelProgress.Cursor(second, 0, 0, 1),
+        new ChannelProgress.Cursor(second, 0, 0, 0, 1),
         new Frame(0, 2, false, second, at(10), false, rollbacks()));
   }
 
@@ -179,7 +179,7 @@ class WorkerTest {
   }
 
   private void assertRefused(ChannelProgress.Cursor cursor, Frame frame) {
-    Worker resumed = new Worker(0, new ChannelProgress(at(5), cursor.passed(), at(5), cursor));
+    Worker resumed = new Worker(0, new ChannelProgress(at(5), cursor.passed(), 0, at(5), cursor));
     resumed.receive(Frame.decode(frame.encode()));
 
     assertThat(cursor.leadsTo(frame)).isFalse();

@@ -184,6 +184,7 @@ final class CopyRebuild {
                 new ChannelProgress(
                     new TimedLsn(snapshot, 0),
                     0,
+                    0,
                     startGate,
                     ChannelProgress.Cursor.start(offset))));
     int shards = targets.size();

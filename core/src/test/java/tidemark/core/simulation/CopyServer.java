@@ -169,7 +169,7 @@ final class CopyServer extends Server {
       ChannelProgress old = progress(channel);
       world.reachIf(old.ordinal() > 0, Rare.PART_RESUMED_MIDWAY_FROM_NEW_QUEUE);
       ChannelProgress next =
-          new ChannelProgress(old.applied(), old.ordinal(), old.resolved(), cursor);
+          new ChannelProgress(old.applied(), old.ordinal(), old.digest(), old.resolved(), cursor);
       progress.put(channel, new ProgressRow(0, 0, next));
     }
     numbers.clear();

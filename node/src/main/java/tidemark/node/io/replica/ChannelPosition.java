@@ -29,12 +29,20 @@ public record ChannelPosition(
         new QueueOffset(row.getLong("frames"), row.getLong("bytes"), timedLsn(row, "watermark"));
     ChannelProgress.Cursor cursor =
         new ChannelProgress.Cursor(
-            frame, row.getInt("item"), row.getLong("passed"), row.getLong("attempt"));
+            frame,
+            row.getInt("item"),
+            row.getLong("passed"),
+            row.getLong("passed_digest"),
+            row.getLong("attempt"));
     return new ChannelPosition(
         row.getInt("channel"),
         row.getLong("commits"),
         new ChannelProgress(
-            timedLsn(row, "applied"), row.getLong("ordinal"), timedLsn(row, "resolved"), cursor));
+            timedLsn(row, "applied"),
+            row.getLong("ordinal"),
+            row.getLong("digest"),
+            timedLsn(row, "resolved"),
+            cursor));
   }
 
   /** In the order of the table's columns. */
@@ -55,7 +63,9 @@ public record ChannelPosition(
         cursor.frame().watermark().micros(),
         cursor.item(),
         cursor.passed(),
-        cursor.attempt());
+        cursor.attempt(),
+        progress.digest(),
+        cursor.passedDigest());
   }
 
   private static TimedLsn timedLsn(ResultSet row, String name) throws SQLException {

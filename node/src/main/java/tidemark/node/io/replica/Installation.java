@@ -296,7 +296,7 @@ public final class Installation {
         INSERT INTO tidemark_data.channel (channel, commits, applied_lsn, applied_micros, ordinal, resolved_lsn, resolved_micros)
           SELECT unnest(ARRAY%2$s), 0, %1$d, 0, 0, %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark_data.channel);
         UPDATE tidemark_data.channel SET epoch = 0, commits = commits + 1,
-          frames = 0, bytes = 0, watermark_lsn = %1$d, watermark_micros = 0, item = 0, passed = 0, attempt = 0
+          frames = 0, bytes = 0, watermark_lsn = %1$d, watermark_micros = 0, item = 0, passed = 0, passed_digest = 0, attempt = 0
         """
             .formatted(start.bits(), channels));
   }

@@ -5,5 +5,5 @@ WITH closure AS (
   FROM (SELECT lsn FROM tidemark_data.catalog ORDER BY number DESC LIMIT 1) latest WHERE lsn % 8 = 1),
 forgotten AS (DELETE FROM tidemark_data.arrival USING closure WHERE NOT finished)
 UPDATE tidemark_data.channel
-SET ordinal = 0, passed = 0, commits = commits + 1, applied_lsn = CASE WHEN finished THEN lsn ELSE applied_lsn END
+SET ordinal = 0, passed = 0, passed_digest = 0, commits = commits + 1, applied_lsn = CASE WHEN finished THEN lsn ELSE applied_lsn END
 FROM closure WHERE channel >= 0 AND applied_lsn < lsn

@@ -29,7 +29,8 @@ class LargePartPriorityTest {
     ChannelProgress.Cursor cursor = ChannelProgress.Cursor.start(QueueOffset.start(TimedLsn.ZERO));
     AssignedChannel channel = new AssignedChannel(id, null, null);
     channel.claimed(
-        new ChannelPosition(id, 0, new ChannelProgress(TimedLsn.ZERO, 1, TimedLsn.ZERO, cursor)));
+        new ChannelPosition(
+            id, 0, new ChannelProgress(TimedLsn.ZERO, 1, 0, TimedLsn.ZERO, cursor)));
     return channel;
   }
 }

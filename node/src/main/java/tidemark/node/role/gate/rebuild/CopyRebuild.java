@@ -357,7 +357,8 @@ final class CopyRebuild {
   private static ChannelPosition position(int channel, Lsn filledAt, Start start) {
     TimedLsn applied = new TimedLsn(filledAt, 0);
     ChannelProgress.Cursor cursor = ChannelProgress.Cursor.start(start.cursors().get(channel));
-    return new ChannelPosition(channel, 0, new ChannelProgress(applied, 0, start.gate(), cursor));
+    return new ChannelPosition(
+        channel, 0, new ChannelProgress(applied, 0, 0, start.gate(), cursor));
   }
 
   private void checkLocale(Copy copy, Installation target) throws SQLException {
