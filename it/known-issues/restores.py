@@ -65,7 +65,7 @@ def reader_of_a_note_holds_up_destroy(rig):
             waits = any("has read Tidemark's objects" in line for line in destroy.stdout)
             destroy.kill()
     assert not waits, "destroy waits for the reader"
-    assert not rig.source.sql("SELECT FROM pg_class WHERE relname = 'read_limit'"), "the set-up has failed"
+    assert not rig.source.sql("SELECT 1 FROM pg_class WHERE relname = 'read_limit'"), "the set-up has failed"
 
 
 def back_up(*servers):
