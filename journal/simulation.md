@@ -166,5 +166,6 @@ At `REBUILDS:11375` a shard has just been filled from the source when a fault dr
 so it is given up and filled alone once more. `RebuildsEnd` counted that as a turn, though the other shard was intact throughout, and no rebuild had caused the wait.
 
 The system could pass only by holding up the second site beyond `apply.give-up`, or by [emptying the intact shard](bugs/intact-shards-were-refilled-with-one-that-lacked-frames.md), which `RecoveryPolicyTest` forbids.
-So the invariant now counts such a row as it does a lost disk, but more narrowly: once, for the shard that waits for it, and only if no other was filled apart.
+So the invariant now counts such a row as it does a lost disk, but more narrowly: once, for the shard that waits for that very row, and only if no other has been filled apart by then.
+A review found the first version of this too lenient. With the rule against turns taken out, the old invariant fails 66 of 1,623 seeds and this one 63; in the other three one shard is filled twice after its own dropped row.
 It still finds [the bug at `REBUILDS:11899`](bugs/shards-that-all-lacked-frames-were-filled-one-by-one.md) if that fix is taken out.

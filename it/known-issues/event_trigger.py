@@ -72,24 +72,29 @@ def table_made_under_explain_is_dropped(rig):
 
 
 @expected_to_fail("a-commit-that-comes-again-with-other-changes-stops-the-site", fails_with=r"has come again with other changes")
-@case(rig=lambda: Rig(source={"binaries": release("18")}, config="channels = 1"))
+@case(config="channels = 1")
 def large_commit_comes_again_with_other_changes(rig):
-    """It is read while it is open, and has unreported DDL. The queues are lost when the channel is amid it."""
-    def until(query):
+    """It has a row that cannot be carried, and that table is closed while it is open. The queues are lost when the channel is amid it."""
+    def until(query, server=rig.replica):
         deadline = time.monotonic() + 180
-        while not rig.replica.sql(query):
+        while not server.sql(query):
             if time.monotonic() > deadline:
                 raise TimeoutError(query)
             time.sleep(0.2)
 
-    rig.follow("CREATE TABLE odd (id int PRIMARY KEY); CREATE TABLE debits (id int PRIMARY KEY, note text); CREATE TABLE credits (id int PRIMARY KEY)")
+    rig.follow("CREATE TABLE odd (id int PRIMARY KEY, named regclass); CREATE TABLE debits (id int PRIMARY KEY, note text); CREATE TABLE credits (id int PRIMARY KEY)")
+    unreported = "INSERT INTO odd VALUES (%d, 'pg_toast.pg_toast_2619')"
     (credits,), = rig.replica.sql("SELECT oid::regclass::text FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_credits_[0-9]+$'")
     with contextlib.closing(session(rig.replica)) as locker:
         ask(locker, f"BEGIN; LOCK {credits} IN SHARE MODE")
-        writer = left_open(rig, """BEGIN; SET event_triggers = off; ALTER TABLE odd RENAME id TO x; INSERT INTO odd SELECT generate_series(1, 100);
+        writer = left_open(rig, f"""BEGIN; {unreported % 0}; INSERT INTO odd SELECT generate_series(1, 100);
             INSERT INTO debits SELECT g, repeat('x', 1500) FROM generate_series(1, 20000) g; INSERT INTO credits VALUES (1)""")
         rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
         until("SELECT 1 FROM tidemark_data.stage LIMIT 1")
+        rig.source.sql(unreported % -1)
+        (closed,), = rig.source.sql("SELECT pg_current_wal_insert_lsn()")
+        rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+        until(f"SELECT 1 FROM pg_replication_slots WHERE NOT temporary AND confirmed_flush_lsn >= '{closed}'", rig.source)
         ask(writer, "COMMIT")
         until("SELECT 1 FROM tidemark_data.channel WHERE ordinal > 100")
         rig.kill()

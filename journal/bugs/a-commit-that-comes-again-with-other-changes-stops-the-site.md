@@ -9,7 +9,8 @@ Readers get the last consistent LSN. By reading, if the channels are not amid it
 
 **Cause.** Which rows capture drops depends on its catalog when it reads them, and a transaction is not read at the same moment each time.
 
-**What was tried.** Nothing was built. To drop no row that fits by itself would end the case that was seen, but not one in which the catalog is repaired while the transaction is open. The gate could rebuild such a copy unasked.
+**What was tried.** The case that was first seen, a column renamed without a trigger, no longer drops rows, and recovers. After a row that was really dropped, the table's later rows have to be dropped too, since they may depend on it.
+The gate could rebuild such a copy unasked; that was not built.
 
 **How to avoid it.** Run `tidemark resync --all`.
 

@@ -37,8 +37,11 @@ final class ChangeSplitter {
     } else if (event instanceof WalEvent.LogicalMessage logicalMessage) {
       schemaMessages.logicalMessage(logicalMessage, into);
     } else if (event instanceof WalEvent.Relation relation) {
-      if (!fits(relation, schema.routerOf(into))) {
-        dropMisfit(relation.table(), event, into);
+      // Its rows go on, as they do if an early closure has come first. Timing decides that.
+      Router router = schema.routerOf(into);
+      if (!fits(relation, router) && !router.catalog().ignoresChangesTo(relation.table())) {
+        into.dropped()
+            .close(relation.table(), event.context().savepoint(), ClosureReason.Cause.UNSEEN_DDL);
       }
     }
   }

@@ -20,13 +20,22 @@ final class DroppedRows {
 
   private final Map<Integer, FirstDrop> byTable = new TreeMap<>();
 
+  /** By table, the oldest savepoint in which a row was dropped. */
+  private final Map<Integer, Integer> lacksRows = new TreeMap<>();
+
   void add(int table, int savepoint, ClosureReason.Cause cause) {
+    lacksRows.merge(table, savepoint, Math::min);
+    close(table, savepoint, cause);
+  }
+
+  /** Closes the table at the commit, and drops none of its rows. */
+  void close(int table, int savepoint, ClosureReason.Cause cause) {
     byTable.merge(
         table, new FirstDrop(savepoint, cause), (a, b) -> b.savepoint() < a.savepoint() ? b : a);
   }
 
   boolean contains(int table) {
-    return !byTable.isEmpty() && byTable.containsKey(table);
+    return !lacksRows.isEmpty() && lacksRows.containsKey(table);
   }
 
   boolean isEmpty() {
@@ -35,6 +44,7 @@ final class DroppedRows {
 
   void rollBack(int savepoint) {
     byTable.values().removeIf(drop -> drop.savepoint() >= savepoint);
+    lacksRows.values().removeIf(oldest -> oldest >= savepoint);
   }
 
   /** Closes those tables that the catalog does not already list for a resync, grouped by cause. */

@@ -61,6 +61,28 @@ class CaptureTest {
     assertThat(capture.read()).isEqualTo(at(304));
   }
 
+  /** An attempt that knows of the closure passes them on, and both must make the same part. */
+  @Test
+  void rowsThatAreReadBeforeTheirEarlyClosureArePassedOn() {
+    Capture capture = recover(EMPTY, EMPTY);
+
+    capture.accept(new WalEvent.Relation(TRANSACTION, 7, "renamed", List.of()));
+    capture.accept(new WalEvent.Insert(TRANSACTION, 7, row("1", "a", "b")));
+    capture.accept(new WalEvent.Commit(TRANSACTION.xid(), at(200)));
+    capture.flush(false);
+
+    List<Change.Kind> kinds = new ArrayList<>();
+    for (Frame frame : sent) {
+      for (ByteReader body = new ByteReader("a frame", frame.body()); body.remaining() > 0; ) {
+        if (FrameItem.read(body) instanceof FrameItem.Part part) {
+          part.changes().forEach(change -> kinds.add(change.kind()));
+        }
+      }
+    }
+    assertThat(kinds).contains(Change.Kind.INSERT);
+    assertThat(capture.catalog().isClosed(7)).isTrue();
+  }
+
   @Test
   void aRowThatDoesNotFitTheCatalogClosesItsTableAtItsCommit() {
     Capture capture = recover(EMPTY, EMPTY);

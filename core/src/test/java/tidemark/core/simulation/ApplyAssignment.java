@@ -361,7 +361,8 @@ final class ApplyAssignment extends Node {
               : Optional.empty();
       own.worker
           .awaited()
-          .filter(row -> awaitsRow && cluster.hasDroppedRowOf(row.commit()))
+          .filter(row -> awaitsRow)
+          .filter(row -> copy.site.copies.stream().anyMatch(each -> each.stage().hasDropped(row)))
           .ifPresent(row -> cluster.rebuildsEnd().awaitsDroppedRow(copy, row.commit()));
       all &= same;
       if (!copy.holds(own.id, own.row)) {

@@ -19,7 +19,10 @@ import tidemark.core.routing.Shard;
 final class RebuildsEnd implements Promise {
   private record Loss(Site site, Shard shard, Lsn commit) {}
 
+  private record Waiter(Site site, Shard shard) {}
+
   private final Set<Loss> losses = new HashSet<>();
+  private final Set<Waiter> waitedSinceFill = new HashSet<>();
   private final Map<Site, Set<Shard>> filledApart = new HashMap<>();
   private final Map<Site, Lsn> lastFilled = new HashMap<>();
 
@@ -29,13 +32,16 @@ final class RebuildsEnd implements Promise {
 
   void awaitsDroppedRow(CopyServer copy, Lsn commit) {
     if (losses.add(new Loss(copy.site, copy.shard, commit))) {
-      filledApart.remove(copy.site, Set.of(copy.shard));
+      waitedSinceFill.add(new Waiter(copy.site, copy.shard));
     }
   }
 
   /** Called as each copy gets its rows, since it can lose them before the rebuild has ended. */
   void filled(CopyServer copy, int shardsTogether, Lsn floor) {
     lastFilled.merge(copy.site, floor, Lsn::max);
+    if (waitedSinceFill.remove(new Waiter(copy.site, copy.shard))) {
+      filledApart.remove(copy.site, Set.of(copy.shard));
+    }
     Violation.unless(
         shardsTogether == copy.site.shards()
             || filledApart.computeIfAbsent(copy.site, unused -> new HashSet<>()).add(copy.shard),

@@ -57,6 +57,8 @@ final class StageTables implements StagedChanges {
   /** The commits of which a fault has dropped a moved row. Not on the disk. */
   private final Set<Lsn> dropped = new HashSet<>();
 
+  private final Set<Long> droppedHandovers = new HashSet<>();
+
   private long dropsHandoversUntil;
 
   StageTables(World world, Disk disk, Rows rows, SourceSchema schema, int quorum) {
@@ -138,6 +140,10 @@ final class StageTables implements StagedChanges {
     return dropped.contains(commit);
   }
 
+  boolean hasDropped(AwaitedRow row) {
+    return droppedHandovers.contains(row.handover());
+  }
+
   void make(Step step) {
     if (step instanceof Put put) {
       ChunkId id = new ChunkId(put.channel(), put.chunk().stream(), put.number());
@@ -167,6 +173,7 @@ final class StageTables implements StagedChanges {
       disk.put(handovers, lost.handover(), new Handed(Tuple.of(List.of()), lost.commit()));
     } else if (step instanceof HandOver over && world.now() < dropsHandoversUntil) {
       dropped.add(over.commit());
+      droppedHandovers.add(over.handover());
       world.trace(() -> "FAULT drops a moved row of the commit at " + over.commit());
     } else if (step instanceof HandOver over) {
       RowId row = RowId.of(over.table().id(), over.key());
