@@ -6,20 +6,20 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
-| Lost data | [A second site is overwritten if the source and the node are restored with the node's memory](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md) |
+| Lost data | [A second site can be overwritten if the source and the node are restored with the node's memory](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md) |
 | Lost data | [A superuser can still use sequences and large objects on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
 | Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
 | Lost data | [An `xml` value loses its declaration](xml-loses-its-declaration.md) |
 | Wrong answer | [`verify` exits with 0 though an index that it cannot read in full is damaged](verify-does-not-read-indexes.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
-| Wrong answer | [A head can still lose an implicit cast in a restored view, or of a `cidr` column](a-head-can-still-lose-an-implicit-cast.md) |
+| Wrong answer | [A head that is restored from a dump can still answer wrongly](a-restored-promoted-head-can-answer-wrongly.md) |
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
+| Wrong answer | [A promoted head can still miss `ONLY`, and then finds no rows](a-promoted-head-can-still-miss-only.md) |
 | Wrong answer | [A promotion misses a `setval` of the source's last second](promotion-misses-a-setval-of-the-last-second.md) |
 | Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
+| Wrong answer | [A spare head opens after a promotion that no gate has seen](a-spare-head-opens-if-no-gate-has-seen-the-promotion.md) |
 | Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
-| Wrong answer | [After a lost source, a promotion lacks a view on a table that was just renamed, and a new partition's defaults](promotion-misses-a-view-and-a-default-after-unread-ddl.md) |
-| Wrong answer | [After a lost source, a promotion leaves out a table that was partitioned by an expression in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
-| Wrong answer | [On a promoted head, `ONLY` finds no rows, a parent fires the wrong triggers, and an aggregate can misread a date](promoted-head-differs-from-a-table.md) |
+| Wrong answer | [After a lost source, a promotion leaves out a table that was partitioned by a user's function or type in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Wrong answer | [The consistent LSN goes back if the source, the replica and the data directory are all restored](lsn-goes-back-when-everything-is-restored.md) |
 | Wrong answer | [Types that are kept as text compare and sort as text](types-kept-as-text-compare-as-text.md) |
@@ -30,21 +30,27 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [Without a superuser a REVOKE on a placeholder is lost, and a view that is made on one never works](privileges-do-not-pass-through-a-placeholder.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
+| Stop | [`pg_upgrade` refuses every copy and head](pg-upgrade-refuses-a-replica.md) |
+| Stop | [A `REVOKE` from one role stops other roles' views from before a schema change](a-revoke-stops-other-roles-views-on-a-former-view.md) |
 | Stop | [A clone can still pass for the original](a-clone-can-still-pass-for-the-original.md) |
+| Stop | [A commit that comes again with other changes stops the site](a-commit-that-comes-again-with-other-changes-stops-the-site.md) |
+| Stop | [A few readers of a table with many partitions fill the replica's lock table](readers-of-a-parent-fill-the-lock-table.md) |
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
 | Stop | [A node that is cut off from the databases alone keeps its role](node-cut-off-from-its-databases-keeps-its-role.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
-| Stop | [A promotion of a replica older than 18 can leave out a parent that has a virtual column](promotion-to-17-trips-over-a-parents-virtual-column.md) |
+| Stop | [A promoted site that gets an empty database is not built until the gate restarts](an-emptied-promoted-site-waits-for-a-restart.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A reader's prepared statement fails for good after a type is altered](prepared-statement-fails-after-a-type-is-replaced.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
-| Stop | [A second site that missed the last capture needs an operator once the node and the first copy are lost](second-site-needs-an-operator-once-the-records-are-lost.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
-| Stop | [A table stays closed if only a virtual column names a user's collation](a-virtual-columns-collation-is-not-followed.md) |
 | Stop | [A table with a virtual column stays closed if a user's operator class tells apart equal values of its key](key-with-a-users-operator-class-beside-a-virtual-column.md) |
 | Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
+| Stop | [After new queues, a waiting site refuses readers if only its spare copy has the whole state](waiting-site-refuses-if-only-its-spare-copy-is-whole.md) |
+| Stop | [Beside a promoted first site, `resync --all` and a start without the data directory are refused](a-promoted-first-site-has-to-leave-the-configuration.md) |
+| Stop | [Capture waits for bookies that were taken out of the configuration](a-cluster-cannot-lose-most-of-its-bookies-by-configuration.md) |
 | Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
+| Stop | [If the chosen copy dies during a promotion, no command promotes its peer](a-promotion-cannot-do-without-its-chosen-copy.md) |
 | Stop | [Some queries that need a real table are refused](queries-that-need-a-table-are-refused.md) |
 | Stop | [Superusers on a head can take all connections of a copy](superusers-on-a-head-take-the-connections-of-a-copy.md) |
 | Stop | [Two kinds of old disk keep the replica closed until an operator acts](some-old-disks-need-an-operator.md) |
@@ -56,7 +62,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [DDL on the source waits for a lock on the signing secret](ddl-waits-for-a-lock-on-the-secret.md) |
 | Harm to the source | [The slot of a node and a replica that were both lost keeps the source's WAL](slot-of-a-lost-node-and-replica-keeps-wal.md) |
 | Harm to the source | [Without a superuser, a user's `ENABLE ALWAYS` event trigger fires for Tidemark's commands](users-event-trigger-fires-for-tidemarks-commands.md) |
-| Stall | [A head that is restored from a dump refuses some reads](a-restored-head-loses-its-isolation-level.md) |
 | Stall | [A machine that restarts with the only node and the replica refuses readers while the source is down](restarted-machine-stays-closed-while-the-source-is-down.md) |
 | Stall | [A moved row that a rebuild has skipped closes its table, if the next rebuild cannot begin](skipped-moved-row-closes-its-table-if-no-rebuild-begins.md) |
 | Stall | [A note that is reset just before the source restarts stops replication](note-that-is-reset-before-a-restart-stops-replication.md) |
@@ -66,6 +71,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A table that one copy has closed is resynced, and refuses, though another copy has it](table-refuses-though-the-spare-copy-has-it.md) |
 | Stall | [A table that one shard has renamed or resynced refuses while another shard is stalled](renamed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A transaction that has read a note holds up `destroy`](a-reader-of-a-note-holds-up-destroy.md) |
+| Stall | [After a commit with a time in the future, `apply.skew` in time bounds nothing](a-commit-from-the-future-suspends-a-skew-in-time.md) |
 | Stall | [An open `ALTER TYPE`, or a flood of DDL, holds up all tables](open-alter-type-holds-up-all-tables.md) |
 | Stall | [Any role on the source can hold up capture](any-role-on-the-source-can-hold-up-capture.md) |
 | Stall | [Capture cannot start during an open refresh of the signing secret](capture-cannot-start-during-a-refresh-of-the-secret.md) |
@@ -81,11 +87,13 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
+| Lost data | [`promote --replica` promoted a replaced head below what readers had seen, and did not say so](a-replaced-head-was-promoted-without-a-warning.md) |
 | Lost data | [`promote` and `wait` accepted a source that was not the one being followed](promote-and-wait-accepted-a-source-that-was-not-followed.md) |
 | Lost data | [`promote` dropped a replicated table after `exclude` had been changed](promotion-dropped-a-table-by-an-old-selection.md) |
 | Lost data | [`resync --all` overwrote a site that had been taken out of the file](resync-overwrote-a-site-that-the-file-no-longer-named.md) |
 | Lost data | [`resync --all`, or a rebuild, left nothing to promote if the source was lost meanwhile](a-resync-of-all-tables-left-nothing-to-promote.md) |
 | Lost data | [A backup that was taken during `resync --all` repeated it, and overwrote the second site](a-restored-backup-repeated-a-resync.md) |
+| Lost data | [A channel that had stopped amid a resync's rows skipped part of a later commit](half-a-resyncs-piece-skipped-a-later-commit.md) |
 | Lost data | [A closed table stopped the promotion of a former state, behind the fence](a-closed-table-stopped-the-promotion-of-a-former-state.md) |
 | Lost data | [A commit that waited for a named standby was acknowledged once the setting matched capture](a-commit-that-waited-for-a-standby-was-acknowledged.md) |
 | Lost data | [A copy was rebuilt from a peer that was behind it](copy-was-rebuilt-from-a-peer-that-was-behind-it.md) |
@@ -123,6 +131,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [After a lost source, a promotion left out a table whose resync had been requested](promotion-leaves-out-a-table-in-its-resync.md) |
 | Lost data | [After a lost source, a second site was promoted beside the first](second-site-was-promoted-after-a-lost-source.md) |
 | Lost data | [After a lost source, two sites were promoted at once](two-sites-were-promoted-at-once.md) |
+| Lost data | [An early closure that was lost with the queues changed the parts after it](a-lost-early-closure-changed-the-parts-after-it.md) |
 | Lost data | [An intact second site was overwritten from a restored one](second-site-was-overwritten-from-a-restored-one.md) |
 | Lost data | [Capture stood in for the source's synchronous standby](capture-stood-in-for-a-synchronous-standby.md) |
 | Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
@@ -154,7 +163,9 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [`wait --lsn` took another replicator's replica for its own](wait-for-an-lsn-took-any-replica.md) |
 | Wrong answer | [`wait --whole` exited with 0 while a table was closed](wait-whole-succeeded-while-a-table-was-closed.md) |
 | Wrong answer | [`wait` and `resync TABLE` were satisfied by lost WAL in stopped queues](stopped-queues-satisfied-wait-on-a-restored-source.md) |
+| Wrong answer | [A child's null cost a promoted parent its NOT NULL constraints](a-childs-null-cost-a-promoted-parent-its-not-nulls.md) |
 | Wrong answer | [A column that was added unseen lost its default](a-column-added-unseen-lost-its-default.md) |
+| Wrong answer | [A commit that came again with other changes was resumed at the wrong row](a-commit-that-came-again-with-other-changes-was-resumed.md) |
 | Wrong answer | [A comparison brought a dropped type back](a-comparison-brought-a-dropped-type-back.md) |
 | Wrong answer | [A copy was built from one that may hold a lost history](a-copy-was-built-from-a-kept-one.md) |
 | Wrong answer | [A database that got its name back answered with an old state](database-that-got-its-name-back-answered-with-an-old-state.md) |
@@ -171,6 +182,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A head kept the foreign tables of an old routing plan](head-kept-the-tables-of-an-old-plan.md) |
 | Wrong answer | [A head misread money under another lc_monetary](head-misread-money-under-another-locale.md) |
 | Wrong answer | [A head read the wrong shard](head-read-the-wrong-shard.md) |
+| Wrong answer | [A head still lost an implicit cast after a restore, or of a `cidr` column](a-head-can-still-lose-an-implicit-cast.md) |
 | Wrong answer | [A head that had passed a reader denied tables and values, or showed a user's table](head-that-passed-a-reader-denied-tables.md) |
 | Wrong answer | [A head that was restored from a dump computed conditions in the shards' time zone](a-restored-head-computed-in-the-shards-time-zone.md) |
 | Wrong answer | [A head took a null element of an array for the text NULL](head-took-a-null-element-for-text.md) |
@@ -189,6 +201,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A promoted sequence gave values that had been given before](promoted-sequence-gave-values-again.md) |
 | Wrong answer | [A promoted sequence was at its start for a while](promoted-sequence-was-at-its-start-for-a-while.md) |
 | Wrong answer | [A promotion could bring a table in a requested resync forward across DDL that no trigger had reported](promotion-restored-a-table-across-unreported-ddl.md) |
+| Wrong answer | [A promotion overwrote a function of the replica's administrator](promotion-replaced-a-function-of-the-replica.md) |
 | Wrong answer | [A promotion rewrote a trigger's name and arguments, or let it miss updates](promotion-rewrote-a-triggers-name-and-arguments.md) |
 | Wrong answer | [A promotion said that it had everything, and did not list what it lacked](promotion-was-silent-about-what-it-lacked.md) |
 | Wrong answer | [A promotion took other words for a renamed column, and left out indexes and a parent](promotion-took-a-keyword-for-a-renamed-column.md) |
@@ -210,6 +223,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A site that waits for closed tables opened below what its readers had seen](waiting-site-opened-below-what-readers-had-seen.md) |
 | Wrong answer | [A site went back when a lost copy was taken out of the file](site-went-back-when-a-lost-copy-was-taken-out.md) |
 | Wrong answer | [A stale ZooKeeper read could let the gate believe a deposed capture](stale-zookeeper-read-let-the-gate-believe-a-deposed-capture.md) |
+| Wrong answer | [A statement that was prepared while its table was closed missed rows for good](statement-prepared-on-a-stand-in-missed-rows.md) |
 | Wrong answer | [A subquery or a cursor through a head lost rows, with no fault](a-subquery-through-a-head-lost-rows.md) |
 | Wrong answer | [A table that the replica could not create in any form lost its grants, and users' views denied it](absent-table-lost-its-grants.md) |
 | Wrong answer | [A table that the trigger could not describe took an excluded name on the replica](a-failed-description-gave-a-table-an-excluded-name.md) |
@@ -230,14 +244,18 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A virtual column took the collation of its expression](a-virtual-column-took-the-collation-of-its-expression.md) |
 | Wrong answer | [A waiting site published an LSN at which its copies disagreed](waiting-site-published-where-its-copies-disagreed.md) |
 | Wrong answer | [A waiting site went back with queues from before their successors](waiting-site-went-back-with-queues-from-before-their-successors.md) |
+| Wrong answer | [After a lost source, a promoted parent lacked the rows of a new child](a-promoted-parent-lacked-a-new-childs-rows.md) |
 | Wrong answer | [After a lost source, a promotion gave a renamed column's checks and policies to its namesake](promotion-bound-definitions-to-a-columns-namesake.md) |
 | Wrong answer | [After a lost source, a promotion kept the old bound of a user's type without saying so](promotion-kept-an-old-bound-without-saying-so.md) |
+| Wrong answer | [After a lost source, a promotion lacked a view on a table that was just renamed, and a new partition's defaults](promotion-misses-a-view-and-a-default-after-unread-ddl.md) |
+| Wrong answer | [After a lost source, a promotion left out a new table that was partitioned by a built-in expression](promotion-left-out-a-parent-with-a-built-in-key.md) |
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that had just got a partition](promotion-leaves-out-the-parent-of-a-new-partition.md) |
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that was made in the last moments](promotion-left-out-a-new-partitioned-table.md) |
 | Wrong answer | [After a lost source, a promotion missed the last bounds of an enum or a domain](promotion-missed-the-last-bounds-of-an-enum.md) |
 | Wrong answer | [After a lost source, a promotion went by a partition's old bound, and by columns' old names](promotion-kept-a-partitions-old-bound.md) |
 | Wrong answer | [After a lost source, a table that was made in the last moments took duplicates](promoted-table-of-the-last-moments-took-duplicates.md) |
 | Wrong answer | [After a promotion, look-ups missed rows that lay outside their partition's bound](promoted-partitions-held-rows-outside-their-bounds.md) |
+| Wrong answer | [After a promotion, the gate opened the site's spare head](a-spare-head-opened-beside-the-promoted-one.md) |
 | Wrong answer | [After two bad disks, a copy could take up frames that were written again half way](frames-that-were-written-again-were-taken-up-half-way.md) |
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
 | Wrong answer | [An extension's type compared and sorted as text](an-extensions-type-compared-as-text.md) |
@@ -250,11 +268,13 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [An unusual spelling hid a concurrent detach](an-unusual-spelling-hid-a-concurrent-detach.md) |
 | Wrong answer | [DDL that fired no event trigger showed half a transaction](ddl-without-a-trigger-shows-half-a-transaction.md) |
 | Wrong answer | [Nodes acted on configuration files that disagreed](nodes-act-on-files-that-disagree.md) |
+| Wrong answer | [On a promoted head, a statement with `ONLY` found no rows, a parent fired the wrong triggers, and an aggregate could misread a date](promoted-head-differs-from-a-table.md) |
 | Wrong answer | [One shard of a kept site was overwritten, and a promotion mixed two histories](one-shard-of-a-kept-site-was-overwritten.md) |
 | Wrong answer | [Promoted shards took duplicates in a unique index](promoted-shards-took-duplicates.md) |
 | Wrong answer | [The consistent LSN went back when the queues were new, or had an old disk too](consistent-lsn-went-back-with-new-or-old-queues.md) |
 | Wrong answer | [The physical decoder's rows were published before its audit, and most were never audited](physical-decoders-rows-are-published-unaudited.md) |
 | Wrong answer | [The replica showed a commit that still waited for a synchronous standby, though it held up nothing](commit-that-only-waited-for-a-standby-was-shown.md) |
+| Wrong answer | [The search for `ONLY` slowed a promoted head, refused comments and strings, and was blind to a rule's join and a table's own policy](the-search-for-only-slowed-a-promoted-head.md) |
 | Wrong answer | [The shards kept a closed table's last whole rows as of different LSNs](shards-keep-last-whole-rows-of-different-lsns.md) |
 | Wrong answer | [Through a head, a condition lost its implicit casts, and a sort its `COLLATE "default"`](a-head-lost-the-implicit-casts-of-a-condition.md) |
 | Wrong answer | [Through a head, a JSON path was computed in the shards' time zone](shards-computed-a-json-path-in-their-own-time-zone.md) |
@@ -272,6 +292,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A function in `public` ran as the source's superuser](a-function-in-public-ran-as-the-sources-superuser.md) |
 | Security | [A grant on a parent or a view led to a table that lacked its trigger](grant-on-a-parent-or-view-bypassed-a-missing-trigger.md) |
 | Security | [A head sent the shards' password in clear though told not to](head-sent-the-password-in-clear.md) |
+| Security | [A migration undid a `REVOKE` on a replica with default privileges](default-privileges-undid-a-revoke.md) |
 | Security | [A note could be read from another role's sequence, with the installer's rights](a-note-could-be-read-from-a-strangers-sequence.md) |
 | Security | [A placeholder's grant to `PUBLIC` could reach another table's view](a-placeholders-grant-could-reach-another-tables-view.md) |
 | Security | [A promotion adopted an ordinary role's function of the replica](promotion-adopted-an-ordinary-roles-function.md) |
@@ -374,10 +395,13 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A node hung at its start, without a word](node-hung-at-its-start-without-a-word.md) |
 | Stop | [A node with an old data directory stood still until someone removed it](node-with-an-old-data-directory-stood-still.md) |
 | Stop | [A plain role that was a superuser for a while has lost its views](role-that-was-a-superuser-has-lost-its-views.md) |
+| Stop | [A planned promotion gave up on nodes that were still starting](a-planned-promotion-gave-up-on-nodes-that-were-starting.md) |
 | Stop | [A planned promotion refused a partition key with a collation of its own](promotion-refused-a-partition-keys-collation.md) |
+| Stop | [A planned promotion set off a pending `resync --all`, and left readers refused](a-planned-promotion-set-off-a-resync-and-left-it.md) |
 | Stop | [A power loss soon after a restart left a gap in ZooKeeper's log, and the cluster did not start](a-power-loss-left-a-gap-in-zookeepers-log.md) |
 | Stop | [A promoted database had three closed tables when it became a source](promoted-database-had-closed-tables-as-a-source.md) |
 | Stop | [A promotion made a new table's deferrable constraint immediate](promotion-made-a-deferred-constraint-immediate.md) |
+| Stop | [A promotion of a replica older than 18 could leave out a parent that has a virtual column](promotion-to-17-trips-over-a-parents-virtual-column.md) |
 | Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
 | Stop | [A promotion took Tidemark's own login for a writer](own-login-was-taken-for-a-writer.md) |
 | Stop | [A read that hung on a frozen copy stopped the site at the next DDL](read-on-a-frozen-copy-stops-the-site.md) |
@@ -387,12 +411,14 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A rebuild of all shards that was cut short went on with one](rebuild-of-all-shards-that-was-cut-short-went-on-with-one.md) |
 | Stop | [A renamed range type stopped `resync --all`, if the replica's role was no superuser](renamed-range-type-stops-a-plain-roles-resync.md) |
 | Stop | [A replica and a node that both returned empty waited for an operator](replica-and-node-that-returned-empty-waited-for-an-operator.md) |
+| Stop | [A replica from a backup waited for an operator if the data directory was lost and the source had restarted](old-replica-without-a-directory-needs-an-operator-after-a-restart-of-the-source.md) |
 | Stop | [A replica from a backup waited for an operator if the data directory was lost too](an-old-replica-without-a-directory-waited-for-an-operator.md) |
 | Stop | [A replica with a disk from before the queues were rebuilt ended the node at every start](replica-from-before-the-queues-ended-the-node.md) |
 | Stop | [A restart behind a large transaction filled the bookie's disk, and replication stopped](a-restart-filled-the-bookies-disk.md) |
 | Stop | [A restored head could not redefine a view whose column asks for the default collation](a-restored-head-could-not-redefine-a-view.md) |
 | Stop | [A rolled-back `DROP` stopped capture after a restart](a-rolled-back-drop-stopped-capture-after-a-restart.md) |
 | Stop | [A schema of more than some 85,000 columns stopped capture for good](catalog-outgrows-a-znode.md) |
+| Stop | [A second site that missed the last capture needed an operator once the node and the first copy were lost](second-site-needs-an-operator-once-the-records-are-lost.md) |
 | Stop | [A second Tidemark on a restored replica took or dropped the slot of the original](a-restored-replica-took-the-slot-of-the-original.md) |
 | Stop | [A shard waited for good for a moved row that another had dropped](shard-waited-for-a-row-that-a-closed-table-had-dropped.md) |
 | Stop | [A single server that waits for closed tables did not reopen without a gate](waiting-server-did-not-reopen-without-a-gate.md) |
@@ -402,6 +428,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A spare copy kept the former state from being promoted](a-spare-copy-kept-a-former-state-from-being-promoted.md) |
 | Stop | [A spare copy that froze during its rebuild stopped the site](frozen-copy-in-a-rebuild-stops-the-site.md) |
 | Stop | [A spare copy whose disk hung during its rebuild stopped the site](copy-whose-disk-hangs-in-a-rebuild-stops-the-site.md) |
+| Stop | [A table stayed closed if only a virtual column named a user's collation](a-virtual-columns-collation-is-not-followed.md) |
 | Stop | [A table whose key's index had another collation than its column stayed closed](key-with-another-collation-stays-closed.md) |
 | Stop | [A table with a virtual column stayed closed if its key had another equality than its column](key-with-its-own-equality-beside-a-virtual-column.md) |
 | Stop | [A transaction with very many savepoints made capture start over for ever](many-savepoints-make-capture-start-over.md) |
@@ -434,6 +461,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Bulk loads during a pause, or very wide rows, exhausted the heap at every start](large-items-exhaust-the-heap.md) |
 | Stop | [Capture did not start if an old ZooKeeper listed ledgers that a bookie had half removed](old-zookeeper-lists-ledgers-that-a-bookie-half-removed.md) |
 | Stop | [Captures with different heaps judged a very large row differently](captures-with-different-heaps-judge-a-row-differently.md) |
+| Stop | [Commands used the password of the last `run`, though the file had a new one](commands-used-the-password-of-the-last-run.md) |
 | Stop | [Emptying all materialized views stopped replication](emptying-all-materialized-views-stopped-replication.md) |
 | Stop | [Frames above the gate kept the bookie's disk full](frames-above-the-gate-keep-the-disk-full.md) |
 | Stop | [Frames that were all applied kept the bookie's disk full](applied-frames-kept-the-disk-full.md) |
@@ -443,6 +471,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Key updates in a large transaction starved the channel that they waited for](key-updates-starved-the-channel-they-waited-for.md) |
 | Stop | [Ledgers that were only on two lost disks stopped replication](ledgers-on-no-bookie-stopped-replication.md) |
 | Stop | [No ordinary role could read a head whose functions were not public by default](no-plain-role-could-read-a-hardened-head.md) |
+| Stop | [On a promoted head, a `DELETE` of a parent's own rows failed](a-delete-of-a-parents-own-rows-failed.md) |
 | Stop | [One batch took a wide row from each of its channels, and exhausted the heap](one-batch-took-a-wide-row-from-each-channel.md) |
 | Stop | [One damaged ZooKeeper log kept the other members waiting](a-damaged-zookeeper-log-kept-the-other-members-waiting.md) |
 | Stop | [One silent copy stopped the site at the next key update](silent-copy-stopped-the-site-at-a-key-update.md) |
@@ -468,6 +497,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a sync that hung](index-build-waits-for-a-hung-sync.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled backlog](index-build-waits-for-a-throttled-decoder.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled walsender](index-build-waited-for-a-throttled-walsender.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited while the queues did not answer](index-build-waited-while-the-queues-did-not-answer.md) |
 | Harm to the source | [`destroy` left the schema of notes if an older build's grants were still there](destroy-left-the-notes-beside-older-grants.md) |
 | Harm to the source | [`pg_restore --clean` on the source failed at the signing secret](clean-restore-of-the-source-failed-at-the-secret.md) |
 | Harm to the source | [`promote --config test.toml` promoted production](command-acted-on-databases-that-its-file-did-not-name.md) |
@@ -484,6 +514,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [A promotion that did not happen left the source read-only](failed-promotion-left-the-source-read-only.md) |
 | Harm to the source | [A promotion that was killed left the source stopped, if the next attempt could not get as far](killed-promotion-leaves-the-source-stopped.md) |
 | Harm to the source | [A promotion that was killed while it waited for a standby stopped the source later](killed-promotion-stopped-the-source-later.md) |
+| Harm to the source | [After a commit with a time in the future, the source kept all WAL](a-commit-from-the-future-held-the-slot-back.md) |
+| Harm to the source | [After a killed promotion, `destroy`, or `promote` with an empty replica, left the source stopped](destroy-left-the-stop-of-a-killed-promotion.md) |
 | Harm to the source | [After a refused `run`, `destroy` removed another replicator's slot](refused-run-made-destroy-remove-another-slot.md) |
 | Harm to the source | [An index build waited for `check`](an-index-build-waited-for-the-check.md) |
 | Harm to the source | [Behind a stalled copy, each new capture made the source keep more WAL](each-new-capture-kept-more-wal.md) |
@@ -507,7 +539,10 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A head stayed on a copy that lacked a table, though the spare copy had it](head-stayed-on-a-copy-that-lacked-a-table.md) |
 | Stall | [A head that fell silent in a schema change was not replaced for a minute](head-lost-in-a-schema-change-is-not-replaced.md) |
 | Stall | [A head that was cut off from its copy did not move to a peer that was a little behind](head-does-not-leave-a-copy-that-it-cannot-reach.md) |
+| Stall | [A head that was restored from a dump refused some reads](a-restored-head-loses-its-isolation-level.md) |
 | Stall | [A member of pg_read_all_data could hold up every call of Tidemark's functions](reader-of-all-data-could-queue-for-the-schemas-lock.md) |
+| Stall | [A moved row that had been removed could be taken for lost](a-removed-moved-row-was-taken-for-lost.md) |
+| Stall | [A moved row that was only late was taken for lost, and its table closed](a-row-that-was-only-late-was-taken-for-lost.md) |
 | Stall | [A note that a channel had been slow hid that its shard waited for a lost row](a-stale-note-hid-that-a-shard-waited-for-a-lost-row.md) |
 | Stall | [A paused site refused readers after a restart of everything](paused-site-refuses-after-a-restart-of-everything.md) |
 | Stall | [A promotion waited for ever for a session of Tidemark's that did not end](promotion-waited-for-ever-for-a-session-of-tidemarks.md) |
@@ -521,18 +556,24 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A table whose column was widened refused readers for as long as its site waited](widened-table-refuses-at-a-site-that-waits.md) |
 | Stall | [After new queues, a second site waited for as long as the first waited for a closed table](second-site-waits-with-the-first-after-new-queues.md) |
 | Stall | [After the queues were lost, unreported DDL stopped the replica for good](closure-below-a-channel-stopped-the-replica.md) |
+| Stall | [An empty copy counted as just filled, and cost an intact shard a copy](an-empty-copy-counted-as-just-filled.md) |
 | Stall | [Capture stopped within a minute when the source admitted no new session](capture-stopped-when-the-source-admitted-no-session.md) |
 | Stall | [Each attempt of capture scanned a backlog for DDL again](backlog-was-scanned-again-by-each-attempt.md) |
 | Stall | [Each channel skipped a change if the queues were lost while a table was being closed](channels-amid-a-lost-closure-skipped-a-change.md) |
+| Stall | [Each failed build from the source led back to a peer whose schema kept changing](a-failed-build-from-the-source-led-back-to-the-peer.md) |
 | Stall | [Index builds on the source could keep a resumed sync from ending](index-builds-keep-a-resumed-sync-from-ending.md) |
 | Stall | [Index builds that followed each other kept capture at one large transaction](index-builds-kept-capture-at-one-transaction.md) |
 | Stall | [One commit that waited for a synchronous standby held up all tables](commit-that-waited-for-a-standby-held-up-capture.md) |
 | Stall | [One reader held up a schema change for twice `apply.evict-after`](reader-holds-up-the-copy-and-then-the-head.md) |
 | Stall | [Resetting Tidemark's sequences on the source stopped replication](setting-a-note-on-the-source-stops-replication.md) |
+| Stall | [Shards that all lacked frames were filled one by one, and then again](shards-that-all-lacked-frames-were-filled-one-by-one.md) |
+| Stall | [Short reads starved a head's schema change, until their sessions were ended](short-reads-starved-a-heads-schema-change.md) |
 | Stall | [The guards against a lost REVOKE and against ONLY refuse some harmless statements](guards-refuse-some-harmless-statements.md) |
 | Status | [`/readyz` and the status reported health while no read was answered](ready-while-no-read-is-answered.md) |
 | Status | [`/readyz` gave 200 while no new reader could connect](ready-while-no-new-reader-could-connect.md) |
 | Status | [`check` accepted a head or a copy that was left from before `destroy`](check-accepted-a-head-from-before-destroy.md) |
+| Status | [`check` accepted one database as two copies, and was silent about queues that are stored once](check-missed-redundancy-that-was-none.md) |
+| Status | [`promote --replica` on a spare head said that the initial sync was not complete](a-spare-head-was-said-to-lack-its-initial-sync.md) |
 | Status | [`resync --all` got past a pause while Tidemark was stopped](resync-of-all-got-past-a-pause.md) |
 | Status | [`resync --all` said "Done" for a request that had been dropped](resync-said-done-for-a-dropped-request.md) |
 | Status | [`resync TABLE` said "Done" on a restored source, and had resynced nothing](resync-said-done-on-a-restored-source.md) |
@@ -547,9 +588,11 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [A declined promotion closed a restored copy's empty tables, and nothing could keep them](declined-promotion-closed-a-restored-copys-empty-tables.md) |
 | Status | [A full stop in a function's comment left its index out](a-full-stop-in-a-comment-left-an-index-out.md) |
 | Status | [A new gate whose first query failed did not name a table that refused](a-failed-probe-counted-as-a-new-gates-first-look.md) |
+| Status | [A new gate's first answers omitted the closed tables of a site with a head](new-gate-omitted-a-heads-closed-tables.md) |
 | Status | [A pause ended without a word if the data directories were lost](pause-ends-when-the-data-directory-is-lost.md) |
 | Status | [A promotion changed some details of the schema without saying so](promotion-changed-details-without-saying-so.md) |
 | Status | [A promotion dropped lesser options without a word](promotion-dropped-lesser-options-silently.md) |
+| Status | [A promotion enforced a foreign key whose triggers were disabled, and did not say so](promotion-enforced-a-disabled-foreign-key-silently.md) |
 | Status | [A promotion fenced another state than the one that it had named](a-promotion-fenced-another-state-than-it-had-named.md) |
 | Status | [A promotion listed a table that it had as left out](promotion-listed-a-table-that-it-had-as-left-out.md) |
 | Status | [A replica that had moved was taken for a clone while it was being rebuilt](a-moved-replica-was-taken-for-a-clone-during-its-rebuild.md) |
@@ -559,6 +602,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [A site was ready while its readers waited for a lock on one table](ready-while-readers-waited-for-a-lock-on-one-table.md) |
 | Status | [After a lost source, a new partition had each unique index twice](promotion-gave-a-new-partition-each-unique-index-twice.md) |
 | Status | [After a lost source, the report called a dropped table "not replicated"](promotion-called-a-dropped-table-not-replicated.md) |
+| Status | [After a lost source, the report listed a dropped partitioned table as left out](promotion-listed-a-dropped-parent-as-left-out.md) |
 | Status | [After a move of the database, capture tried for ever and named no remedy](database-move-named-no-remedy.md) |
 | Status | [After a promotion, `wait_for_lsn` and `fan_out` failed with errors that could not be retried](waiting-fails-for-good-after-a-promotion.md) |
 | Status | [For its first seconds, a new gate did not name a table that refused](new-gate-does-not-yet-name-a-table-that-refuses.md) |
