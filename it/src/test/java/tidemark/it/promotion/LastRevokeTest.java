@@ -8,6 +8,7 @@ import static tidemark.it.promotion.Promotions.whatIsLeftOut;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -333,6 +334,59 @@ class LastRevokeTest {
               Stream.of("5, 0", "5, NULL", "5, 1")
                   .map(row -> refusal(replica, "INSERT INTO older VALUES (" + row + ")")))
           .containsExactly("23514", "23502", "");
+    }
+  }
+
+  /** The planner evaluates the checks of the tables that it finds below the one in a query. */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noQueryRunsTheCheckOfAnotherRolesDescendant(boolean read) throws SQLException {
+    String tables =
+        """
+        ; CREATE FUNCTION humble() RETURNS bool IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN ASSERT current_user <> session_user OR current_setting(''application_name'') !~ ''promote''; RETURN true; END';
+        ALTER FUNCTION humble OWNER TO pg_monitor;
+        CREATE TABLE ledger (id int PRIMARY KEY); CREATE TABLE child (id int PRIMARY KEY CHECK (humble()));
+        CREATE TABLE first (id int NOT NULL, v int NOT NULL); CREATE TABLE second (id int CHECK (humble()));
+        CREATE TABLE whole (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE part (id int PRIMARY KEY CHECK (humble()));
+        CREATE TABLE one PARTITION OF whole FOR VALUES IN (1); INSERT INTO whole VALUES (1);
+        CREATE TABLE refers (id int PRIMARY KEY REFERENCES whole); INSERT INTO refers VALUES (1);
+        CREATE TABLE refers_only (id int PRIMARY KEY REFERENCES ledger);
+        CREATE TABLE plain (id int PRIMARY KEY); CREATE TABLE harmless (id int PRIMARY KEY CHECK (id > 0)); INSERT INTO harmless VALUES (1);
+        CREATE VIEW between_them AS TABLE ledger;
+        CREATE FUNCTION counted() RETURNS int8 LANGUAGE sql AS 'SELECT count(*) FROM PUBLIC.LEDGER WHERE id > 0';
+        CREATE MATERIALIZED VIEW of_view AS SELECT * FROM between_them WHERE id > 0;
+        CREATE MATERIALIZED VIEW of_function AS SELECT counted();
+        CREATE MATERIALIZED VIEW of_first AS SELECT * FROM first WHERE id > 0;
+        CREATE MATERIALIZED VIEW of_whole AS SELECT * FROM whole WHERE id > 0;
+        CREATE MATERIALIZED VIEW of_plain AS SELECT * FROM plain WHERE id > 0;
+        CREATE MATERIALIZED VIEW hers AS SELECT * FROM ledger WHERE id > 0; GRANT SELECT ON ledger TO pg_monitor;
+        """
+            + Stream.of("child", "second", "part", "refers", "refers_only", "harmless", "hers")
+                .map(table -> "ALTER TABLE " + table + " OWNER TO pg_monitor;")
+                .collect(Collectors.joining());
+    String joins =
+        """
+        ALTER TABLE child INHERIT ledger; CREATE TABLE of_both () INHERITS (first, second);
+        ALTER TABLE whole ATTACH PARTITION part DEFAULT; ALTER TABLE harmless INHERIT plain
+        """;
+    try (Replication replication = Replication.of(SCHEMA + tables + (read ? joins : ""))) {
+      promoteAfterUnread(replication, read ? "SELECT" : joins);
+      PromotionReport report =
+          promote(replication.cluster(), "--source-lost", "--accept-old-grants");
+
+      assertThat(report.leftOut())
+          .as(report::text)
+          .allMatch(each -> each.why().contains("would run another role's code"));
+      assertThat(whatIsLeftOut(report))
+          .containsExactlyInAnyOrder(
+              "the rows of public.of_view",
+              "the rows of public.of_function",
+              "the rows of public.of_first",
+              "the rows of public.of_whole",
+              "validating constraint refers_id_fkey on public.refers");
+      assertThat(replication.replica().rows("TABLE of_plain")).containsExactly("1");
     }
   }
 

@@ -172,7 +172,7 @@ WITH locked AS MATERIALIZED (
   WHERE NOT pg_has_role(role, current_user, 'USAGE')
   UNION ALL
   SELECT id, u.role, name, false, word || ' ' || signature, o.role FROM used_code u JOIN object o USING (catalog, id)
-  WHERE u.role <> o.role AND takes_code
+  WHERE (u.role <> o.role OR word = 'TABLE') AND takes_code
 ), printed_routine AS (
   -- Until its owner and its grants are right, a function is SECURITY INVOKER. That is not enough for one in an
   -- untrusted language, nor for a trigger's, whose privileges only CREATE TRIGGER checks. They are closed at once.

@@ -51,6 +51,7 @@ public final class ConversionPlanner {
   private final SharedSchemas sharedSchemas;
   private final OwnFunctions ownFunctions;
   private final GrantReach reach;
+  private final QueryReach queries;
   private final StandIns standIns;
   private final FormerColumnNames formerNames;
 
@@ -78,6 +79,7 @@ public final class ConversionPlanner {
     standIns = new StandIns(session, promotedTables, steps);
     formerNames = new FormerColumnNames(promotedTables);
     reach = new GrantReach(promotedTables);
+    queries = new QueryReach(promotedTables);
     proofs = RowProofs.on(session, promotedTables);
     tables = new TableSteps(role, promotedTables, tableConversion, rights, proofs, steps);
     List<Index> wanted =
@@ -216,7 +218,7 @@ public final class ConversionPlanner {
       if (statement.stage() != stage || !here || sharedSchemas.replace(statement, steps)) {
         continue;
       }
-      if (stage == Stage.REFRESH && rights.usesOthersCode(statement.owner())) {
+      if (stage == Stage.REFRESH && refreshRunsOthersCode(statement.owner())) {
         steps.leaveOut(
             statement.subject(),
             "refreshing it would run another role's code with Tidemark's rights; refresh it yourself if you trust that role");
@@ -237,6 +239,19 @@ public final class ConversionPlanner {
         relate(steps.add(phase, statement.subject(), sql), statement);
       }
     }
+  }
+
+  /** On a head no table inherits, and a parent reads its children as foreign tables. */
+  private boolean refreshRunsOthersCode(int view) {
+    return rights.usesOthersCode(view)
+        || rights.plansOthersCode(
+            view,
+            queries.from(view).stream()
+                .map(
+                    role == PromotedRole.HEAD
+                        ? promotedTables::withPartitions
+                        : promotedTables::withDescendants)
+                .flatMap(List::stream));
   }
 
   /** Says what the statement's step needs, and what it provides to others. */
@@ -376,6 +391,8 @@ public final class ConversionPlanner {
   private void addForeignKey(Constraint key) {
     boolean unsafe =
         rights.usesOthersCode(key.referenced())
+            || rights.plansOthersCode(
+                key.referenced(), promotedTables.withPartitions(key.referenced()).stream())
             || (!rights.hasOtherOwner(key.owner()) && rights.hasOtherOwner(key.referenced()));
     boolean partitioned =
         promotedTables.relation(key.owner()).filter(Relation::isPartitioned).isPresent();

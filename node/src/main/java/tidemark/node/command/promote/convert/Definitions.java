@@ -22,7 +22,8 @@ public record Definitions(List<Item> items) {
    *
    * @param role not quoted
    * @param name the object's name, without a function's arguments
-   * @param owns false if the object is another role's, and only uses this one's code
+   * @param owns false if this says that the object uses the role's code. A table that uses its own
+   *     owner's has an item of each kind, and the owner's comes first
    * @param target in that case, what follows {@code ALTER} to name the object
    * @param owningRole the object's owner
    */

@@ -52,6 +52,18 @@ final class OwnerRights {
     return author(object).filter(author -> !author.owns()).isPresent();
   }
 
+  /**
+   * Whether the object's owner is trusted, and one of these tables has a less privileged role's
+   * code. PostgreSQL evaluates some of that whenever it plans a query of the table.
+   */
+  boolean plansOthersCode(int object, Stream<Relation> tables) {
+    return author(object).filter(Author::owns).isEmpty()
+        && tables
+            .flatMap(table -> Stream.concat(Stream.of(table.owner()), above(table.owner())))
+            .flatMap(id -> authors.getOrDefault(id, List.of()).stream())
+            .anyMatch(author -> !author.owns());
+  }
+
   /** All the less privileged roles whose code a query or a write of the table may run, sorted. */
   List<String> rolesWithCodeIn(int table) {
     return Stream.concat(Stream.of(table), above(table))
@@ -178,7 +190,11 @@ final class OwnerRights {
   }
 
   private Optional<Author> authorOf(int object, List<Relation> tables) {
-    return Stream.of(Stream.of(object), tables.stream().map(Relation::owner), above(object))
+    return Stream.of(
+            Stream.of(object),
+            tables.stream().map(Relation::owner),
+            above(object),
+            tables.stream().flatMap(table -> above(table.owner())))
         .flatMap(ids -> ids)
         .flatMap(id -> author(id).stream())
         .findFirst();

@@ -434,6 +434,13 @@ public final class PromotedTables {
     return List.copyOf(found);
   }
 
+  /** What a query reads that does not follow inheritance. */
+  List<Relation> withPartitions(int id) {
+    return relation(id).filter(Relation::isPartitioned).isPresent()
+        ? withDescendants(id)
+        : relation(id).stream().toList();
+  }
+
   /** The replicated tables whose rows a query on this one reads. */
   public List<Table> rowsOf(int id) {
     List<Table> found = new ArrayList<>();

@@ -1,0 +1,68 @@
+package tidemark.node.command.promote.convert;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Multimap;
+import com.google.common.graph.Traverser;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import tidemark.node.command.promote.convert.Definitions.Name;
+import tidemark.node.command.promote.convert.Definitions.Stage;
+import tidemark.node.command.promote.convert.Definitions.Statement;
+
+/** What a view's query may read, through other views, functions and policies. */
+final class QueryReach {
+  private static final Set<Stage> HAVE_QUERIES = Set.of(Stage.FUNCTION, Stage.CODE, Stage.POLICY);
+
+  private final Multimap<Integer, String> texts = ArrayListMultimap.create();
+
+  /** Each object under its name, with its schema and without. */
+  private final Multimap<List<String>, Integer> named = HashMultimap.create();
+
+  private final Map<Integer, Set<Integer>> mentions = new HashMap<>();
+
+  QueryReach(PromotedTables promotedTables) {
+    promotedTables.all(Statement.class).stream()
+        .filter(statement -> HAVE_QUERIES.contains(statement.stage()))
+        .forEach(statement -> texts.put(statement.owner(), statement.sql()));
+    promotedTables.names().stream()
+        .filter(it -> it.kind() == Name.Namespace.RELATION || it.kind() == Name.Namespace.ROUTINE)
+        .forEach(it -> add(it.name(), it.owner()));
+    promotedTables.families().stream()
+        .flatMap(List::stream)
+        .forEach(table -> add(table.name(), table.owner()));
+  }
+
+  private void add(String name, int object) {
+    List<String> parts = SqlText.parts(name);
+    named.put(parts, object);
+    named.put(parts.subList(parts.size() - 1, parts.size()), object);
+  }
+
+  Set<Integer> from(int view) {
+    return ImmutableSet.copyOf(
+        Traverser.<Integer>forGraph(id -> mentions.computeIfAbsent(id, this::mentionedBy))
+            .breadthFirst(view));
+  }
+
+  private Set<Integer> mentionedBy(int object) {
+    Set<Integer> found = new HashSet<>();
+    for (String sql : texts.get(object)) {
+      SqlText.qualifiedNames(sql).forEach(name -> found.addAll(named.get(name)));
+      // Any word of a function's body in a string may be a name.
+      int body = sql.indexOf("\nAS $");
+      if (body >= 0) {
+        Stream.of(sql.substring(body), sql.substring(body).toLowerCase(Locale.ROOT))
+            .flatMap(text -> SqlText.parts(text).stream())
+            .forEach(word -> found.addAll(named.get(List.of(word))));
+      }
+    }
+    return found;
+  }
+}
