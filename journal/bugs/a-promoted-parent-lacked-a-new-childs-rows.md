@@ -11,6 +11,6 @@ Fixed. Wrong answer.
 **Fix.** A child has the catalog's parents. It gets their checks, so the steps on it run with the rights of their owners, as a partition's do.
 From 18 on, the parent's primary key needs NOT NULL in the children, so that is set at once, also in a child without that key.
 
-**Cost.** Unless the definitions are proven, such a child is scanned before its family opens. Like any new table, a new child has no defaults.
+**Cost.** Unless the definitions are proven, such a child is scanned before its family opens.
 
 **Test.** `LastRevokeTest.childrenThatWereNotReadInheritToo`

@@ -188,7 +188,8 @@ final class CatalogUpdater {
               "",
               known.partitionKey(),
               known.uniqueIndexes(),
-              Map.of()));
+              Map.of(),
+              List.of()));
     }
   }
 
@@ -313,7 +314,8 @@ final class CatalogUpdater {
             "",
             known.partitionKey(),
             known.uniqueIndexes(),
-            Map.of()));
+            Map.of(),
+            List.of()));
     draft.requireResync(state.id(), Cause.CONCURRENT_DDL);
   }
 
@@ -343,7 +345,8 @@ final class CatalogUpdater {
             attached.map(TrackedRelation::bound).orElse(state.bound()),
             partitionKeyOf(state, before),
             unique,
-            attached.map(TrackedRelation::defaults).orElse(state.defaults())));
+            attached.map(TrackedRelation::defaults).orElse(state.defaults()),
+            attached.map(TrackedRelation::notNull).orElse(state.notNull())));
     if (state.kind() == Kind.PARTITIONED) {
       draft.partitioned.add(state.id());
       draft.expressions.put(state.id(), state.virtualExpressions());
@@ -351,7 +354,7 @@ final class CatalogUpdater {
     accepted.add(state.id());
   }
 
-  /** Only a trigger prints a partition's bound and defaults. Others leave them as they are. */
+  /** Only a trigger prints a bound, defaults and NOT NULL. Others leave them as they are. */
   private Optional<TrackedRelation> knownAttachment(RelationState state) {
     return Optional.ofNullable(draft.tracked.get(state.id()))
         .filter(known -> !ddl.isFromTrigger() && known.parents().equals(state.parents()))

@@ -23,6 +23,7 @@ import tidemark.core.schema.Table;
  * @param bound a partition's, if a trigger describes it and can print that; otherwise empty
  * @param partitionKey as in {@link TrackedRelation}, if a trigger describes it
  * @param defaults likewise
+ * @param notNull likewise
  */
 public record RelationState(
     int id,
@@ -38,7 +39,8 @@ public record RelationState(
     long writes,
     String bound,
     String partitionKey,
-    Map<Integer, Boolean> defaults) {
+    Map<Integer, Boolean> defaults,
+    List<Integer> notNull) {
   /** The most columns that leave room for the replica's own. */
   static final int MAX_COLUMNS = 1594;
 
@@ -56,6 +58,7 @@ public record RelationState(
     bound = requireNonNullElse(bound, "");
     partitionKey = requireNonNullElse(partitionKey, "");
     defaults = requireNonNullElse(defaults, Map.of());
+    notNull = requireNonNullElse(notNull, List.of());
   }
 
   /**
@@ -164,7 +167,21 @@ public record RelationState(
 
   static RelationState invisible(int id) {
     return new RelationState(
-        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0, null, null, null);
+        id,
+        Kind.INVISIBLE,
+        0,
+        null,
+        List.of(),
+        null,
+        null,
+        null,
+        null,
+        null,
+        0,
+        null,
+        null,
+        null,
+        null);
   }
 
   boolean has(Flag flag) {

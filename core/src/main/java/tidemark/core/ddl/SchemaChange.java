@@ -242,7 +242,8 @@ public sealed interface SchemaChange extends SourceMessage {
                 known.bound(),
                 known.partitionKey(),
                 known.uniqueIndexes(),
-                known.defaults()));
+                known.defaults(),
+                known.notNull()));
       } else {
         draft.requireResync(table, ClosureReason.Cause.UNPUBLISHED);
       }

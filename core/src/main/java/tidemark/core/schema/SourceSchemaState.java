@@ -49,8 +49,9 @@ public record SourceSchemaState(
    *     1)}; any other is as PostgreSQL prints it
    * @param uniqueIndexes likewise, those of {@link Table#indexes} that are unique on the source,
    *     with {@code DEFERRABLE} before those that are
-   * @param defaults likewise, for the number of each column of a partition that has a default or is
-   *     generated, whether its expression is the parent's
+   * @param defaults likewise, for the number of each column of a partition or a child that has a
+   *     default or is generated, whether its expression is the first parent's
+   * @param notNull likewise, the numbers of a child's columns that are NOT NULL
    */
   public record TrackedRelation(
       int schemaId,
@@ -60,7 +61,8 @@ public record SourceSchemaState(
       String bound,
       String partitionKey,
       List<String> uniqueIndexes,
-      Map<Integer, Boolean> defaults) {
+      Map<Integer, Boolean> defaults,
+      List<Integer> notNull) {
     /** Precedes a bound that has a user's type, and so holds only until a type is changed. */
     public static final String OF_USERS_TYPE = "~";
 
@@ -71,14 +73,22 @@ public record SourceSchemaState(
     public TrackedRelation withoutBoundOfUsersType() {
       return bound.startsWith(OF_USERS_TYPE)
           ? new TrackedRelation(
-              schemaId, parents, storage, changedBy, "", partitionKey, uniqueIndexes, defaults)
+              schemaId,
+              parents,
+              storage,
+              changedBy,
+              "",
+              partitionKey,
+              uniqueIndexes,
+              defaults,
+              notNull)
           : this;
     }
 
     public TrackedRelation alsoChangedBy(long transaction) {
       List<Long> all = Stream.concat(changedBy.stream(), Stream.of(transaction)).toList();
       return new TrackedRelation(
-          schemaId, parents, storage, all, bound, partitionKey, uniqueIndexes, defaults);
+          schemaId, parents, storage, all, bound, partitionKey, uniqueIndexes, defaults, notNull);
     }
   }
 

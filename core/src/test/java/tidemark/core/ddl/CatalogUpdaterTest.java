@@ -562,7 +562,8 @@ class CatalogUpdaterTest {
           0,
           bound,
           partitionKey,
-          null);
+          null,
+          List.of());
     }
 
     private static ColumnState column(int number, String name, int type) {

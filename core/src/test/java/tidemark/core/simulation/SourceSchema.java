@@ -135,6 +135,7 @@ final class SourceSchema implements SourceMessage.Codec {
         0,
         "",
         "",
-        null);
+        null,
+        List.of());
   }
 }

@@ -106,6 +106,10 @@ public record Definitions(List<Item> items) {
       return name + " " + type;
     }
 
+    Column asNotNull() {
+      return new Column(number, name, type, true, generated, virtual);
+    }
+
     Column asStored() {
       return new Column(number, name, type, notNull, generated, false);
     }

@@ -14,8 +14,8 @@ import tidemark.node.command.promote.convert.Definitions.Stage;
 import tidemark.node.command.promote.convert.Definitions.Statement;
 
 /**
- * The defaults and generation expressions of the partitions that a reading of the definitions
- * lacks. The schema changes say which are their parents', and the reading has those.
+ * The defaults and generation expressions of the partitions and children that a reading of the
+ * definitions lacks. The schema changes say which are their parents', and the reading has those.
  */
 final class InheritedDefaults {
   private record Origin(Relation table, Column column) {}
@@ -25,7 +25,7 @@ final class InheritedDefaults {
   private final Map<Integer, Relation> kept;
   private final Set<Integer> unread;
   private final Map<Integer, List<Statement>> known = new HashMap<>();
-  private final List<Relation> partitions = new ArrayList<>();
+  private final List<Relation> tables = new ArrayList<>();
   private final List<Statement> statements = new ArrayList<>();
   private final List<String> missing = new ArrayList<>();
 
@@ -47,21 +47,21 @@ final class InheritedDefaults {
   }
 
   /** With their generated columns. */
-  List<Relation> partitions() {
-    return partitions;
+  List<Relation> tables() {
+    return tables;
   }
 
   List<Statement> statements() {
     return statements;
   }
 
-  /** What the partitions have on the source, and do not get. */
+  /** What the tables have on the source, and do not get. */
   List<String> missing() {
     return missing;
   }
 
   private void complete(Relation table) {
-    partitions.add(
+    tables.add(
         new Relation(
             table.owner(),
             table.name(),
@@ -82,7 +82,12 @@ final class InheritedDefaults {
     if (generated.isPresent()) {
       Column it = generated.get();
       return new Column(
-          column.number(), column.name(), column.type(), false, it.generated(), it.virtual());
+          column.number(),
+          column.name(),
+          column.type(),
+          column.notNull(),
+          it.generated(),
+          it.virtual());
     }
     String subject =
         "the default of %s.%s".formatted(catalog.nameOf(table.owner()), column.unquoted());
@@ -106,7 +111,8 @@ final class InheritedDefaults {
     } else if (!defaultsOf(table).getOrDefault(column.number(), false)) {
       return Optional.empty();
     }
-    return table.parents().stream()
+    return catalog.source().relations().get(table.owner()).parents().stream()
+        .limit(1)
         .filter(kept::containsKey)
         .map(kept::get)
         .flatMap(

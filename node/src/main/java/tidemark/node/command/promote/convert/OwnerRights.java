@@ -136,7 +136,9 @@ final class OwnerRights {
    * that point.
    */
   String create(Relation table, String sql) {
-    return author(table.owner())
+    int id = table.owner();
+    // A new table has its parents' generation expressions.
+    return (promotedTables.isNewTable(id) ? authorOf(id, List.of()) : author(id))
         .map(
             author ->
                 "%s; ALTER TABLE %s OWNER TO CURRENT_USER"

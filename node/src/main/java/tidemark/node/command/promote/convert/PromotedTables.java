@@ -22,6 +22,7 @@ import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.Definitions.Column;
+import tidemark.node.command.promote.convert.Definitions.Constraint;
 import tidemark.node.command.promote.convert.Definitions.Index;
 import tidemark.node.command.promote.convert.Definitions.Item;
 import tidemark.node.command.promote.convert.Definitions.Name;
@@ -118,16 +119,51 @@ public final class PromotedTables {
             .applyTo(ColumnRenames.applyToIndexes(definitions, read, kept), unread);
     newTables = new TreeSet<>(tables.keySet());
     reading.all(Relation.class).forEach(relation -> newTables.remove(relation.owner()));
+    newHeirs.stream().filter(newTables::contains).forEach(unread::add);
     InheritedDefaults defaults = new InheritedDefaults(catalog, renamed, read, kept, unread);
-    defaults.partitions().forEach(partition -> kept.put(partition.owner(), partition));
+    defaults.tables().forEach(table -> kept.put(table.owner(), table));
     notRead.addAll(defaults.missing());
-    this.definitions = withUniqueIndexesOfNewTables(renamed.with(defaults.statements()));
+    this.definitions =
+        withUniqueIndexesOfNewTables(
+            renamed.with(defaults.statements()).with(checksOfFormerParents(reading, renamed)));
     for (Relation relation : kept.values()) {
       parents(relation)
           .forEach(
               parent ->
                   children.computeIfAbsent(parent.owner(), id -> new ArrayList<>()).add(relation));
     }
+  }
+
+  /** A table keeps the checks of a parent that it leaves. The reading has them on that one only. */
+  private List<Constraint> checksOfFormerParents(Definitions reading, Definitions renamed) {
+    Map<Integer, Relation> then = new HashMap<>();
+    reading.all(Relation.class).forEach(relation -> then.put(relation.owner(), relation));
+    List<Constraint> checks = new ArrayList<>();
+    for (Relation table : kept.values()) {
+      int id = table.owner();
+      TrackedRelation now = catalog.source().relations().get(id);
+      if (now == null
+          || !then.containsKey(id)
+          || now.parents().containsAll(then.get(id).parents())) {
+        continue;
+      }
+      // It has a check of that name anyway from itself, or from a parent that it has now.
+      Set<String> names =
+          renamed.all(Constraint.class).stream()
+              .filter(
+                  it ->
+                      it.owner() == id || (it.isInheritedCheck() && isBelow(id, it.owner(), kept)))
+              .map(Constraint::name)
+              .collect(Collectors.toCollection(HashSet::new));
+      for (Constraint check : renamed.all(Constraint.class)) {
+        if (check.isInheritedCheck()
+            && isBelow(id, check.owner(), then)
+            && names.add(check.name())) {
+          checks.add(check.on(table));
+        }
+      }
+    }
+    return checks;
   }
 
   /** Only a reading says whose rights a user's function needs, and when a constraint is checked. */
@@ -187,6 +223,9 @@ public final class PromotedTables {
       parents = defined.parents().stream().filter(each -> !hasLeft(id, each)).toList();
     } else if (!defined.parents().containsAll(parents)) {
       newHeirs.add(id);
+      List<Integer> notNull = catalog.source().relations().get(id).notNull();
+      merged =
+          merged.stream().map(it -> notNull.contains(it.number()) ? it.asNotNull() : it).toList();
     }
     boolean sameName = bare(defined.name()).equals(bare(name));
     if (!sameName

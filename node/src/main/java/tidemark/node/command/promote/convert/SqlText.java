@@ -73,6 +73,21 @@ final class SqlText {
                     isName(token.group()) ? replacement.apply(token.group()) : token.group()));
   }
 
+  /** Like {@link #replaceNames}, except for those of types, collations and functions. */
+  static String replaceQualifiedColumns(String sql, UnaryOperator<String> replacement) {
+    return TOKEN
+        .matcher(sql)
+        .replaceAll(
+            token ->
+                Matcher.quoteReplacement(
+                    !isName(token.group())
+                            || sql.startsWith("::", token.start() - "::".length())
+                            || sql.startsWith("COLLATE ", token.start() - "COLLATE ".length())
+                            || sql.startsWith("(", token.end())
+                        ? token.group()
+                        : replacement.apply(token.group())));
+  }
+
   /** Replaces each name that is in a {@code regclass} literal. */
   static String replaceRegclasses(String sql, Map<String, String> names) {
     return TOKEN

@@ -84,7 +84,7 @@ record TableRenames(Map<String, String> names) {
     table
         .columns()
         .forEach(it -> columns.put(List.of(then, it.unquoted()), Sql.name(now) + "." + it.name()));
-    return SqlText.replaceNames(
+    return SqlText.replaceQualifiedColumns(
         sql,
         name -> names.containsKey(name) ? name : columns.getOrDefault(SqlText.parts(name), name));
   }

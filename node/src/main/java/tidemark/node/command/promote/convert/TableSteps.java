@@ -266,9 +266,19 @@ record TableSteps(
 
   /** Whether the statement sets NOT NULL on a column that is {@link #nullableBelow}. */
   boolean forbidsChildrensNulls(Definitions.Statement statement) {
-    return outline.withDescendants(statement.owner()).size() > 1
-        && nullableBelow(statement.owner(), outline.all(Relation.class)).stream()
-            .anyMatch(column -> statement.sql().contains(" ALTER " + column + " SET NOT NULL;"));
+    List<Relation> family = outline.withDescendants(statement.owner());
+    if (family.size() < 2 || family.get(0).isPartitioned()) {
+      return false;
+    }
+    Set<String> nullable = nullableBelow(statement.owner(), family);
+    List<Integer> numbers =
+        family.get(0).columns().stream()
+            .filter(it -> nullable.contains(it.name()))
+            .map(Column::number)
+            .toList();
+    return outline.columnsAsRead(statement.owner()).stream()
+        .filter(then -> numbers.contains(then.number()))
+        .anyMatch(then -> statement.sql().contains(" ALTER " + then.name() + " SET NOT NULL;"));
   }
 
   /**
@@ -285,7 +295,6 @@ record TableSteps(
                     role == PromotedRole.HEAD
                         || (role == PromotedRole.WHOLE
                             && id != parent
-                            && !outline.isNewTable(id)
                             && outline.table(parent).isPresent()))
             .toList();
     return family.stream()

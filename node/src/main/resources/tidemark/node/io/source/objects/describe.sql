@@ -54,20 +54,28 @@ SELECT id,
                 SELECT typtype = 'e' OR typbasetype = ANY ('{16,20,21,23,25,1042,1043,1082,1114,1184,1700,2950}')
                 FROM pg_type WHERE oid = used[1]::oid LIMIT 1) IS NOT TRUE)
             THEN '~' || pg_get_expr(c.bound, 0) END END,
-    -- A partition's copy of its parent's default has the same tree, but for the places in the statement.
+    -- A copy of the parent's default has the same tree, but for the places in the statement. A tree has its columns'
+    -- numbers, which may mean other columns in the parent.
     'defaults', CASE
-      WHEN {in_trigger} AND described AND c.bound IS NOT NULL THEN (
+      WHEN {in_trigger} AND described AND first_parent IS NOT NULL THEN (
         SELECT json_object_agg(
           adnum,
           regexp_replace(adbin::text, ':location \d+', ':location -1', 'g') IS NOT DISTINCT FROM (
-            SELECT (
-              SELECT regexp_replace(adbin::text, ':location \d+', ':location -1', 'g') FROM pg_attrdef
-              WHERE adrelid = attrelid AND adnum = attnum LIMIT 1)
-            FROM pg_attribute
-            WHERE attrelid = (SELECT inhparent FROM pg_inherits WHERE inhrelid = id LIMIT 1)
-              AND attname = (SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum = own.adnum LIMIT 1)
-            LIMIT 1))
+              SELECT (
+                SELECT regexp_replace(adbin::text, ':location \d+', ':location -1', 'g') FROM pg_attrdef
+                WHERE adrelid = attrelid AND adnum = attnum LIMIT 1)
+              FROM pg_attribute
+              WHERE attrelid = first_parent
+                AND attname = (SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum = own.adnum LIMIT 1)
+              LIMIT 1)
+            AND NOT EXISTS (
+              SELECT FROM regexp_matches(adbin::text, ':varattno (\d+)', 'g') used
+              WHERE (SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum = used[1]::int2 LIMIT 1)
+                <> (SELECT attname FROM pg_attribute WHERE attrelid = first_parent AND attnum = used[1]::int2 LIMIT 1)))
         FROM pg_attrdef own WHERE adrelid = id) END,
+    'not_null', CASE
+      WHEN {in_trigger} AND described AND first_parent IS NOT NULL AND c.bound IS NULL THEN ARRAY(
+        SELECT attnum FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND attnotnull) END,
     -- Only one that runs nobody's code. Plain columns that are compared in the usual way go by their numbers. Any other
     -- key is printed, which locks the table, and may have nothing that is not built in but a plain column's enum.
     'partition_key', CASE
@@ -118,8 +126,9 @@ LEFT JOIN LATERAL (
     ORDER BY {thorough} AND NOT {is_own_row} LIMIT 1) c ON true,
   LATERAL (
     SELECT c.kind <> 'NOT_REPLICATED',
-      CASE WHEN id = ANY ({locked_exclusively}) THEN pg_relation_size(id) = 0 ELSE false END
-    OFFSET 0) facts(described, is_empty),
+      CASE WHEN id = ANY ({locked_exclusively}) THEN pg_relation_size(id) = 0 ELSE false END,
+      (SELECT inhparent FROM pg_inherits WHERE inhrelid = id ORDER BY inhseqno LIMIT 1)
+    OFFSET 0) facts(described, is_empty, first_parent),
   LATERAL (
     SELECT json_agg(
         json_build_array(
