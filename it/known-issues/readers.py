@@ -74,6 +74,21 @@ def statement_prepared_in_a_rebuild_fails_for_good(rig):
         assert answer == [(1,)] or reader.closed, f"the prepared statement gives {answer}"
 
 
+@expected_to_fail("concatenation-prepared-on-a-stand-in-is-wrong", fails_with=r"the prepared statement gives \[\]")
+@case()
+def concatenation_prepared_on_a_stand_in_misses_rows(rig):
+    """A column with a reserved name makes the table unsupported for a while. A reader prepares a statement meanwhile."""
+    rig.follow("CREATE EXTENSION citext; CREATE TABLE users (id int PRIMARY KEY, email citext); INSERT INTO users VALUES (1, 'ann')")
+    rig.source.sql("ALTER TABLE users ADD _tm_x int")
+    assert rig.caught_up(90), "the set-up has failed"
+    with contextlib.closing(session(rig.replica)) as reader:
+        ask(reader, "PREPARE find AS SELECT id FROM users WHERE email || $1 = 'ann@x'")
+        rig.source.sql("ALTER TABLE users DROP _tm_x")
+        rig.same("TABLE users", seconds=90)
+        answer = attempt(reader, "EXECUTE find('@x')")
+        assert answer == [(1,)] or reader.closed, f"the prepared statement gives {answer}"
+
+
 USUAL_LOCK_TABLE = {"extra": "max_connections = 100\nshared_buffers = 128MB"}
 
 

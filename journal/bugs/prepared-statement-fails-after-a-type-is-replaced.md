@@ -10,7 +10,7 @@ and a change to a composite's attributes, but not `ADD VALUE`. No answer is wron
 
 A statement that is prepared on a [stand-in](statement-prepared-on-a-stand-in-missed-rows.md) for such a type, as during a rebuild, fails for good too, with 42883 or 0A000: `state = $1` keeps `text` as its parameter's type.
 Meanwhile a query that names the type, or needs one of its operators, gives 42704 or 42883 and not 40001.
-By PostgreSQL's rules for operators one form would not fail: `WHERE email || $1 = ...`, prepared on a `bytea` stand-in, later appends the parameter in hex. That has not been run.
+One form does not fail, but [answers wrongly](concatenation-prepared-on-a-stand-in-is-wrong.md).
 
 **Cause.** The replica does not alter such a type. It retires it, and makes a new one with another OID (`RetiredObjects.changeTypes`). A prepared statement keeps the
 OIDs of its parameters and results, and fails before any function of Tidemark's runs.

@@ -16,7 +16,7 @@ column's enum. It got 40001. Once the table was open, the statement compared cas
 
 To end the readers' sessions was weighed and not built: no session can see what another has prepared, so it would end all of them at each change of a type.
 
-**Cost.** On a `bytea` stand-in, `lower(email)` or a comparison with a `varchar` parameter gives 42883 and not 40001. A statement that was prepared on a stand-in [may still fail](prepared-statement-fails-after-a-type-is-replaced.md).
-A rebuilt server denies its tables for as long as it takes to create the extensions.
+**Cost.** On a `bytea` stand-in, `lower(email)` or a comparison with a `varchar` parameter gives 42883 and not 40001. A statement that was prepared on a stand-in [may still fail](prepared-statement-fails-after-a-type-is-replaced.md), and [one form is now wrong](concatenation-prepared-on-a-stand-in-is-wrong.md).
+A rebuilt server denies its tables for as long as it takes to create the extensions. If the source then moves one before the rebuild has its snapshot, a superuser has to move it on the replica, as after any later move.
 
 **Test.** `StandInsTest`, `StandInTypesTest`.

@@ -116,6 +116,27 @@ class DefaultPrivilegesTest {
     }
   }
 
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void usageDoesNotPassAlongAChainOfRenames(Pairing pairing) {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(
+        "CREATE SCHEMA open; CREATE TABLE open.t (id int)",
+        "CREATE SCHEMA secret; CREATE TABLE secret.t (id int)");
+    try (Pairing.Running running = pairing.start(source)) {
+      Replication replication = running.replication();
+      Database replica = replication.replica();
+      replication.catchUp();
+      replica.execute("GRANT USAGE ON SCHEMA open TO pg_checkpoint");
+      replication.assertSameAfter(
+          "ALTER SCHEMA secret RENAME TO vault; ALTER SCHEMA open RENAME TO secret");
+      assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT 'secret.t'::regclass")).isEmpty();
+      assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT 'vault.t'::regclass"))
+          .isEqualTo("42501");
+    }
+  }
+
   private static void assertReadsOnlyId(Database replica, String table) {
     assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT pin FROM " + table))
         .isEqualTo("42501");

@@ -338,13 +338,20 @@ public final class ReaderViews {
 
   /** For each schema with views that the source has renamed. */
   private void passOnUsage(Session session) throws SQLException {
+    Map<String, String> renamed = new LinkedHashMap<>();
     for (Map.Entry<Integer, String> now : diff.after().source().schemas().entrySet()) {
       String name = now.getValue();
       String earlier = diff.before().source().schemas().getOrDefault(now.getKey(), name);
       if (!earlier.equals(name)
           && after.values().stream().anyMatch(view -> view.schema().equals(name))) {
-        session.call("SELECT tidemark_data.pass_on_usage(?::name, ?::name)", earlier, name);
+        renamed.put(name, earlier);
       }
+    }
+    if (!renamed.isEmpty()) {
+      session.call(
+          Sql.load(ReaderViews.class, "pass-on-usage.sql"),
+          renamed.keySet().toArray(String[]::new),
+          renamed.values().toArray(String[]::new));
     }
   }
 

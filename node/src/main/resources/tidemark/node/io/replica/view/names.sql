@@ -99,17 +99,12 @@ END $$;
 
 -- A schema that the source has renamed is a new one here, and gets the old one's USAGE. One that a user has made, granted
 -- or put anything in is left as it is. A type may have had it made earlier.
-CREATE FUNCTION tidemark_data.pass_on_usage(old_name name, new_name name) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.pass_on_usage(usage aclitem[], new_name name) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  usage aclitem[] := (
-    SELECT coalesce(nspacl, acldefault('n', nspowner)) FROM pg_namespace n
-    WHERE nspname = old_name AND EXISTS (SELECT FROM tidemark_data.view_schema WHERE schema = n.oid AND name = old_name));
   heir oid := (SELECT oid FROM pg_namespace WHERE nspname = new_name);
   statement text;
 BEGIN
-  IF usage IS NULL THEN
-    RETURN;
-  ELSIF heir IS NULL THEN
+  IF heir IS NULL THEN
     EXECUTE format('CREATE SCHEMA %I', new_name);
     PERFORM tidemark.make_schema_private(quote_ident(new_name)::regnamespace);
   ELSIF (SELECT nspacl IS NOT NULL OR pg_get_userbyid(nspowner) <> current_user FROM pg_namespace WHERE oid = heir)
