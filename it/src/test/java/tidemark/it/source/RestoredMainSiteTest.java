@@ -165,6 +165,46 @@ class RestoredMainSiteTest {
     }
   }
 
+  /** A copy that is away is judged by those limits, so they must not cover the new timeline. */
+  @SideBySide
+  @Test
+  void anAdmissionThatIsCutShortDoesNotRaiseTheLimitsOfTheNext() throws IOException, SQLException {
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer();
+        Replication replication =
+            Replication.between(createSource(sourceServer, TABLE), server.createDatabase("copy"))) {
+      Database source = replication.source();
+      replication.catchUp();
+      replication.assertSameAfter("INSERT INTO t VALUES (2)");
+      replication.run().kill();
+      source.execute("ALTER SYSTEM SET restore_command = 'false'");
+      sourceServer.stop();
+      Files.createFile(sourceServer.dataFolder().resolve("recovery.signal"));
+      sourceServer.restart();
+      eventually(() -> assertThat(source.value("SELECT pg_is_in_recovery()")).isEqualTo("f"));
+      Lsn forked = Lsn.parse(source.value("SELECT pg_current_wal_insert_lsn()"));
+      overtake(source);
+
+      String note = source.value("SELECT oid::regclass" + ATTEMPT);
+      String waiting = "SELECT FROM pg_locks WHERE relation = '%s'::regclass AND NOT granted";
+      try (OpenTransaction unused =
+          OpenTransaction.on(source, "BEGIN; ALTER SEQUENCE %s CACHE 1".formatted(note))) {
+        replication.run().restart();
+        eventually(() -> assertThat(source.rows(waiting.formatted(note))).isNotEmpty());
+        replication.run().kill();
+      }
+      replication.run().restart();
+      replication.assertSameAfter("INSERT INTO t VALUES (3)");
+
+      String records =
+          "SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = 'anchor'";
+      assertThat(Json.read(source.value(records), Admissions.class).list())
+          .filteredOn(it -> it.kind() == Admissions.Kind.RESTARTED)
+          .extracting(it -> it.limits().commits())
+          .anyMatch(forked::covers);
+    }
+  }
+
   /** Its cursors are made to look as if the node's clock had been set back by a day since. */
   @SideBySide
   @Test
@@ -341,7 +381,7 @@ class RestoredMainSiteTest {
 
   @SideBySide
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "true, true"})
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void anOldReplicaWithoutADirectoryWaitsOnlyIfTheSourceHasRestarted(
       boolean hasRestarted, boolean sourceHasRecords) {
     try (Postgres sourceServer = Site.smallServer();

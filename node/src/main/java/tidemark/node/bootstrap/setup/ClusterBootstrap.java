@@ -589,6 +589,7 @@ public final class ClusterBootstrap {
             hasGoneBack ? admissions.withoutGapsIn(run) : admissions, copy, each, earlier);
       }
       StoredAdmissions.saveAmidResync(first.session(), admissions);
+      wal.noteTimeline();
     }
     new FullResync(config).check(first.session(), Lsn.ZERO);
     FullResyncRequest.make(first.session());

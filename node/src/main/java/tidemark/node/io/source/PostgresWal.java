@@ -41,6 +41,7 @@ final class PostgresWal implements Source.Wal {
   private final Source.Incarnation incarnation;
   private final SourceEncoding encoding;
   private Optional<WalRereader> reread = Optional.empty();
+  private boolean promoted;
   private Lsn readLimit = Lsn.MAX;
   private Admissions.Limits limits = new Admissions.Limits(Lsn.ZERO, Lsn.ZERO);
 
@@ -151,7 +152,7 @@ final class PostgresWal implements Source.Wal {
       lastCommit = lastCommit.max(reread(fingerprint, from, resume));
     }
     // A standby that had all that was read may yet have lacked the last notes.
-    boolean promoted = !read.equals(timelines.current());
+    promoted = !read.equals(timelines.current());
     SourceNotes notes = new SourceNotes(session, slot);
     if (promoted) {
       limits =
@@ -159,9 +160,9 @@ final class PostgresWal implements Source.Wal {
               notes.read(Note.READ_LIMIT).max(read.end()),
               notes.read(Note.COMMIT_LIMIT).max(read.end()));
     }
-    readLimit = limit(Note.READ_LIMIT, fingerprint, promoted);
+    readLimit = limit(Note.READ_LIMIT, fingerprint);
     SlotProblems.checkNoted(readLimit, fingerprint.passed());
-    Lsn commitLimit = limit(Note.COMMIT_LIMIT, fingerprint, promoted);
+    Lsn commitLimit = limit(Note.COMMIT_LIMIT, fingerprint);
     SlotProblems.checkNoted(commitLimit, lastCommit);
     if (!promoted) {
       limits = new Admissions.Limits(readLimit, commitLimit);
@@ -172,18 +173,26 @@ final class PostgresWal implements Source.Wal {
    * A note from before the initial sync is in no image of the source, so someone has reset it. That
    * may hide a restore, unless the server has not restarted since its WAL was accepted.
    */
-  private Lsn limit(Note note, WalFingerprint fingerprint, boolean promoted) throws SQLException {
+  private Lsn limit(Note note, WalFingerprint fingerprint) throws SQLException {
     SourceNotes notes = new SourceNotes(session, slot);
     Lsn synced = fingerprint.copies().initialSyncLsn();
     Lsn found = notes.read(note);
     boolean reset = !found.equals(Lsn.ZERO) && !found.covers(synced);
     if (reset && fingerprint.incarnation().equals(Optional.of(incarnation))) {
       LOG.warn("someone has reset a sequence of {}_notes; setting it again", slot.name());
-    } else if (!promoted) {
-      return found.max(synced);
+      notes.raise(note, flushed);
+      return found.max(flushed);
     }
-    notes.raise(note, flushed);
-    return found.max(flushed);
+    return found.max(promoted ? flushed : synced);
+  }
+
+  @Override
+  public void noteTimeline() throws SQLException {
+    if (promoted) {
+      SourceNotes notes = new SourceNotes(session, slot);
+      notes.raise(Note.READ_LIMIT, flushed);
+      notes.raise(Note.COMMIT_LIMIT, flushed);
+    }
   }
 
   /** See {@link WalRereader#check}. */

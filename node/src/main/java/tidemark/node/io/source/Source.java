@@ -132,6 +132,12 @@ public interface Source {
     /** Comes before the attempt raises a limit. */
     default void noteAttempt(long attempt, Admissions admissions) throws SQLException {}
 
+    /**
+     * On a new timeline, raises the notes that a standby may have lacked. That erases the {@link
+     * #limits}, so they have to be stored first. Comes before the incarnation is recorded.
+     */
+    default void noteTimeline() throws SQLException {}
+
     /** See {@link SourceNotes#pause}. */
     default Optional<Lsn> notedPause() throws SQLException {
       return Optional.empty();

@@ -167,6 +167,7 @@ final class SourceDivergenceCheck {
                     isAnotherRun && noted != 0,
                     wal.incarnation().started()));
     wal.noteAttempt(attemptNumber, admissions);
+    wal.noteTimeline();
   }
 
   /**
