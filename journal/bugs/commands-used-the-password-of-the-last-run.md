@@ -10,6 +10,8 @@ Fixed. Stop.
 
 **Fix.** A password in the file replaces the stored one of the same database and user (`Config.withPasswordsFrom`).
 
+At first a stale password in the file also replaced the one that `run --source` had been given, so that `verify --config` failed to log in. Now `run` records which of the file's URIs its options have overridden, and those count only once they have changed.
+
 **Cost.** None. With `--data-dir` alone, or a password that is not in the file, a stored one is still used until `run` has been started again.
 
-**Test.** `ConfigFileCommandsTest.aPasswordInTheFileReplacesThatOfTheLastRun`
+**Test.** `ConfigFileCommandsTest.aPasswordInTheFileReplacesThatOfTheLastRun`, `aPasswordThatRunHasOverriddenIsNotUsed`

@@ -37,6 +37,7 @@ public final class DataDir implements AutoCloseable {
   private static final String LOCK = "lock";
   private static final String FORMAT = "format";
   private static final String RUN = "run.json";
+  private static final String OVERRIDDEN = "overridden.json";
   private static final String OWNER = "replicator.json";
   private static final String CERTIFICATES = "own-certs";
   private static final List<String> OURS =
@@ -46,6 +47,8 @@ public final class DataDir implements AutoCloseable {
           CERTIFICATES,
           RUN,
           RUN + ".new",
+          OVERRIDDEN,
+          OVERRIDDEN + ".new",
           OWNER,
           OWNER + ".new",
           FORMAT,
@@ -63,6 +66,8 @@ public final class DataDir implements AutoCloseable {
       Decoding decoding,
       int port,
       String tls) {}
+
+  private record Overridden(List<DatabaseUri> uris) {}
 
   private final Path path;
   private final FileChannel lock;
@@ -182,6 +187,24 @@ public final class DataDir implements AutoCloseable {
             hasOperatorsCertificates(config) ? config.tls().orElseThrow().toString() : null);
     AtomicFileWriter.write(
         path.resolve(RUN), AtomicFileWriter.SECRET, Json.write(run)); // It may hold passwords.
+  }
+
+  /** Records the URIs of the file that {@code run}'s options have overridden. */
+  public void saveOverridden(List<DatabaseUri> uris) throws IOException {
+    if (uris.isEmpty()) {
+      Files.deleteIfExists(path.resolve(OVERRIDDEN));
+    } else {
+      AtomicFileWriter.write(
+          path.resolve(OVERRIDDEN), AtomicFileWriter.SECRET, Json.write(new Overridden(uris)));
+    }
+  }
+
+  public static List<DatabaseUri> readOverridden(Path path) {
+    try {
+      return Json.read(Files.readString(path.resolve(OVERRIDDEN)), Overridden.class).uris();
+    } catch (IOException | UncheckedIOException e) {
+      return List.of();
+    }
   }
 
   /** The addresses and tables of the last {@code run} there, with default settings otherwise. */

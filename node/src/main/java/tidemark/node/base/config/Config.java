@@ -197,15 +197,19 @@ public record Config(
     return withDatabases(source, others);
   }
 
-  /** With the passwords that {@code file} has for the same databases and users. */
-  public Config withPasswordsFrom(Config file) {
+  /**
+   * With the passwords that {@code file} has for the same databases and users, unless overridden.
+   */
+  public Config withPasswordsFrom(Config file, List<DatabaseUri> overridden) {
     List<DatabaseUri> servers =
         file.sites.stream().flatMap(site -> site.servers().stream()).toList();
     return withDatabases(
         source instanceof DatabaseUri ours && file.source instanceof DatabaseUri its
-            ? ours.withPasswordFrom(List.of(its))
+            ? ours.withPasswordFrom(List.of(its), overridden)
             : source,
-        sites.stream().map(site -> site.withUris(uri -> uri.withPasswordFrom(servers))).toList());
+        sites.stream()
+            .map(site -> site.withUris(uri -> uri.withPasswordFrom(servers, overridden)))
+            .toList());
   }
 
   private Config withDatabases(SourceUri otherSource, List<Site> otherSites) {

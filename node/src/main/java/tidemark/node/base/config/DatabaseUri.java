@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -115,14 +116,21 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
    * With the password that one of the others has for the same database and user. One from {@code
    * PGPASSWORD} does not count: it may be meant for another of the operator's connections.
    */
-  DatabaseUri withPasswordFrom(List<DatabaseUri> others) {
+  DatabaseUri withPasswordFrom(List<DatabaseUri> others, List<DatabaseUri> overridden) {
     Map<String, String> all = new HashMap<>(keywords);
     others.stream()
         .filter(other -> isSameDatabase(other) && user().equals(other.user()))
+        .filter(other -> overridden.stream().noneMatch(other::isSameLogin))
         .map(other -> other.keywords.get("password"))
         .filter(password -> password != null && !password.equals(System.getenv("PGPASSWORD")))
         .forEach(password -> all.put("password", password));
     return new DatabaseUri(Map.copyOf(all));
+  }
+
+  private boolean isSameLogin(DatabaseUri other) {
+    return isSameDatabase(other)
+        && user().equals(other.user())
+        && Objects.equals(keywords.get("password"), other.keywords.get("password"));
   }
 
   /** The file that the keyword names, or else the usual one in the user's home if that exists. */

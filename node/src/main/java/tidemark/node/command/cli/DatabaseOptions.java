@@ -1,10 +1,14 @@
 package tidemark.node.command.cli;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Decoding;
 import tidemark.node.role.DataDir;
 
@@ -47,6 +51,27 @@ final class DatabaseOptions {
     return unnamed && DataDir.wasUsed(location.dataDir())
         ? withDecoding(DataDir.readLastRun(location.dataDir()))
         : read(location);
+  }
+
+  /** The file's URIs that these options override. */
+  List<DatabaseUri> overridden(LocationOptions location) {
+    if (location.file().isEmpty() || (source.isEmpty() && replica.isEmpty())) {
+      return List.of();
+    }
+    Config file;
+    try {
+      file = ConfigFile.read(location.file(), ConfigFile.Flags.NONE);
+    } catch (ConfigException e) {
+      return List.of(); // It is not complete without them, so no other command can use it.
+    }
+    List<DatabaseUri> uris = new ArrayList<>();
+    if (source.isPresent() && file.source() instanceof DatabaseUri database) {
+      uris.add(database);
+    }
+    if (replica.isPresent()) {
+      uris.add(file.replica());
+    }
+    return uris;
   }
 
   private Config withDecoding(Config config) {

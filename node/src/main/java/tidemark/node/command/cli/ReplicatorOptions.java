@@ -90,7 +90,8 @@ final class ReplicatorOptions {
               .formatted(describe(file.get()), describe(run)),
           "Give the --data-dir that goes with this file. If the databases have moved, start \"tidemark run\" with the file first.");
     }
-    return file.map(run::withPasswordsFrom).orElse(run);
+    return file.map(read -> run.withPasswordsFrom(read, DataDir.readOverridden(location.dataDir())))
+        .orElse(run);
   }
 
   private static boolean sameSource(Config file, Config run) {

@@ -80,6 +80,7 @@ final class RunCommand implements Callable<Integer> {
         Preflight.checkResuming(given)
             .forEach(outage -> LoggerFactory.getLogger(getClass()).warn("{}", outage));
       }
+      folder.saveOverridden(databases.overridden(location));
       Config config = folder.assignPorts(scope, given);
       NodeConfig self = config.members().get(0);
       listen.secure(config, self);

@@ -73,6 +73,41 @@ class ConfigFileCommandsTest {
         .containsExactly("t:new", "t:new", "t:old", "t:old");
   }
 
+  @Test
+  void aPasswordThatRunHasOverriddenIsNotUsed() throws IOException {
+    String settings =
+        """
+        source = 'postgresql://t:%s@db1/ledger'
+        replica = 'postgresql://t:%s@db2/ledger'
+        """;
+    Path file = folder.resolve("tidemark.toml");
+    Files.writeString(file, settings.formatted("old", "old"));
+    LocationOptions location =
+        CommandLine.populateCommand(new LocationOptions(), "--config=" + file);
+    DatabaseOptions options =
+        CommandLine.populateCommand(
+            new DatabaseOptions(),
+            "--source=postgresql://t:given@db1/ledger",
+            "--replica=postgresql://t:given@db2/ledger");
+    try (DataDir run = new DataDir(location.dataDir())) {
+      run.saveOverridden(options.overridden(location));
+      run.saveRun(
+          options.read(location).withMembers(List.of(DataDir.member(location.dataDir(), 7100))));
+    }
+    assertThat(passwordsWith(file)).containsExactly("given", "given");
+
+    Files.writeString(file, settings.formatted("old", "new"));
+    assertThat(passwordsWith(file)).containsExactly("given", "new");
+  }
+
+  private static List<String> passwordsWith(Path file) {
+    Config found =
+        CommandLine.populateCommand(new ReplicatorOptions(), "--config=" + file).config();
+    return List.of(
+        ((DatabaseUri) found.source()).keywords().get("password"),
+        found.replica().keywords().get("password"));
+  }
+
   private Path write(String settings) throws IOException {
     return Files.writeString(
         folder.resolve("tidemark.toml"), "source = 'postgresql://db1/ledger'\n" + settings);
