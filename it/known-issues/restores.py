@@ -153,6 +153,34 @@ def second_site_is_overwritten_if_one_attempt_reads_both_histories(rig):
     assert is_kept(), "the second site has lost the only copy of row 1"
 
 
+@expected_to_fail("second-site-needs-an-operator-if-the-source-has-no-record-either", fails_with="the second site waits for an operator")
+@case(Cluster, servers="replica far", sites="replica = {replica}\nsites.second.replica = {far}", nodes={})
+def second_site_waits_beside_an_always_trigger(rig):
+    """The source (15) has an event trigger that is enabled ALWAYS. The second site misses a capture, and the main site is lost."""
+    def rows():
+        return attempt(rig.far, "TABLE bystander ORDER BY id")
+
+    def is_kept():
+        return "may hold WAL that the source has lost" in rig.log()
+
+    rig.follow("""CREATE SCHEMA audit;
+        CREATE FUNCTION audit.f() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN RAISE LOG 'AUDITED %', tg_tag; END$$;
+        CREATE EVENT TRIGGER audit ON ddl_command_end EXECUTE FUNCTION audit.f();
+        ALTER EVENT TRIGGER audit ENABLE ALWAYS""", 300)
+    replicate(rig, 0, rig.far)  # No snapshot has this row, so a capture has fed the second site.
+    rig.kill()
+    rig.far.stop()
+    rig.start()
+    replicate(rig, 1, rig.replica)
+    rig.kill()
+    shutil.rmtree(rig.folder / "tidemark-data")
+    rig.replica.wipe()
+    rig.far.start()
+    rig.start()
+    assert eventually(lambda: rows() == [(0,), (1,)] or is_kept(), 300), f"the set-up has failed: {rows()} {rig.log()[-3000:]}"
+    assert not is_kept(), "the second site waits for an operator"
+
+
 @expected_to_fail("a-clone-can-still-pass-for-the-original", fails_with="the original's slot is gone")
 @case(Cluster, **dict(SINGLE, servers="replica clone"))
 def a_clone_can_still_pass_for_the_original(rig):

@@ -19,7 +19,7 @@ At first a promotion listed that comment as left out, which `SourceLostTest.theS
 
 For a while the test avoided this bug, by letting the second site follow a commit first. It is as it was again.
 
-**What it does not cover.** The copy still waits for an operator if the source has no record of its attempt either: it has missed 100 attempts or a whole resync, or a user's event trigger cannot be kept from firing, so that the comment is not written.
+**What it does not cover.** The copy [still waits for an operator](second-site-needs-an-operator-if-the-source-has-no-record-either.md) if the source has no record of its attempt either: it has missed 100 attempts or a whole resync, or a user's event trigger cannot be kept from firing, so that the comment is not written.
 
 **Cost.** One `COMMENT` on the source at each start or takeover of capture, of about 20 kB at most, which schema-only dumps show. A function there. Not measured.
 
