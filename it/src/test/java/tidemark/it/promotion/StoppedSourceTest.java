@@ -365,6 +365,42 @@ class StoppedSourceTest {
     }
   }
 
+  /** The last attempt fails after it has taken the stop over. */
+  @SideBySide
+  @Test
+  void norDoesOneThatFailsGiveTheSourceBackBesideAPromotedSite() throws Exception {
+    try (Postgres server = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Database spare = Servers.newDatabase();
+      try (Replication replication =
+          Replication.between(
+              source,
+              Servers.newDatabase(),
+              cluster -> cluster.set("sites.spare.replica", spare.uri()))) {
+        LocalCluster cluster = replication.cluster();
+        replication.catchUp();
+        eventually(() -> assertThat(refusal(spare, "TABLE postings")).isEmpty());
+        List<String> access = source.rows(ACCESS);
+        holdAfterTheStop(replication, ChildProcess::kill, "promote", "--yes", "--site=replica");
+        promote(cluster, "--source-lost", "--site=spare");
+        source.execute(
+            "SET default_transaction_read_only = off",
+            "CREATE SUBSCRIPTION feed CONNECTION 'host=127.0.0.1 port=1' PUBLICATION p WITH (connect = false)",
+            "ALTER SUBSCRIPTION feed ENABLE");
+
+        String said = finish(cluster.command("promote", "--yes", "--site=replica"), 1);
+
+        assertKeepsOut(source);
+        assertThat(said).contains("enabled subscriptions", "stays stopped");
+        Matcher undo = Pattern.compile("BEGIN READ WRITE;.*COMMIT;").matcher(said);
+        assertThat(undo.find()).isTrue();
+        source.execute(undo.group());
+        assertThat(source.rows(ACCESS)).isEqualTo(access);
+      }
+    }
+  }
+
   @SideBySide
   @Test
   void aSourceThatIsStoppedForOneSiteServesNoOtherAndIsNotGivenBack() {
@@ -812,16 +848,22 @@ class StoppedSourceTest {
     replica.execute("DROP EVENT TRIGGER halt");
   }
 
-  /** Meanwhile the command cannot get any further, since a session that it has to end is frozen. */
   private static ChildProcess holdAfterTheStop(
       Replication replication, Consumer<ChildProcess> meanwhile) throws Exception {
+    return holdAfterTheStop(replication, meanwhile, "promote", "--yes");
+  }
+
+  /** Meanwhile the command cannot get any further, since a session that it has to end is frozen. */
+  private static ChildProcess holdAfterTheStop(
+      Replication replication, Consumer<ChildProcess> meanwhile, String... arguments)
+      throws Exception {
     Database source = replication.source();
     try (OpenTransaction client = OpenTransaction.on(source, "SET application_name = frozen")) {
       String pid =
           source.value("SELECT pid FROM pg_stat_activity WHERE application_name = 'frozen'");
       new ProcessBuilder("sh", "-c", "kill -STOP " + pid).start().waitFor();
       try {
-        ChildProcess command = replication.cluster().command("promote", "--yes");
+        ChildProcess command = replication.cluster().command(arguments);
         eventually(() -> assertThat(refusal(source, WRITE)).isEqualTo("25006"));
         meanwhile.accept(command);
         return command;

@@ -114,7 +114,7 @@ final class DestroyCommand implements Callable<Integer> {
     if (removal.isPresent()) {
       Optional<String> id = known.flatMap(SameReplicatorCheck::replicator);
       if (id.isPresent() && removal.get().hasProvisionalStop(id.get()) && noneIsPromoted(config)) {
-        Promotion.giveSourceBack((DatabaseUri) config.source(), id, System.err::println);
+        Promotion.giveSourceBack(config, id, System.err::println);
       }
       removal.get().warning().ifPresent(System.err::println);
       removal.get().execute();

@@ -85,7 +85,7 @@ final class PromoteCommand implements Callable<Integer> {
       return 0;
     } catch (ProblemException e) {
       if (!sourceLost && config.filter(PromoteCommand::canBePlanned).isPresent()) {
-        Promotion.giveSourceBack((DatabaseUri) config.get().source(), id, System.err::println);
+        Promotion.giveSourceBack(config.get(), id, System.err::println);
       }
       throw e;
     }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
@@ -76,6 +77,10 @@ final class OldSource implements AutoCloseable {
   /** What this attempt has put on the source, or taken over. */
   private Optional<SourceStop> stop = Optional.empty();
 
+  /** A promotion with {@code --source-lost} leaves an earlier attempt's stop provisional. */
+  private volatile boolean besidePromotedSite;
+
+  private volatile boolean adopted;
   private String unguarded = "";
   private volatile boolean fenced;
   private volatile boolean released;
@@ -114,9 +119,14 @@ final class OldSource implements AutoCloseable {
     return session;
   }
 
+  /** If so, an earlier attempt's stop is not undone: two databases would take writes. */
+  void besidePromotedSite(boolean promoted) {
+    besidePromotedSite = promoted;
+  }
+
   /** Undoes the stop of an attempt that was killed before it could have fenced its site. */
   static void giveBackIfAbandoned(
-      DatabaseUri uri, Optional<String> replicator, ProgressListener listener)
+      DatabaseUri uri, Optional<String> replicator, List<Site> sites, ProgressListener listener)
       throws InterruptedException {
     try (Scope scope = new Scope()) {
       if (SourceStop.isProvisional(
@@ -125,6 +135,7 @@ final class OldSource implements AutoCloseable {
         if (SourceStop.isProvisional(source.session)) {
           Optional<SourceStop> found = SourceStop.find(source.session);
           if (found.map(stop -> stop.note().replicator()).equals(replicator)) {
+            source.besidePromotedSite(!OtherSites.ask(sites).promoted().isEmpty());
             source.adopt(found);
           } else if (found.isPresent()) {
             found.get().warning(source.session).ifPresent(listener::say);
@@ -160,7 +171,8 @@ final class OldSource implements AutoCloseable {
     SourceAccess now = SourceAccess.read(session);
     stop = earlier;
     SourceAccess undone = earlier.isPresent() ? earlier.get().undone(session) : now;
-    before = Optional.of(undone).filter(access -> !access.equals(now));
+    adopted = !undone.equals(now);
+    before = Optional.of(undone).filter(access -> adopted);
   }
 
   private boolean isStopped() throws SQLException {
@@ -437,6 +449,11 @@ final class OldSource implements AutoCloseable {
     synchronized (releasing) {
       released = true;
       if (before.isEmpty() || fenced) {
+        return;
+      } else if (adopted && besidePromotedSite) {
+        listener.say(
+            "WARNING: a site has been promoted, so the source stays stopped. If you have given that site up, run on the source: "
+                + undo());
         return;
       }
       try (Scope scope = new Scope()) {

@@ -63,12 +63,14 @@ public final class Promotion {
 
   /**
    * For a planned promotion that has failed, however early. If an attempt before it was killed with
-   * the source stopped and no site fenced, the source takes writes again.
+   * the source stopped and no site fenced, the source takes writes again, unless a site that
+   * answers has been promoted since.
    */
   public static void giveSourceBack(
-      DatabaseUri source, Optional<String> replicator, ProgressListener listener)
+      Config config, Optional<String> replicator, ProgressListener listener)
       throws InterruptedException {
-    OldSource.giveBackIfAbandoned(source, replicator, listener);
+    OldSource.giveBackIfAbandoned(
+        (DatabaseUri) config.source(), replicator, config.sites(), listener);
   }
 
   /** For a site that is not fenced yet. */
@@ -194,6 +196,7 @@ public final class Promotion {
   public PromotionInputs drainSource(Config config, String site)
       throws IOException, SQLException, InterruptedException {
     source = Optional.of(OldSource.open(scope, (DatabaseUri) config.source(), listener));
+    source.get().besidePromotedSite(!warnedOf.isEmpty());
     return new ReplicationDrain(config, reachable, listener).everything(scope, source.get(), site);
   }
 
