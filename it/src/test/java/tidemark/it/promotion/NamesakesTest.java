@@ -176,6 +176,27 @@ class NamesakesTest {
 
   @SideBySide
   @Test
+  void anIndexOfTheSourcesDoesNotFollowTheFunctionThatMakesWay() {
+    String bucket = "CREATE FUNCTION bucket(int) RETURNS int IMMUTABLE RETURN $1 / ";
+    String indexes =
+        "SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE pg_get_indexdef(indexrelid) ~ 'bucket'";
+    onOneServer(
+        bucket + "10; CREATE TABLE loans (id int PRIMARY KEY, v int)",
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute(bucket + "7");
+          replication.source().execute("CREATE INDEX ON loans (bucket(v))");
+          replication.catchUp();
+          eventually(() -> assertThat(replica.rows(indexes)).hasSize(2));
+
+          assertThat(promote(replication.cluster()).leftOut()).isEmpty();
+
+          assertThat(replica.rows(indexes)).isEqualTo(replication.source().rows(indexes));
+        });
+  }
+
+  @SideBySide
+  @Test
   void aForeignKeyThatTheSourceDoesNotEnforceIsListed() {
     onOneServer(
         """

@@ -84,7 +84,7 @@ public final class ConversionPlanner {
     tables = new TableSteps(role, promotedTables, tableConversion, rights, proofs, steps);
     List<Index> wanted =
         promotedTables.all(Index.class).stream().filter(i -> holds(i.owner())).toList();
-    indexes = new IndexSteps(session, promotedTables, wanted, rights, steps);
+    indexes = new IndexSteps(session, promotedTables, wanted, ownFunctions, rights, steps);
   }
 
   public static boolean hasVirtualColumns(Session session) throws SQLException {

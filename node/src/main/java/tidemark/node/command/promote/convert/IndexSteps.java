@@ -23,7 +23,8 @@ import tidemark.node.io.replica.layout.TableLayout;
  */
 final class IndexSteps {
   /** An index of the table of current rows, under the name that it has once the table has moved. */
-  private record Existing(String name, boolean unique, String method) {}
+  private record Existing(
+      String name, boolean unique, String method, boolean callsRenamedFunction) {}
 
   private final PromotedTables promotedTables;
   private final OwnerRights rights;
@@ -45,6 +46,7 @@ final class IndexSteps {
       Session session,
       PromotedTables promotedTables,
       List<Index> indexes,
+      OwnFunctions ownFunctions,
       OwnerRights rights,
       ConversionSteps steps)
       throws SQLException {
@@ -57,7 +59,7 @@ final class IndexSteps {
       Optional<Table> table = promotedTables.table(index.owner());
       if (table.isPresent()) {
         if (!extraIndexes.containsKey(index.owner())) {
-          extraIndexes.put(index.owner(), existing(session, table.get()));
+          extraIndexes.put(index.owner(), existing(session, table.get(), ownFunctions));
         }
         match(index, extraIndexes.get(index.owner()));
       }
@@ -166,6 +168,7 @@ final class IndexSteps {
 
   private static boolean matches(Existing existing, Index index) {
     return !index.exclusion()
+        && !existing.callsRenamedFunction()
         && existing.unique() == index.unique()
         && comparable(existing.method()).equals(comparable(index.method()));
   }
@@ -229,17 +232,22 @@ final class IndexSteps {
             .formatted(index.table(), index.name(), definition));
   }
 
-  private static List<Existing> existing(Session session, Table table) throws SQLException {
+  private static List<Existing> existing(Session session, Table table, OwnFunctions ownFunctions)
+      throws SQLException {
     return session.list(
         """
-        SELECT quote_ident(relname), indisunique, substring(pg_get_indexdef(indexrelid) FROM ' USING (.*)')
+        SELECT quote_ident(relname), indisunique, substring(pg_get_indexdef(indexrelid) FROM ' USING (.*)'),
+          indexrelid IN (SELECT objid FROM pg_depend
+            WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_proc'::regclass AND refobjid::int8 = ANY (?::int8[]))
         FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = ?::regclass AND indisvalid ORDER BY indexrelid
         """,
         row ->
             new Existing(
                 Sql.name(table.schema()) + "." + row.getString(1),
                 row.getBoolean(2),
-                row.getString(3)),
+                row.getString(3),
+                row.getBoolean(4)),
+        ownFunctions.renamed(),
         new TableLayout(table).current());
   }
 }

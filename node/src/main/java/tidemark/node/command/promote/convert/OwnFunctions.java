@@ -26,6 +26,7 @@ final class OwnFunctions {
   private record Own(String subject, long id, String definition, String newName) {}
 
   private final Map<String, Own> bySubject = new HashMap<>();
+  private final Long[] renamed;
 
   OwnFunctions(Session session, PromotedTables promotedTables) throws SQLException {
     String[] subjects =
@@ -39,16 +40,31 @@ final class OwnFunctions {
             row -> new Own(row.getString(1), row.getLong(2), row.getString(3), row.getString(4)),
             (Object) subjects)
         .forEach(own -> bySubject.put(own.subject(), own));
+    renamed =
+        promotedTables.all(Statement.class).stream()
+            .filter(this::displaces)
+            .map(statement -> bySubject.get(statement.subject()).id())
+            .toArray(Long[]::new);
+  }
+
+  /** The OIDs of those that will make way. */
+  Long[] renamed() {
+    return renamed;
+  }
+
+  private boolean displaces(Statement statement) {
+    Own own = bySubject.get(statement.subject());
+    return own != null
+        && statement.sql().startsWith(REPLACES)
+        && !statement.sql().startsWith(own.definition());
   }
 
   /** What has to come before the statement, in its transaction. */
   String makeWay(Statement statement, ConversionSteps steps) {
-    Own own = bySubject.get(statement.subject());
-    if (own == null
-        || !statement.sql().startsWith(REPLACES)
-        || statement.sql().startsWith(own.definition())) {
+    if (!displaces(statement)) {
       return "";
     }
+    Own own = bySubject.get(statement.subject());
     steps.note(
         "The replica's own %s differs from the source's. It is renamed to %s when that one is made."
             .formatted(own.subject(), own.newName()));
