@@ -12,8 +12,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 import tidemark.node.command.promote.PromotionReport;
 
 /** A promotion takes no object of the replica's for the source's, and widens nobody's rights. */
@@ -193,6 +196,40 @@ class NamesakesTest {
 
           assertThat(replica.rows(indexes)).isEqualTo(replication.source().rows(indexes));
         });
+  }
+
+  @SideBySide
+  @Test
+  void nothingOfTheSourcesCallsAFunctionThatCannotMakeWay() {
+    try (Postgres server = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          """
+          CREATE ROLE plain LOGIN; CREATE FUNCTION rate() RETURNS int RETURN 1; CREATE FUNCTION fee() RETURNS int RETURN 1;
+          CREATE TABLE loans (id int PRIMARY KEY, rate int DEFAULT rate(), fee int DEFAULT fee())
+          """);
+      Database replica = server.createDatabase("replica");
+      replica.execute(
+          """
+          ALTER DATABASE replica OWNER TO plain; CREATE FUNCTION rate() RETURNS int RETURN 2;
+          CREATE FUNCTION fee() RETURNS int RETURN 2; ALTER FUNCTION fee OWNER TO plain
+          """);
+      String plain = replica.uri().replace("postgres@", "plain@");
+      try (Replication replication =
+          Replication.between(source, replica, cluster -> cluster.set("replica", plain))) {
+        replication.catchUp();
+
+        PromotionReport report = promote(replication.cluster());
+
+        assertThat(replica.value("INSERT INTO loans VALUES (1) RETURNING rate IS NULL, fee"))
+            .isEqualTo("t|1");
+        assertThat(report.text()).doesNotContain("own function public.rate()");
+        assertThat(whatIsLeftOut(report)).anyMatch(each -> each.contains("default"));
+        replica.execute("ALTER FUNCTION rate RENAME TO my_rate");
+        promote(replication.cluster());
+        assertThat(replica.value("INSERT INTO loans VALUES (2) RETURNING rate")).isEqualTo("1");
+      }
+    }
   }
 
   @SideBySide

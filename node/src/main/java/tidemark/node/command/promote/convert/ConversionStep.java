@@ -152,7 +152,7 @@ public final class ConversionStep {
   }
 
   /** {@code planned} are the objects that some step creates. */
-  Row row(SourceNames names, Set<Integer> planned) {
+  Row row(SourceNames names, Set<Integer> planned, Set<Integer> awaitedFunctions) {
     Set<String> needed = new LinkedHashSet<>(needs);
     List<SourceNames.Claim> claims = new ArrayList<>();
     Set<List<String>> seen = new LinkedHashSet<>();
@@ -160,15 +160,17 @@ public final class ConversionStep {
       names.of(id).stream().filter(seen::add).forEach(n -> claims.add(names.claim(n, id, false)));
     }
     for (List<String> name : names.in(String.join(" ", definitions))) {
-      List<Name> relations =
+      List<Name> awaited =
           names.objectsNamed(name).stream()
               .filter(
-                  each -> each.kind() == Name.Namespace.RELATION && planned.contains(each.owner()))
+                  each ->
+                      (each.kind() == Name.Namespace.RELATION && planned.contains(each.owner()))
+                          || awaitedFunctions.contains(each.owner()))
               .toList();
       if (!seen.add(name)) {
         continue;
       } else if (!namesMayBeMissing) {
-        relations.forEach(relation -> needed.add(Fact.MADE.of(relation.owner())));
+        awaited.forEach(each -> needed.add(Fact.MADE.of(each.owner())));
       }
       // Even what this promotion has made: a schema's owner can replace it.
       claims.add(names.claim(name, object, !namesMayBeMissing));

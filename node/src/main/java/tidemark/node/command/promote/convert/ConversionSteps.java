@@ -2,6 +2,7 @@ package tidemark.node.command.promote.convert;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ public final class ConversionSteps {
 
   private final List<ConversionStep> steps = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
+  private final Set<Integer> awaitedFunctions = new HashSet<>();
   private final Certainty certainty;
   private final SourceNames names;
   private final boolean hasAllDdl;
@@ -82,6 +84,11 @@ public final class ConversionSteps {
     return steps.size();
   }
 
+  /** What names this function of the source's waits for it, since another has its signature. */
+  void awaitFunction(int id) {
+    awaitedFunctions.add(id);
+  }
+
   public void note(String sentence) {
     notes.add(sentence);
   }
@@ -95,7 +102,8 @@ public final class ConversionSteps {
         SELECT number, phase, subject, guard, sql, clear, on_failure, provides, needs, failure
         FROM json_populate_recordset(NULL::tidemark.promotion_step, ?::json)
         """,
-        Json.write(steps.stream().map(step -> step.row(names, planned)).toList()));
+        Json.write(
+            steps.stream().map(step -> step.row(names, planned, awaitedFunctions)).toList()));
     session.call(
         "UPDATE tidemark.promotion SET notes = ?, trusted = ?, definitions_proven = ?",
         Json.write(notes),

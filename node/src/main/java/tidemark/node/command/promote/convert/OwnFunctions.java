@@ -18,12 +18,13 @@ final class OwnFunctions {
   /** The subject is spelled as in {@code definitions.sql}. */
   private static final String NAMESAKES =
       """
-      SELECT subject, oid, pg_get_functiondef(oid), ('replica_' || oid || '_' || proname)::name::text
+      SELECT subject, oid, pg_get_functiondef(oid), ('replica_' || oid || '_' || proname)::name::text, pg_has_role(proowner, 'USAGE'), proname::text
       FROM pg_proc, format('function %s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)) subject
       WHERE oid >= 16384 AND prokind <> 'a' AND subject IN (SELECT unnest(?::text[]))
       """;
 
-  private record Own(String subject, long id, String definition, String newName) {}
+  private record Own(
+      String subject, long id, String definition, String newName, boolean mayRename, String name) {}
 
   private final Map<String, Own> bySubject = new HashMap<>();
   private final Long[] renamed;
@@ -37,7 +38,14 @@ final class OwnFunctions {
     session
         .list(
             NAMESAKES,
-            row -> new Own(row.getString(1), row.getLong(2), row.getString(3), row.getString(4)),
+            row ->
+                new Own(
+                    row.getString(1),
+                    row.getLong(2),
+                    row.getString(3),
+                    row.getString(4),
+                    row.getBoolean(5),
+                    row.getString(6)),
             (Object) subjects)
         .forEach(own -> bySubject.put(own.subject(), own));
     renamed =
@@ -65,10 +73,14 @@ final class OwnFunctions {
       return "";
     }
     Own own = bySubject.get(statement.subject());
-    steps.note(
-        "The replica's own %s differs from the source's. It is renamed to %s when that one is made."
-            .formatted(own.subject(), own.newName()));
-    return "SELECT tidemark.run(format('ALTER ROUTINE %%s RENAME TO %%I', oid::regprocedure, %s)) FROM pg_proc WHERE oid = %d;\n"
-        .formatted(Sql.literal(own.newName()), own.id());
+    if (own.mayRename()) {
+      steps.note(
+          "The replica's own %s differs from the source's. It is renamed to %s when that one is made."
+              .formatted(own.subject(), own.newName()));
+    } else {
+      steps.awaitFunction(statement.owner());
+    }
+    return "SELECT tidemark.run(format('ALTER ROUTINE %%s RENAME TO %%I', oid::regprocedure, %s)) FROM pg_proc WHERE oid = %d AND proname = %s;\n"
+        .formatted(Sql.literal(own.newName()), own.id(), Sql.literal(own.name()));
   }
 }
