@@ -11,6 +11,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
 | Lost data | [An `xml` value loses its declaration](xml-loses-its-declaration.md) |
 | Wrong answer | [`verify` exits with 0 though an index that it cannot read in full is damaged](verify-does-not-read-indexes.md) |
+| Wrong answer | [A `promote` that fails gives the source back beside a promoted site that is away](source-is-given-back-beside-a-promoted-site-that-is-away.md) |
+| Wrong answer | [A concatenation that is prepared on a `bytea` stand-in appends its parameter in hex](concatenation-prepared-on-a-stand-in-is-wrong.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
 | Wrong answer | [A head that is restored from a dump can still answer wrongly](a-restored-promoted-head-can-answer-wrongly.md) |
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
@@ -19,6 +21,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
 | Wrong answer | [A spare head opens after a promotion that no gate has seen](a-spare-head-opens-if-no-gate-has-seen-the-promotion.md) |
 | Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
+| Wrong answer | [After a lost source, a promotion can take a column for a table that was just renamed](promotion-takes-a-column-for-a-renamed-table.md) |
 | Wrong answer | [After a lost source, a promotion leaves out a table that was partitioned by a user's function or type in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Wrong answer | [The consistent LSN goes back if the source, the replica and the data directory are all restored](lsn-goes-back-when-everything-is-restored.md) |
@@ -42,6 +45,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A reader's prepared statement fails for good after a type is altered](prepared-statement-fails-after-a-type-is-replaced.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
+| Stop | [A second site needs an operator if the node and the first copy are lost, and the source has no record either](second-site-needs-an-operator-if-the-source-has-no-record-either.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
 | Stop | [A table with a virtual column stays closed if a user's operator class tells apart equal values of its key](key-with-a-users-operator-class-beside-a-virtual-column.md) |
@@ -117,6 +121,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A second `resync --all` left the shards with former states that did not fit together](a-second-resync-left-the-shards-with-different-states.md) |
 | Lost data | [A second site could be promoted from a source that was stopped for the first](second-site-was-promoted-from-a-stopped-source.md) |
 | Lost data | [A second site that was away during a restore was overwritten if the record of the restore was lost](second-site-is-overwritten-if-the-restore-is-forgotten.md) |
+| Lost data | [A second site was overwritten if capture was killed while it accepted a source on a new timeline](second-site-was-overwritten-if-an-admission-was-cut-short.md) |
 | Lost data | [A second site was overwritten if the data directory was lost during Tidemark's own resync](a-lost-directory-during-a-resync-forgot-the-restore.md) |
 | Lost data | [A source before 15.13, 16.9 or 17.5 left out a newly published table's changes](unpatched-source-loses-a-tables-changes.md) |
 | Lost data | [A superuser could commit DDL on the old source after a planned promotion](superuser-could-run-ddl-on-the-old-source.md) |
@@ -163,6 +168,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [`wait --lsn` took another replicator's replica for its own](wait-for-an-lsn-took-any-replica.md) |
 | Wrong answer | [`wait --whole` exited with 0 while a table was closed](wait-whole-succeeded-while-a-table-was-closed.md) |
 | Wrong answer | [`wait` and `resync TABLE` were satisfied by lost WAL in stopped queues](stopped-queues-satisfied-wait-on-a-restored-source.md) |
+| Wrong answer | [A `promote` that failed gave the source back beside a promoted site](source-was-given-back-beside-a-promoted-site.md) |
 | Wrong answer | [A child's null cost a promoted parent its NOT NULL constraints](a-childs-null-cost-a-promoted-parent-its-not-nulls.md) |
 | Wrong answer | [A column that was added unseen lost its default](a-column-added-unseen-lost-its-default.md) |
 | Wrong answer | [A commit that came again with other changes was resumed at the wrong row](a-commit-that-came-again-with-other-changes-was-resumed.md) |
@@ -198,6 +204,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A new partition's unique index was made on the table that had had its name](new-partition-lost-its-indexes-to-a-renamed-table.md) |
 | Wrong answer | [A parent answered without the rows of an extension's partition](a-parent-answered-without-an-extensions-partition.md) |
 | Wrong answer | [A planned promotion did not notice a writer that touched only sequences, or tables that are not replicated](promotion-missed-a-writer-of-sequences.md) |
+| Wrong answer | [A promoted default called the replica's function, which could not be renamed](promoted-default-called-a-function-that-could-not-make-way.md) |
 | Wrong answer | [A promoted sequence gave values that had been given before](promoted-sequence-gave-values-again.md) |
 | Wrong answer | [A promoted sequence was at its start for a while](promoted-sequence-was-at-its-start-for-a-while.md) |
 | Wrong answer | [A promotion could bring a table in a requested resync forward across DDL that no trigger had reported](promotion-restored-a-table-across-unreported-ddl.md) |
@@ -244,6 +251,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A virtual column took the collation of its expression](a-virtual-column-took-the-collation-of-its-expression.md) |
 | Wrong answer | [A waiting site published an LSN at which its copies disagreed](waiting-site-published-where-its-copies-disagreed.md) |
 | Wrong answer | [A waiting site went back with queues from before their successors](waiting-site-went-back-with-queues-from-before-their-successors.md) |
+| Wrong answer | [After a lost source, a new child cost its parent NOT NULL or the identity, and had stale generated columns](a-new-child-cost-a-promoted-parent-its-constraints.md) |
 | Wrong answer | [After a lost source, a promoted parent lacked the rows of a new child](a-promoted-parent-lacked-a-new-childs-rows.md) |
 | Wrong answer | [After a lost source, a promotion gave a renamed column's checks and policies to its namesake](promotion-bound-definitions-to-a-columns-namesake.md) |
 | Wrong answer | [After a lost source, a promotion kept the old bound of a user's type without saying so](promotion-kept-an-old-bound-without-saying-so.md) |
@@ -253,6 +261,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that was made in the last moments](promotion-left-out-a-new-partitioned-table.md) |
 | Wrong answer | [After a lost source, a promotion missed the last bounds of an enum or a domain](promotion-missed-the-last-bounds-of-an-enum.md) |
 | Wrong answer | [After a lost source, a promotion went by a partition's old bound, and by columns' old names](promotion-kept-a-partitions-old-bound.md) |
+| Wrong answer | [After a lost source, a table that had just left its parent lacked its checks](a-former-child-lost-its-checks-in-a-promotion.md) |
 | Wrong answer | [After a lost source, a table that was made in the last moments took duplicates](promoted-table-of-the-last-moments-took-duplicates.md) |
 | Wrong answer | [After a promotion, look-ups missed rows that lay outside their partition's bound](promoted-partitions-held-rows-outside-their-bounds.md) |
 | Wrong answer | [After a promotion, the gate opened the site's spare head](a-spare-head-opened-beside-the-promoted-one.md) |
@@ -304,6 +313,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A promotion made a table's grants without its row security](grants-were-made-without-their-row-security.md) |
 | Security | [A promotion ran an ordinary role's function that a superuser's called by name](promotion-runs-a-function-that-a-superusers-calls-by-name.md) |
 | Security | [A promotion took an object of the replica for the source's of that name](promotion-took-a-namesake-for-the-sources-object.md) |
+| Security | [A promotion's refresh ran the check of another role's child as a superuser](a-promotions-refresh-ran-a-childs-check-as-superuser.md) |
 | Security | [A publication with a name like Tidemark's stopped replication](a-publication-with-a-like-name-stopped-replication.md) |
 | Security | [A reader went on reading after a REVOKE, through what it had built before a schema change](a-revoked-reader-went-on-reading-a-former-view.md) |
 | Security | [A reader's column grant passed to another column](a-column-grant-passed-to-another-column.md) |
@@ -439,6 +449,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A ZooKeeper that had gone back gave out ledger ids again, and capture stopped](restored-zookeeper-gives-out-ledger-ids-again.md) |
 | Stop | [After a change of password, a head refused new readers until the gate restarted](a-head-kept-a-shards-old-password.md) |
 | Stop | [After a lost source, a promotion could not get past a serial column that had just been renamed or dropped](promotion-stopped-at-a-renamed-serial-column.md) |
+| Stop | [After a lost source, a promotion took a type in a policy for a column](a-promotion-took-a-policys-type-for-a-column.md) |
 | Stop | [After a power loss, a sync or rebuild waited for two hours](power-loss-hung-a-connection-for-two-hours.md) |
 | Stop | [After a spare copy was rebuilt from the source, the gate could discard the intact copies of all shards](rebuilt-spare-copy-makes-the-gate-discard-intact-ones.md) |
 | Stop | [After an unseen change of key, a channel waited for ever for a moved row](half-of-a-moved-row-was-sent.md) |
@@ -590,6 +601,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [A new gate whose first query failed did not name a table that refused](a-failed-probe-counted-as-a-new-gates-first-look.md) |
 | Status | [A new gate's first answers omitted the closed tables of a site with a head](new-gate-omitted-a-heads-closed-tables.md) |
 | Status | [A pause ended without a word if the data directories were lost](pause-ends-when-the-data-directory-is-lost.md) |
+| Status | [A promoted index called the replica's function, and not the source's](promoted-index-followed-a-renamed-function.md) |
 | Status | [A promotion changed some details of the schema without saying so](promotion-changed-details-without-saying-so.md) |
 | Status | [A promotion dropped lesser options without a word](promotion-dropped-lesser-options-silently.md) |
 | Status | [A promotion enforced a foreign key whose triggers were disabled, and did not say so](promotion-enforced-a-disabled-foreign-key-silently.md) |
