@@ -77,16 +77,34 @@ def statement_prepared_in_a_rebuild_fails_for_good(rig):
 @expected_to_fail("concatenation-prepared-on-a-stand-in-is-wrong", fails_with=r"the prepared statement gives \[\]")
 @case()
 def concatenation_prepared_on_a_stand_in_misses_rows(rig):
-    """A column with a reserved name makes the table unsupported for a while. A reader prepares a statement meanwhile."""
-    rig.follow("CREATE EXTENSION citext; CREATE TABLE users (id int PRIMARY KEY, email citext); INSERT INTO users VALUES (1, 'ann')")
-    rig.source.sql("ALTER TABLE users ADD _tm_x int")
-    assert rig.caught_up(90), "the set-up has failed"
+    """A user's type keeps the replica from creating the extension for a while. A reader prepares a statement meanwhile."""
+    rig.follow()
+    rig.replica.sql("CREATE TYPE citext AS ENUM ()")
+    rig.source.sql("CREATE EXTENSION citext; CREATE TABLE users (id int PRIMARY KEY, email citext); INSERT INTO users VALUES (1, 'ann')")
+    assert rig.caught_up(90) and refused(attempt(rig.replica, "TABLE users")), "the set-up has failed"
     with contextlib.closing(session(rig.replica)) as reader:
         ask(reader, "PREPARE find AS SELECT id FROM users WHERE email || $1 = 'ann@x'")
-        rig.source.sql("ALTER TABLE users DROP _tm_x")
-        rig.same("TABLE users", seconds=90)
+        rig.replica.sql("DROP TYPE citext")
+        rig.same("TABLE users", seconds=150)
         answer = attempt(reader, "EXECUTE find('@x')")
         assert answer == [(1,)] or reader.closed, f"the prepared statement gives {answer}"
+
+
+@expected_to_fail("plain-role-cannot-follow-a-moved-extension", fails_with=r"the table is closed: .*must be owner of")
+@case(config="channels = 1")
+def moved_extension_closes_a_plain_roles_table(rig):
+    """Tidemark's role on the replica is no superuser, and has created the extension, as a rebuild does. Then the source moves it."""
+    rig.replica.sql("CREATE ROLE plain LOGIN IN ROLE pg_signal_backend; ALTER DATABASE postgres OWNER TO plain")
+    rig.config.write_text(rig.config.read_text().replace(rig.replica.uri, rig.replica.uri.replace("postgres@", "plain@")))
+    rig.follow("CREATE SCHEMA other; CREATE EXTENSION citext; CREATE TABLE users (id int PRIMARY KEY, email citext)")
+    rig.source.sql("ALTER EXTENSION citext SET SCHEMA other")
+    assert rig.caught_up(90), "the set-up has failed"
+    deadline = time.monotonic() + 120
+    while attempt(rig.replica, "TABLE users") != []:
+        closed = str(attempt(rig.replica, "TABLE tidemark.closed_tables"))
+        assert "must be owner of" not in closed, f"the table is closed: {closed}"
+        assert time.monotonic() < deadline, f"a wait has run out: {closed}"
+        time.sleep(0.2)
 
 
 USUAL_LOCK_TABLE = {"extra": "max_connections = 100\nshared_buffers = 128MB"}

@@ -11,12 +11,12 @@ column's enum. It got 40001. Once the table was open, the statement compared cas
 
 **Fix.** A change to a type takes only that type from a table. One class, `StandInTypes`, chooses every stand-in that a reader can see, so that it later compares as the true type does, or not at all:
 - An extension's type, or a domain over one, gets that type where the server has it. A rebuild creates the extensions before its placeholders.
-- Otherwise it gets `bytea`, which has no implicit cast. So does a type of which nothing is known, and an extension's in an unsupported table or one that could not be created.
+- Otherwise it gets `bytea`, which has no implicit cast. So does a type of which nothing is known, and an extension's in a table that could not be created.
 - A domain over `char` or `name` gets that. The rest keep `text`.
 
 To end the readers' sessions was weighed and not built: no session can see what another has prepared, so it would end all of them at each change of a type.
 
 **Cost.** On a `bytea` stand-in, `lower(email)` or a comparison with a `varchar` parameter gives 42883 and not 40001. A statement that was prepared on a stand-in [may still fail](prepared-statement-fails-after-a-type-is-replaced.md), and [one form is now wrong](concatenation-prepared-on-a-stand-in-is-wrong.md).
-A rebuilt server denies its tables for as long as it takes to create the extensions. If the source then moves one before the rebuild has its snapshot, a superuser has to move it on the replica, as after any later move.
+A rebuilt server denies its tables for as long as it takes to create the extensions. If the source then moves one before the rebuild has its snapshot, [a superuser has to move it on the replica](plain-role-cannot-follow-a-moved-extension.md), as after any later move.
 
 **Test.** `StandInsTest`, `StandInTypesTest`.

@@ -231,7 +231,7 @@ final class TypeUpdater {
               : column -> usedBroken && column.uses(broken);
       boolean unknown = relation.allColumns().stream().anyMatch(isUnknown);
       if (unknown) {
-        draft.relations.put(id, standIns(draft.types.keySet()).of(relation, isUnknown));
+        draft.relations.put(id, standIns().of(relation, isUnknown));
         stripped.add(id);
       }
       if (unknown || usedBroken) {
@@ -252,16 +252,16 @@ final class TypeUpdater {
             && (!outdated || earlier.filter(it -> it.allColumns().contains(column)).isPresent()));
   }
 
-  /** For a closed relation, which holds no rows. */
+  /** For a closed relation, which holds no rows. It keeps the extensions' types that are known. */
   Table withoutOwnTypes(Table relation) {
-    return standIns(Set.of()).of(relation, column -> !Table.ownTypes(List.of(column)).isEmpty());
+    return standIns().of(relation, column -> !Table.ownTypes(List.of(column)).isEmpty());
   }
 
-  private StandInTypes standIns(Set<Integer> available) {
+  private StandInTypes standIns() {
     return new StandInTypes(
         Stream.of(before.types(), described.values(), draft.types.values())
             .flatMap(Collection::stream)
             .toList(),
-        available);
+        draft.types.keySet());
   }
 }

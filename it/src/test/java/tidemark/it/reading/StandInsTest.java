@@ -60,6 +60,33 @@ class StandInsTest {
     }
   }
 
+  /** A column with a reserved name makes the table unsupported. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void whileItIsUnsupported(Pairing pairing) throws SQLException {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(USERS);
+    try (Pairing.Running running = pairing.start(source)) {
+      Replication replication = running.replication();
+      replication.catchUp();
+      source.execute("ALTER TABLE users ADD _tm_x int");
+      eventually(
+          () -> assertThat(refusal(replication.replica(), "TABLE users")).isEqualTo("40001"));
+      replication.catchUp();
+      try (Connection reader = replication.replica().connect();
+          Statement reading = reader.createStatement()) {
+        prepare(reading);
+        reading.execute("PREPARE append AS SELECT id FROM users WHERE login || $1 = 'Ann@x'");
+        source.execute("ALTER TABLE users DROP _tm_x");
+        replication.catchUp();
+        replication.awaitOpen();
+        assertThat(reading.executeQuery("EXECUTE append('@x')").next()).isTrue();
+        assertFinds(reading);
+      }
+    }
+  }
+
   /** An open transaction holds up the rebuild. */
   @SideBySide
   @Test
