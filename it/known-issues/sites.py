@@ -288,16 +288,77 @@ def spare_head_opens_if_no_gate_has_seen_the_promotion(rig):
     assert not eventually(lambda: attempt(spare, "TABLE bystander") == [], 180), "the spare head answers without the promoted database's row"
 
 
-@expected_to_fail("an-emptied-promoted-site-waits-for-a-restart", fails_with="the empty database is not built")
-@case(Cluster, servers="a b", sites="sites.main.replica = {a}\nsites.recovery.replica = {b}", nodes={})
-def an_emptied_site_after_a_drill(rig):
-    """After a drill, the second site gets an empty database at the same address."""
+TWO_COPIES_AND_A_SITE = dict(servers="head a b far", sites=TWO_COPIES["sites"] + "\nsites.recovery.replica = {far}")
+
+
+def promote_the_spare_copy(rig):
+    """Returns the copy that the head reads, and the promoted one."""
     rig.follow()
-    code, said = rig.command("promote", "--yes", "--source-lost", "--site", "recovery")
+    assert rig.command("verify", "--copy", "main/0/0", "main/0/1")[0] == 0, "the set-up has failed"
+    options = str(rig.head.sql("SELECT srvoptions FROM pg_foreign_server WHERE srvname = 'tidemark_0'"))
+    read, spare = (rig.a, rig.b) if rig.a.host in options else (rig.b, rig.a)
+    code, said = rig.command("promote", "--yes", "--source-lost", "--replica", spare.uri)
     assert code == 0, f"the set-up has failed: {said}"
-    assert eventually(lambda: any(site["state"] == "promoted" for site in rig.status().get("sites", [])), 150), "the set-up has failed"
-    rig.b.wipe()
-    assert rig.reaches(rig.b, 45), "the empty database is not built"
+    return read, spare
+
+
+@expected_to_fail("a-spare-head-opens-if-no-gate-has-seen-the-promotion", fails_with="the head answers without")
+@case(Cluster, **TWO_COPIES)
+def only_sites_head_answers_beside_its_promoted_copy(rig):
+    """With one site, the node ends before it has closed the head."""
+    _, promoted = promote_the_spare_copy(rig)
+    promoted.sql("INSERT INTO bystander DEFAULT VALUES")
+    assert eventually(lambda: any(each.poll() is not None for each in rig.processes.values()), 120), "the set-up has failed: the node runs"
+    assert attempt(rig.head, "TABLE bystander") != [], "the head answers without the promoted database's row"
+
+
+@expected_to_fail("spare-copy-of-a-promoted-site-keeps-old-versions", fails_with="no old version is removed")
+@case(Cluster, **TWO_COPIES_AND_A_SITE)
+def spare_copy_of_a_promoted_site_keeps_old_versions(rig):
+    """One copy is promoted. The other is still fed."""
+    fed, _ = promote_the_spare_copy(rig)
+    assert eventually(lambda: "stays closed" in rig.log(), 120), "the set-up has failed"
+    for _ in range(15):
+        rig.source.sql("UPDATE accounts SET balance = balance + 1")
+    oid = rig.source.sql("SELECT 'accounts'::regclass::oid")[0][0]
+    def has(copy, counter):
+        return attempt(copy, f"SELECT sum({counter}) > 5000 FROM pg_stat_user_tables WHERE relname ~ '{oid}'") == [(True,)]
+    assert eventually(lambda: has(fed, "n_tup_ins") and has(rig.far, "n_tup_del"), 180), "the set-up has failed"
+    assert eventually(lambda: has(fed, "n_tup_del"), 40), "no old version is removed"
+
+
+@expected_to_fail("a-retired-server-that-is-down-keeps-its-site-closed", fails_with="the emptied site stays closed")
+@case(Cluster, **TWO_COPIES_AND_A_SITE)
+def emptied_site_with_a_retired_copy_down(rig):
+    """After a drill, the head and the copy that took writes are emptied. The other copy is down."""
+    rig.follow()
+    assert rig.command("verify", "--copy", "main/0/0", "main/0/1")[0] == 0, "the set-up has failed"
+    code, said = rig.command("promote", "--yes", "--source-lost", "--site", "main")
+    assert code == 0, f"the set-up has failed: {said}"
+    chosen, retired = (rig.a, rig.b) if f"Write to postgresql://postgres@{rig.a.host}" in said else (rig.b, rig.a)
+    assert eventually(lambda: re.search(re.escape(retired.host) + r"\S* has been promoted", rig.log()), 120), "the set-up has failed"
+    retired.stop()
+    rig.head.wipe()
+    chosen.wipe()
+    assert eventually(lambda: attempt(chosen, "SELECT setup IS NOT NULL FROM tidemark_data.setup") == [(True,)], 180), "the set-up has failed"
+    assert rig.reaches(rig.head, 30), "the emptied site stays closed"
+
+
+@expected_to_fail("promotion-keeps-a-function-that-returns-a-former-views-rows", fails_with="it returns .*former_view")
+@case(Cluster, **SINGLE)
+def function_on_both_sides_returns_a_tables_rows(rig):
+    """Source and replica have the same function."""
+    function = "CREATE FUNCTION rich() RETURNS SETOF accounts LANGUAGE sql AS 'SELECT * FROM accounts'"
+    rig.follow(BANK + function)
+    rig.replica.sql(function)
+    code, said = rig.command("promote", "--yes")
+    assert code == 0, f"the set-up has failed: {said}"
+    returns = "SELECT prorettype::regtype::text FROM pg_proc WHERE oid = 'rich'::regproc"
+    first = rig.replica.sql(returns)
+    if first != [("accounts",)]:  # The way out that the entry gives.
+        rig.replica.sql("DROP FUNCTION rich")
+        assert rig.command("promote", "--yes")[0] == 0 and attempt(rig.replica, returns) == [("accounts",)], "the set-up has failed"
+    assert first == [("accounts",)], f"it returns {first}"
 
 
 @expected_to_fail("source-is-given-back-beside-a-promoted-site-that-is-away", fails_with="two databases take writes")

@@ -9,7 +9,7 @@ Nor was there one if the replica and the data directory had been restored togeth
 
 **Cause.** Only the head and the copies that it reads were asked, and they had never been fenced. The warning of a restart was only for a single server without queues.
 
-**Fix.** The command also asks the other copies that the head knows, and refuses if one has later commits under a later head (`ReplacedHeadCheck`). It does not if the head has been pointed at restored copies, as in a drill.
+**Fix.** The command also asks the other copies that the head knows, and refuses if one has a later state under a later head (`ReplacedHeadCheck`). It does not if the head has been pointed at restored copies, as in a drill.
 Where nobody can tell, the report warns (`ReachableServers.doubts`): if such a copy does not answer, if several servers do not, or if the replica or all its heads have restarted since a gate opened them. Queues lift that only if they cannot have gone back.
 
 **Cost.** The command waits for those copies, one by one. The warning also comes after a harmless restart. A copy that joined the site after the head was last active is not asked.

@@ -12,6 +12,6 @@ That head looked writable, and answered without the promoted database's writes.
 **Fix.** The gate records in ZooKeeper which servers it has found promoted (`PromotedServers`). While a site has one, it ends each other head's lease and makes it read-only.
 A server leaves the record when it answers as not promoted, or leaves the file. [A gate that has never seen one](a-spare-head-opens-if-no-gate-has-seen-the-promotion.md) cannot know.
 
-**Cost.** A read from ZooKeeper for each site with heads when a gate starts. To promote one spare copy closes its site's heads. Spare copies are still fed, though no head reads them.
+**Cost.** A read from ZooKeeper for each site with heads when a gate starts. To promote one spare copy closes its site's heads, and the command does not say so. Spare copies are still fed, and [keep old versions](spare-copy-of-a-promoted-site-keeps-old-versions.md). [A fenced server that is down keeps the site closed](a-retired-server-that-is-down-keeps-its-site-closed.md).
 
 **Test.** `SpareServersTest.theSpareHeadOfAPromotedSiteStaysClosedUntilThatIsEmptied`

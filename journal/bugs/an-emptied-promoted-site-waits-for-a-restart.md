@@ -1,15 +1,16 @@
-# A promoted site that gets an empty database is not built until the gate restarts
+# A promoted site that got an empty database was not built until the gate restarted
 
-Open. Stop.
+Fixed. Stop.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** Testers of the operator's tools.
 
 **How it showed.** After a drill, the promoted second site got an empty database at the same address. The status went on saying "given up: the database has been promoted".
+Once [a promoted server closed its site's heads](a-spare-head-opened-beside-the-promoted-one.md), a drill on one spare copy kept the live site closed in the same way.
 
-**Cause.** `CopyPublisher` never connects again to a copy that it has found promoted, and `SiteState.promoted` is never cleared.
+**Cause.** `CopyPublisher` never connected again to a copy that it had found promoted.
 
-**What was tried.** Nothing was built. The mark may be lifted only when none of the site's servers is promoted any more, or [a spare head would open beside one](a-spare-head-opened-beside-the-promoted-one.md).
+**Fix.** It asks every 2 s. A site counts as promoted while one of its copies was last found so, [even one that is down](a-retired-server-that-is-down-keeps-its-site-closed.md).
 
-**How to avoid it.** Empty all servers of the site, and then restart the nodes.
+**Cost.** The gate connects to each promoted copy every 2 s, until its site leaves the configuration.
 
-**Test.** `an_emptied_site_after_a_drill` in `it/known-issues/sites.py`
+**Test.** `SpareServersTest.aSiteOpensAgainOnceItsPromotedCopyIsEmptied`

@@ -61,7 +61,7 @@ public sealed interface CopyEvent extends Event {
    */
   record FoundEmpty(String copy, String reason, boolean withAllShards) implements Answer {}
 
-  /** Its site has been promoted, and will never need another frame. There is no session. */
+  /** Its site has been promoted, and needs no frames until it is emptied. There is no session. */
   record FoundPromoted(String copy) implements Answer {}
 
   /** The catalog in force at a consistent LSN. It comes before the answer that has that LSN. */

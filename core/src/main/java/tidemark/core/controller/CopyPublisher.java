@@ -16,6 +16,9 @@ final class CopyPublisher {
 
   private static final long PING_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** How often a promoted copy is asked whether it has been emptied. */
+  private static final long PROMOTED_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final ClusterState cluster;
   private final SiteState site;
   private final CopyState copy;
@@ -24,7 +27,6 @@ final class CopyPublisher {
   private boolean busy;
 
   private boolean connected;
-  private boolean promoted;
 
   /**
    * Whether a rebuild has begun since the session was asked for. Whatever it reports is then out of
@@ -84,7 +86,7 @@ final class CopyPublisher {
   /** Starts the most urgent action, if the session is free. */
   void advance(Step step) {
     outdated |= copy.isBeingRebuilt() && (connected || busy);
-    if (!busy && !promoted) {
+    if (!busy && (!copy.isPromoted() || step.since(lastActionNanos) >= PROMOTED_NANOS)) {
       next(step)
           .ifPresent(
               action -> {
@@ -160,20 +162,26 @@ final class CopyPublisher {
     if (answer instanceof CopyEvent.Failed failed) {
       sessionEnded(failed.reason(), step);
     } else if (answer instanceof CopyEvent.FoundEmpty empty) {
+      setPromoted(false, step);
       if (!outdated) {
         copy.foundEmpty(empty.withAllShards());
       }
       sessionEnded(empty.reason(), step);
     } else if (answer instanceof CopyEvent.FoundPromoted) {
-      promoted = true;
-      site.promoted();
+      setPromoted(true, step);
       sessionEnded("the database has been promoted", step);
-      step.retentionChanged();
     } else if (answer instanceof CopyEvent.Disconnected) {
       sessionEnded("being rebuilt", step);
     } else if (!outdated) {
       copy.watchdog().answered(step.now());
       succeeded(answer, step);
+    }
+  }
+
+  private void setPromoted(boolean promoted, Step step) {
+    if (promoted != copy.isPromoted()) {
+      copy.setPromoted(promoted);
+      step.retentionChanged();
     }
   }
 
@@ -206,6 +214,7 @@ final class CopyPublisher {
   }
 
   private void sessionBegan(CopyEvent.Connected found, Step step) {
+    setPromoted(false, step);
     connected = true;
     revealed = Optional.empty();
     cursorsNanos = step.now();
@@ -239,7 +248,7 @@ final class CopyPublisher {
   }
 
   private void sessionEnded(String reason, Step step) {
-    if (!outdated || promoted) {
+    if (!outdated || copy.isPromoted()) {
       copy.failed(reason, step.now());
     }
     connected = false;

@@ -49,6 +49,9 @@ final class CopyState {
   private long restsUntilNanos;
   private boolean empty;
 
+  /** As it was last found. A server that is down stays so. */
+  private boolean promoted;
+
   /** Counts only while it is empty. */
   private boolean emptiedWithAllShards;
 
@@ -262,6 +265,14 @@ final class CopyState {
     emptiedWithAllShards = withAllShards;
   }
 
+  boolean isPromoted() {
+    return promoted;
+  }
+
+  void setPromoted(boolean now) {
+    promoted = now;
+  }
+
   void trust() {
     trusted = true;
   }
@@ -398,7 +409,7 @@ final class CopyState {
 
   /** What {@link tidemark.core.gate.RecoveryPolicy} needs to know. */
   CopyReport report(
-      Lsn published, Lsn siteFloor, Duration giveUp, boolean promoted, long nowNanos) {
+      Lsn published, Lsn siteFloor, Duration giveUp, boolean sitePromoted, long nowNanos) {
     boolean awaitsRow =
         hasProblems()
             && problems.values().stream()
@@ -419,7 +430,7 @@ final class CopyState {
             case RECENTLY_AWAY -> isRecentlyAway(nowNanos);
             case STALLED -> watchdog.isStalledFor(giveUp, nowNanos);
             case ABANDONED -> watchdog.isAbandoned();
-            case PROMOTED -> promoted;
+            case PROMOTED -> sitePromoted;
           };
       if (present) {
         symptoms.add(symptom);

@@ -104,7 +104,6 @@ final class SiteState {
   private Lsn schemaChangeOnHead = Lsn.ZERO;
 
   private boolean open;
-  private boolean promoted;
 
   /** Empty until a head has said. */
   private Optional<List<QuarantinedRelation>> quarantinedOnHead = Optional.empty();
@@ -196,8 +195,8 @@ final class SiteState {
     open = false;
   }
 
-  void promoted() {
-    promoted = true;
+  private boolean isPromoted() {
+    return copies.stream().anyMatch(CopyState::isPromoted);
   }
 
   void published(TimedLsn now, Step step) {
@@ -397,6 +396,7 @@ final class SiteState {
   List<CopyReport> reports(long nowNanos) {
     Lsn published = highestPublished.lsn();
     List<Lsn> skipped = byShard.stream().map(shard -> skippedBy(shard, nowNanos)).toList();
+    boolean promoted = isPromoted();
     List<CopyReport> reports = new ArrayList<>();
     for (CopyState copy : copies) {
       // Rows that key updates have moved below this LSN may be gone: another shard has skipped
@@ -435,7 +435,7 @@ final class SiteState {
         watermarks.gateOf(spec),
         watermarks.heldAt(spec),
         open && Arrays.stream(read).noneMatch(CopyState::hasFailed),
-        promoted,
+        isPromoted(),
         new ClusterSnapshot.Frontier(
             frontier, closedTables.dated(readableAt(frontier)), lastWhole(frontier)),
         catalogs.copy(),

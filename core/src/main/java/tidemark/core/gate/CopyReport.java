@@ -39,7 +39,7 @@ public record CopyReport(
     STALLED,
     /** {@link RecoveryPolicy#shouldAbandonAtCap} was true, and it has not moved since. */
     ABANDONED,
-    /** Its site has been promoted, and will never want another frame. */
+    /** Its site has been promoted, and wants no frames until it is emptied. */
     PROMOTED
   }
 

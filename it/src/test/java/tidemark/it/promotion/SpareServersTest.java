@@ -2,12 +2,17 @@ package tidemark.it.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Copies.currentTable;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.promotion.Promotions.promote;
 
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -62,6 +67,115 @@ class SpareServersTest {
       PromotionReport report = promote(replication.cluster(), throughOld[1], throughOld[2]);
       assertThat(report.text()).contains(RESTARTED, "If another head has read");
     }
+  }
+
+  @SideBySide
+  @Test
+  void aReplacedHeadIsNotPromotedBesideItsPromotedSuccessor() {
+    try (Site site = Site.start(TWO_RACKS, Site::smallServer);
+        Replication replication = Replication.between(source(), site, all -> all)) {
+      List<Rack> racks = racks(replication, site);
+      racks.get(0).halt();
+      replication.source().execute("INSERT INTO t VALUES (1)");
+      replication.awaitRows(racks.get(1).head().database(), COUNT, "1");
+      replication.run().kill();
+      promote(replication.cluster(), "--source-lost", through(racks.get(1)));
+      racks.get(0).restart();
+
+      assertThat(
+              finish(
+                  replication
+                      .cluster()
+                      .command("promote", "--source-lost", through(racks.get(0)), "--yes"),
+                  1))
+          .contains("has been promoted already");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theOnlyHeadLeftIsPromotedThoughSomeChannelsAreAhead() throws SQLException {
+    Database source = source();
+    source.execute("CREATE TABLE held (k int PRIMARY KEY)");
+    try (Site site = Site.start(TWO_RACKS, Site::smallServer);
+        Replication replication =
+            Replication.between(
+                source, site, all -> all.plan(Map.of("public.held", "0", "public.t", "1")))) {
+      List<Rack> racks = racks(replication, site);
+      Rack old = racks.get(0);
+      Rack next = racks.get(1);
+      old.head().postgres().halt();
+      source.execute("INSERT INTO t VALUES (1)");
+      replication.awaitRows(next.head().database(), COUNT, "1");
+      Database read = old.copy().database();
+      Database other = next.copy().database();
+      try (Connection first = other.connect();
+          Connection second = read.connect()) {
+        hold(first, other);
+        source.execute("INSERT INTO held VALUES (1)");
+        Promotions.awaitStored(read, "held", "k = 1");
+        replication.awaitRows(
+            read, "SELECT min(resolved_lsn) >= max(applied_lsn) FROM tidemark_data.channel", "t");
+        hold(second, read);
+        source.execute("BEGIN; INSERT INTO held VALUES (2); INSERT INTO t VALUES (2); COMMIT");
+        Promotions.awaitStored(other, "t", "k = 2");
+        replication.run().kill();
+        next.head().postgres().halt();
+        for (Database copy : List.of(read, other)) {
+          copy.execute(
+              "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name ~ '^tidemark '");
+        }
+      }
+      old.head().postgres().restart();
+
+      promote(replication.cluster(), "--source-lost", through(old));
+      assertThat(read.rows("TABLE t")).containsExactly("1");
+    }
+  }
+
+  private static void hold(Connection connection, Database copy) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; LOCK " + currentTable(copy, "held") + " IN SHARE MODE");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSiteOpensAgainOnceItsPromotedCopyIsEmptied() {
+    Database source = source();
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Site other = Site.start("other", TWO_RACKS, Site::smallServer);
+        Replication replication =
+            new Replication(
+                source,
+                site.heads().get(0).database(),
+                Replication.usual(LocalCluster.between(source.uri(), site)).site(other).start())) {
+      List<Rack> racks = racks(replication, other);
+      Site.Server drilled = racks.get(1).copy();
+      eventually(
+          () ->
+              assertThat(
+                      refusal(
+                          drilled.database(),
+                          "SELECT 1 / count(*) FROM tidemark_data.setup WHERE setup IS NOT NULL"))
+                  .isEmpty());
+      promote(replication.cluster(), "--source-lost", "--replica=" + drilled.database().uri());
+      eventually(() -> assertThat(replication.run().log()).contains("stays closed"));
+      drilled.postgres().halt();
+      drilled.wipe();
+      drilled.postgres().restart();
+      source.execute("INSERT INTO t VALUES (1)");
+
+      eventually(
+          () ->
+              assertThat(other.heads())
+                  .anyMatch(
+                      head -> refusal(head.database(), "SELECT 1 / count(*) FROM t").isEmpty()));
+    }
+  }
+
+  private static String through(Rack rack) {
+    return "--replica=" + rack.head().database().uri();
   }
 
   @SideBySide

@@ -3,15 +3,20 @@ package tidemark.node.command.promote;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import tidemark.core.ProblemException;
 import tidemark.core.election.HeadEpoch;
 import tidemark.core.log.Lsn;
+import tidemark.core.routing.Shard;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
+import tidemark.node.command.promote.SiteServer.CopyContents;
+import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.head.ForeignServer;
 
 /**
@@ -21,13 +26,12 @@ import tidemark.node.io.replica.head.ForeignServer;
 final class ReplacedHeadCheck {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private static final String FENCE_IF_AHEAD =
-      "SELECT fence FROM tidemark_data.setup, tidemark_data.shard"
-          + " WHERE id = ? AND EXISTS (SELECT FROM tidemark_data.channel WHERE applied_lsn > ?)";
-
   private ReplacedHeadCheck() {}
 
-  /** Fails if a copy has followed a later head to later commits. Returns what is in doubt. */
+  /**
+   * Fails if a copy has followed a later head to a later state, or has been promoted with this one.
+   * Returns what is in doubt.
+   */
   static List<String> check(ReachableServers reachable) throws SQLException {
     Optional<SiteServer> head = reachable.servers().stream().filter(SiteServer::isHead).findAny();
     if (head.isEmpty()) {
@@ -36,8 +40,8 @@ final class ReplacedHeadCheck {
     List<DatabaseUri> read = ForeignServer.copiesRead(head.get().session());
     List<DatabaseUri> others = new ArrayList<>(ForeignServer.copiesProbed(head.get().session()));
     if (read.stream().anyMatch(copy -> others.stream().noneMatch(copy::isSameDatabase))) {
-      return List
-          .of(); // It has been pointed at restored copies, and the others are the original's.
+      // It has been pointed at restored copies, and the others are the original's.
+      return List.of();
     }
     others.removeIf(copy -> read.stream().anyMatch(copy::isSameDatabase));
     if (others.isEmpty()) {
@@ -45,26 +49,74 @@ final class ReplacedHeadCheck {
     }
     String replicator = head.get().session().text("SELECT replicator FROM tidemark_data.head");
     long epoch = head.get().published().epoch();
-    Lsn reached = reachable.best().resolved().lsn();
+    ReachableServers.Best best = reachable.best();
+    Lsn reached = best.resolved().lsn();
+    Lsn last = Lsn.ZERO;
+    Set<Shard> ahead = new HashSet<>();
+    for (SiteServer copy : best.shards()) {
+      last = last.max(copy.lastCommit());
+      if (!reached.covers(copy.contents().orElseThrow().resolved().lsn())) {
+        ahead.add(copy.shard());
+      }
+    }
     List<String> doubts = new ArrayList<>();
+    Optional<DatabaseUri> witness = Optional.empty();
+    int unknown = 0;
     for (DatabaseUri copy : others) {
       try (Scope scope = new Scope()) {
         Session session = Database.replica(copy).open(scope, "check").withNetworkTimeout(TIMEOUT);
-        Optional<Long> fence =
-            session.first(FENCE_IF_AHEAD, row -> row.getLong(1), replicator, reached.bits());
-        if (fence.filter(its -> !HeadEpoch.isAtLeast(epoch, its)).isPresent()) {
-          throw new ProblemException(
-              "the head %s has been replaced by another".formatted(head.get().uri()),
-              "Its copies reach only %s, and %s has later commits, which readers may have seen. Nothing was changed."
-                  .formatted(reached, copy),
-              "Name the other head with --replica, or give the cluster file with --config. To give those commits up, stop that copy.");
+        if (PromotedCheck.isPromoted(session)) {
+          doubts.add(
+              "WARNING: a promotion has reached the copy %s already. With this one, two databases may take writes."
+                  .formatted(copy));
+          if (hasFinalLsnBelow(session, copy, reached.min(last))) {
+            unknown++;
+            continue;
+          }
+        }
+        Optional<CopyContents> contents =
+            SiteServer.contents(session).filter(its -> its.replicator().equals(replicator));
+        if (contents.isEmpty()) {
+          unknown++;
+        } else if (!reached.covers(contents.get().resolved().lsn())) {
+          ahead.add(SiteServer.shardAt(session.text("SELECT place FROM tidemark_data.setup")));
+          if (!HeadEpoch.isAtLeast(epoch, contents.get().fence())
+              && !reached.covers(SiteServer.lastCommit(session))) {
+            witness = Optional.of(copy);
+          }
         }
       } catch (SQLException e) {
+        unknown++;
         doubts.add(
             "The copy %s could not be asked. If another head has read from it, readers may have seen more than is promoted."
                 .formatted(copy));
       }
     }
+    // A head publishes only what some copy of every shard has.
+    if (witness.isPresent() && ahead.size() + unknown >= best.shards().size()) {
+      throw new ProblemException(
+          "the head %s has been replaced by another".formatted(head.get().uri()),
+          "Its copies reach only %s, and %s has later commits, which readers may have seen. Nothing was changed."
+              .formatted(reached, witness.get()),
+          "Name the other head with --replica, or that copy if there is one shard, or give the cluster file with --config. To give those commits up, stop that copy.");
+    }
     return doubts;
+  }
+
+  /** Fails if its promotion has every commit up to {@code last}. False until that has decided. */
+  private static boolean hasFinalLsnBelow(Session session, DatabaseUri copy, Lsn last)
+      throws SQLException {
+    Optional<Lsn> end =
+        session
+            .first("SELECT final_lsn FROM tidemark.promotion", row -> row.getString(1))
+            .map(Lsn::parse);
+    if (end.filter(lsn -> lsn.covers(last)).isPresent()) {
+      throw new ProblemException(
+          "the copy %s has been promoted already, with every commit that this head can show"
+              .formatted(copy),
+          "Promoting this head too would leave two writable databases. Nothing was changed.",
+          "Use the promoted database. If you have given it up, stop that copy.");
+    }
+    return end.isPresent();
   }
 }

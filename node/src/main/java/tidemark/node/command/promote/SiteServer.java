@@ -165,6 +165,10 @@ final class SiteServer {
   }
 
   Shard shard() {
+    return shardAt(place);
+  }
+
+  static Shard shardAt(String place) {
     Matcher shard = SHARD.matcher(place);
     return shard.matches()
         ? new Shard(Integer.parseInt(shard.group(1)), Integer.parseInt(shard.group(2)))
@@ -173,6 +177,10 @@ final class SiteServer {
 
   /** Empty for a copy that is still being built. */
   Optional<CopyContents> contents() throws SQLException {
+    return contents(session);
+  }
+
+  static Optional<CopyContents> contents(Session session) throws SQLException {
     return session
         .first(
             Sql.load(SiteServer.class, "copy-contents.sql"),
@@ -203,6 +211,10 @@ final class SiteServer {
 
   /** The latest commit of which any channel has applied a part. */
   Lsn lastCommit() throws SQLException {
+    return lastCommit(session);
+  }
+
+  static Lsn lastCommit(Session session) throws SQLException {
     return new Lsn(session.number("SELECT max(applied_lsn) FROM tidemark_data.channel"));
   }
 

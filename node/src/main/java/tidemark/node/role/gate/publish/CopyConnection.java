@@ -60,6 +60,7 @@ public final class CopyConnection {
   private Lsn highest = Lsn.ZERO;
 
   private boolean hasRecordedNodes;
+  private boolean hasLoggedPromotion;
 
   public CopyConnection(
       LeaderTerm term, Site site, Copy copy, ReaderLimit readers, PromotedServers promoted) {
@@ -107,11 +108,15 @@ public final class CopyConnection {
       throw e;
     } catch (PromotedException e) {
       promoted.found(copy.uri());
-      LOG.warn("{}", e.getMessage());
+      if (!hasLoggedPromotion) {
+        hasLoggedPromotion = true;
+        LOG.warn("{}", e.getMessage());
+      }
       controller.post(new CopyEvent.FoundPromoted(name));
       return;
     }
     promoted.foundUnpromoted(copy.uri());
+    hasLoggedPromotion = false;
     startMaintenance(scope);
     CopyEvent.Answer answer;
     long renewedNanos = System.nanoTime();

@@ -166,7 +166,9 @@ public final class HeadConnection {
     if (!servers.isEmpty()) {
       session.retire();
       throw new IOException(
-          "the head stays closed, since its site has been promoted on " + new TreeSet<>(servers));
+          "the head stays closed, since its site has been promoted on "
+              + new TreeSet<>(servers)
+              + "; to replicate there again, empty those servers or take them out of the configuration");
     }
   }
 

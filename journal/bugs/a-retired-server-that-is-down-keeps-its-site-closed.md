@@ -1,0 +1,15 @@
+# A site that is filled again after a promotion stays closed while one of its servers is down
+
+Open. Stop.
+
+**Found by.** A tester of [the fix that closes a promoted site's heads](a-spare-head-opened-beside-the-promoted-one.md), which causes it.
+
+**How it showed.** After a drill, a site's servers were emptied, and one copy was down. It had been fenced, but had never taken writes. The other copy was built, but no head opened.
+
+**Cause.** The gate records every server that it finds fenced, and cannot know that one which is down has been emptied.
+
+**What was tried.** Only the message was changed: it now gives the remedy. To record only the chosen servers was not built: a retired one may be all that a gate sees of a promotion.
+
+**How to avoid it.** Bring that server back empty, or take it out of the configuration and restart the nodes.
+
+**Test.** `emptied_site_with_a_retired_copy_down` in [it/known-issues](../../it/known-issues), expected to fail.
