@@ -170,6 +170,12 @@ final class CopyState {
     return !problems.isEmpty();
   }
 
+  boolean awaitsRow() {
+    return hasProblems()
+        && problems.values().stream()
+            .allMatch(each -> each.kind() == ChannelProblem.Kind.AWAITS_HANDOVER);
+  }
+
   boolean isHeldBySchemaChange() {
     return problems.values().stream()
         .anyMatch(each -> each.kind() == ChannelProblem.Kind.SCHEMA_CHANGE);
@@ -410,10 +416,7 @@ final class CopyState {
   /** What {@link tidemark.core.gate.RecoveryPolicy} needs to know. */
   CopyReport report(
       Lsn published, Lsn siteFloor, Duration giveUp, boolean sitePromoted, long nowNanos) {
-    boolean awaitsRow =
-        hasProblems()
-            && problems.values().stream()
-                .allMatch(each -> each.kind() == ChannelProblem.Kind.AWAITS_HANDOVER);
+    boolean awaitsRow = awaitsRow();
     Set<CopyReport.Symptom> symptoms = EnumSet.noneOf(CopyReport.Symptom.class);
     for (CopyReport.Symptom symptom : CopyReport.Symptom.values()) {
       boolean present =

@@ -401,13 +401,29 @@ final class SiteState {
     for (CopyState copy : copies) {
       // Rows that key updates have moved below this LSN may be gone: another shard has skipped
       // them, or they have been removed.
-      Lsn floor = settled;
+      Lsn floor = removedFor(copy, nowNanos);
       for (int shard = 0; shard < skipped.size(); shard++) {
         floor = shard == copy.shard().number() ? floor : floor.max(skipped.get(shard));
       }
       reports.add(copy.report(published, floor, cluster.giveUp(), promoted, nowNanos));
     }
     return reports;
+  }
+
+  /**
+   * Rows that the site has published may have been removed. But a slow copy of another shard has
+   * yet to hand over its own, and a copy whose peer serves the readers can wait for that.
+   */
+  private Lsn removedFor(CopyState copy, long nowNanos) {
+    if (copiesOf(copy.shard().number()).stream()
+        .noneMatch(peer -> peer.confirmed().lsn().covers(settled))) {
+      return settled;
+    }
+    return copies.stream()
+        .filter(other -> !other.shard().equals(copy.shard()))
+        .filter(other -> other.mayApplyMore(nowNanos) && !other.awaitsRow())
+        .map(other -> other.consistent().lsn().max(other.floor()))
+        .reduce(settled, Lsn::min);
   }
 
   /**

@@ -144,12 +144,10 @@ public final class RecoveryPolicy {
 
   /** Empty if the copy needs no rebuild, or if it is better to wait for a peer. */
   public Optional<Rebuild> plan(CopyReport copy) {
-    Optional<Lack> lack = lack(copy);
-    if (lack.isEmpty()) {
+    if (lack(copy).isEmpty()) {
       return Optional.empty();
     }
-    boolean handover = lack.get() == Lack.HANDOVER;
-    Optional<CopyReport> peer = peerOf(copy).filter(best -> !handover || best.isAheadOf(copy));
+    Optional<CopyReport> peer = peerOf(copy);
     if (peer.isPresent()) {
       return Optional.of(new Rebuild(List.of(copy), peer));
     } else if (byShard.get(copy.shard()).stream().anyMatch(RecoveryPolicy::maySoonBePeer)) {
@@ -233,13 +231,18 @@ public final class RecoveryPolicy {
     return together;
   }
 
-  /** The furthest copy to build from, at the same site if possible. */
+  /**
+   * The furthest copy to build from, at the same site if possible. If this one waits for a row, a
+   * peer that is no further would wait for it too.
+   */
   private Optional<CopyReport> peerOf(CopyReport copy) {
+    boolean handover = lack(copy).equals(Optional.of(Lack.HANDOVER));
     return byShard.get(copy.shard()).stream()
         .filter(other -> other.phase() == FOLLOWING && holdsQueues(other))
         .max(
             Comparator.comparing((CopyReport other) -> other.site().equals(copy.site()))
-                .thenComparing(CopyReport::consistent));
+                .thenComparing(CopyReport::consistent))
+        .filter(best -> !handover || best.isAheadOf(copy));
   }
 
   private boolean awaitsLostShard(CopyReport copy) {

@@ -110,6 +110,54 @@ class SiteStateTest {
   }
 
   @Test
+  void aSpareWaitsForAPublishedRowWhileASlowCopyHasYetToHandItOver() {
+    ClusterSpec.Site spec = Specs.sharded(1, 2, 2);
+    SiteState site = new SiteState(Specs.cluster(spec, 2, 1, MaxSkew.UNLIMITED), spec, 0);
+    CopyState slow = site.copiesOf(0).get(0);
+    CopyState waiting = site.copiesOf(1).get(0);
+    CopyState peer = site.copiesOf(1).get(1);
+    connect(slow, 99);
+    connect(site.copiesOf(0).get(1), 900, 900);
+    connect(waiting, 99);
+    connect(peer, 900);
+    awaitRow(waiting, 99);
+    site.published(at(900), step);
+    site.review(new Step(Duration.ofSeconds(2).toNanos()));
+    site.review(new Step(Duration.ofSeconds(4).toNanos()));
+    long later = Duration.ofMinutes(1).toNanos();
+    LongPredicate isGone = now -> site.reports(now).get(2).has(Symptom.AWAITS_ROW_BELOW_FLOOR);
+    assertThat(isGone.test(later)).isFalse();
+
+    peer.failed("no answer", 0);
+    assertThat(isGone.test(later)).as("the readers need it").isTrue();
+    connect(peer, 900);
+
+    connect(slow, 900);
+    assertThat(isGone.test(later)).as("the slow copy is past the row").isTrue();
+    connect(slow, 99);
+
+    slow.failed("no answer", 0);
+    assertThat(isGone.test(later)).as("the slow copy is gone").isTrue();
+    connect(slow, 99);
+    assertThat(isGone.test(later)).isFalse();
+
+    awaitRow(slow, 99);
+    assertThat(isGone.test(later)).as("each would wait for the other").isTrue();
+  }
+
+  private static void awaitRow(CopyState copy, long lsn) {
+    int channel = copy.channels().get(0);
+    copy.progressReported(
+        new Assignment(copy.name(), 1, List.of(channel), 1),
+        new AssignmentProgress(
+            copy.name(),
+            1,
+            1,
+            List.of(new ResolvedLsn(at(lsn), new Lsn(lsn))),
+            List.of(new ChannelProblem(channel, ChannelProblem.Kind.AWAITS_HANDOVER, ""))));
+  }
+
+  @Test
   void aResumedHeadHasNoLsnInTheStatusUntilItsClosedTablesAreKnown() {
     List<Consumer<SiteState>> news =
         List.of(

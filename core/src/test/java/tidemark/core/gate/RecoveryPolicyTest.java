@@ -137,6 +137,17 @@ class RecoveryPolicyTest {
   }
 
   @Test
+  void aShardThatLacksARowIsNotSparedForAPeerThatIsNoFurther() {
+    CopyReport trimmed = copy("main", 0, FOLLOWING, 200, FRAMES_TRIMMED, FLOOR_UNPUBLISHED);
+    CopyReport waiting = copy("main", 1, FOLLOWING, 100, AWAITS_ROW, AWAITS_ROW_BELOW_FLOOR);
+
+    assertThat(fromSource(trimmed, waiting, copy("main", 1, FOLLOWING, 100)))
+        .containsExactly(trimmed, waiting);
+    assertThat(fromSource(trimmed, waiting, copy("main", 1, FOLLOWING, 200)))
+        .containsExactly(trimmed);
+  }
+
+  @Test
   void aCopyThatAvoidsItsPeerAtAnotherSiteTakesNoTurnEither() {
     CopyReport trimmed = copy("main", 0, FOLLOWING, 100, FRAMES_TRIMMED);
     CopyReport justFilled = copy("main", 1, FOLLOWING, 200, FLOOR_UNPUBLISHED);

@@ -89,7 +89,8 @@ class SimulationTest {
     "CLUSTER, 6813",
     "CLUSTER, 7698",
     "REBUILDS, 269",
-    "REBUILDS, 13152"
+    "REBUILDS, 13152",
+    "SPARES, 13550"
   })
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void aSeedThatLostAnIntactShardKeepsEveryPromise(Scenario.Kind kind, long seed) {
@@ -112,6 +113,12 @@ class SimulationTest {
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void theSeedThatDropsAMovedRowJustAfterARebuildKeepsEveryPromise() {
     runOrFail(Scenario.Kind.REBUILDS, 11375);
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = SEED, matches = ".+")
+  void theSeedInWhichOnlyOneCopyHasReportedItsWaitKeepsEveryPromise() {
+    runOrFail(Scenario.Kind.REBUILDS, 6869);
   }
 
   private static Simulation.Outcome runOrFail(Scenario.Kind kind, long seed) {
