@@ -40,17 +40,6 @@ def promotion_misses_a_setval_of_the_last_second(rig):
     assert value > 10**15, f"the sequence has gone back to {value}"
 
 
-@expected_to_fail("promotion-takes-a-column-for-a-renamed-table", fails_with=r"the view gives \[\(3,\)\]")
-@case()
-def promotion_takes_a_column_for_a_renamed_table(rig):
-    """shop.items is both a table and a column. The table gets the name of another column just before the source is lost."""
-    rig.follow("""CREATE SCHEMA shop; CREATE TABLE shop.items (id int PRIMARY KEY); INSERT INTO shop.items VALUES (1);
-        CREATE TABLE shop (id int PRIMARY KEY, items int, goods int); INSERT INTO shop VALUES (1, 2, 3);
-        CREATE VIEW in_stock AS SELECT shop.items AS n FROM shop, shop.items i""")
-    lose_source_after(rig, "ALTER TABLE shop.items RENAME TO goods", "tidemark.definitions", "in_stock")
-    assert (answer := attempt(rig.replica, "TABLE in_stock")) == [(2,)], f"the view gives {answer}"
-
-
 @expected_to_fail("promotion-runs-a-function-whose-name-is-computed", fails_with="ran as a superuser")
 @case()
 def promotion_runs_a_function_whose_name_is_computed(rig):

@@ -1,18 +1,19 @@
-# After a lost source, a promotion can take a column for a table that was just renamed
+# After a lost source, a promotion took a column or a function for a table that was just renamed
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** A tester of [the fix that follows renames](promotion-misses-a-view-and-a-default-after-unread-ddl.md).
 
-**How it showed.** A table is renamed, and the source is lost before the definitions are read again.
+**How it showed.** A table was renamed, and the source was lost before the definitions were read again. Nothing was listed.
 
-- A view reads column `items` of table `shop`, and the renamed table was `items` in schema `shop`. If its new name is that of another column of `shop`, the view shows that column, and nothing is listed. Otherwise the view is listed and left out.
-- A policy with its table's whole row, as in `to_jsonb(t)`, and a view with the table's name in a `regtype` literal, are listed and left out.
+- A view read column `items` of table `shop`, and the renamed table was `items` in schema `shop`. Its new name was that of another column of `shop`, and the view showed that column.
+- A function with the table's name was renamed with it. Views and checks could then call another function of the new name.
 
-**Cause.** The new name is put into the text of the definitions, where `shop.items` can be either.
+**Cause.** The new name is put into the text of the definitions, where `shop.items` can be any of the three.
 
-**What was tried.** No fix was built. One would give the tables their former names for the length of a step, as `FormerColumnNames` does for columns, so that PostgreSQL resolves the names.
+**Fix.** A function's name is left alone. A view, function, rule or policy is left out and listed if the name stands where a column can, and something in it is named like the schema and may have such a column.
 
-**How to avoid it.** The report names the tables that differ from the reading. Make the views and policies on them again before you let clients in. A planned promotion is not affected.
+**Cost.** Such an object has to be made again, even if the name was the table, as it may be after a comma. So does a policy with a renamed table's whole row, as in `to_jsonb(t)`, a view with its name in a `regtype` literal,
+and an aggregate whose function has its name. All are listed. A planned promotion is not affected.
 
-**Test.** `promotion_takes_a_column_for_a_renamed_table` in [it/known-issues](../../it/known-issues/promotion.py)
+**Test.** `TableRenamesTest`

@@ -36,7 +36,13 @@ final class SqlText {
   /** What follows a function, or a table that has an alias. */
   private static final Pattern NEEDS_NO_ALIAS = Pattern.compile("\\(| (?:AS )?[a-z_\"]");
 
+  /** What never precedes a column. Only a query's own FROM starts a line. */
+  private static final Pattern BEFORE_NO_COLUMN =
+      Pattern.compile(
+          "(?:(?:\\n *FROM|JOIN) \\(*|(?:DELETE FROM|UPDATE|INTO|USING|ONLY|\\bON|TO|RETURNS|SETOF) |::)\\z");
+
   private static final String REGCLASS = "'::regclass";
+  private static final String REFERENCES = "REFERENCES ";
 
   private SqlText() {}
 
@@ -51,6 +57,23 @@ final class SqlText {
       }
     }
     return names.stream().filter(name -> name.size() == 2).distinct().toList();
+  }
+
+  /** Each name, as it is printed. */
+  static List<String> names(String sql) {
+    return TOKEN.matcher(sql).results().map(MatchResult::group).filter(SqlText::isName).toList();
+  }
+
+  /** Those of these qualified names that stand where a column can. */
+  static List<String> whereColumnsCanBe(String sql, Set<String> names) {
+    return TOKEN
+        .matcher(sql)
+        .results()
+        .filter(token -> names.contains(token.group()) && !sql.startsWith("(", token.end()))
+        .filter(token -> !BEFORE_NO_COLUMN.matcher(sql).region(0, token.start()).find())
+        .map(MatchResult::group)
+        .distinct()
+        .toList();
   }
 
   static List<String> parts(String name) {
@@ -71,6 +94,19 @@ final class SqlText {
             token ->
                 Matcher.quoteReplacement(
                     isName(token.group()) ? replacement.apply(token.group()) : token.group()));
+  }
+
+  /** Replaces the names of these tables. A function may have the same name. */
+  static String replaceTables(String sql, Map<String, String> names) {
+    return TOKEN
+        .matcher(sql)
+        .replaceAll(
+            token ->
+                Matcher.quoteReplacement(
+                    sql.startsWith("(", token.end())
+                            && !sql.startsWith(REFERENCES, token.start() - REFERENCES.length())
+                        ? token.group()
+                        : names.getOrDefault(token.group(), token.group())));
   }
 
   /** Like {@link #replaceNames}, except for those of types, collations and functions. */

@@ -1,5 +1,7 @@
 package tidemark.node.command.promote.convert;
 
+import com.google.common.collect.Iterables;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,11 @@ import tidemark.node.command.promote.convert.Definitions.Statement;
  */
 record TableRenames(Map<String, String> names) {
   private static final Set<Stage> HAVE_QUERIES = Set.of(Stage.CODE, Stage.RULE, Stage.POLICY);
+  private static final Set<String> IMPLICIT_ALIASES = Set.of("old", "new", "excluded");
+
+  /** Fails in a statement's place, so that the object is listed, and so is all that needs it. */
+  private static final String AMBIGUOUS =
+      "DO 'BEGIN RAISE ''a name in it may be a column or a table that was renamed''; END'";
 
   static TableRenames between(Map<Integer, Relation> read, Map<Integer, Relation> kept) {
     Map<String, String> names = new HashMap<>();
@@ -47,7 +54,7 @@ record TableRenames(Map<String, String> names) {
 
   private Item applyTo(Item item, Map<Integer, Relation> read) {
     if (item instanceof Statement statement) {
-      return withQualifiers(statement, read.get(statement.owner())).renamed(this::applyTo);
+      return withQualifiers(statement, read).renamed(this::applyTo);
     } else if (item instanceof Constraint constraint) {
       return constraint.renamed(this::applyTo);
     } else if (item instanceof Name name) {
@@ -57,10 +64,15 @@ record TableRenames(Map<String, String> names) {
   }
 
   /** A query qualifies its columns by the names that their tables had. */
-  private Statement withQualifiers(Statement it, Relation table) {
+  private Statement withQualifiers(Statement it, Map<Integer, Relation> read) {
     if (!HAVE_QUERIES.contains(it.stage())) {
       return it;
     }
+    if (SqlText.whereColumnsCanBe(it.sql(), names.keySet()).stream()
+        .anyMatch(name -> mayBeColumn(SqlText.parts(name), it.sql(), read.values()))) {
+      return new Statement(it.stage(), it.owner(), it.creates(), it.subject(), AMBIGUOUS);
+    }
+    Relation table = read.get(it.owner());
     String sql = it.stage() == Stage.POLICY && table != null ? inPolicy(it.sql(), table) : it.sql();
     return new Statement(
         it.stage(),
@@ -68,6 +80,21 @@ record TableRenames(Map<String, String> names) {
         it.creates(),
         it.subject(),
         SqlText.withAliases(sql, names.keySet()));
+  }
+
+  /** Whether the query has something that is named like the schema, and may have such a column. */
+  private static boolean mayBeColumn(List<String> name, String sql, Collection<Relation> tables) {
+    return IMPLICIT_ALIASES.contains(name.get(0))
+        || SqlText.names(sql).stream()
+            .filter(other -> Iterables.getLast(SqlText.parts(other)).equals(name.get(0)))
+            .anyMatch(
+                other ->
+                    tables.stream()
+                        .noneMatch(it -> it.name().equals(other) && lacks(it, name.get(1))));
+  }
+
+  private static boolean lacks(Relation table, String column) {
+    return table.columns().stream().noneMatch(it -> it.unquoted().equals(column));
   }
 
   /**
@@ -90,7 +117,6 @@ record TableRenames(Map<String, String> names) {
   }
 
   String applyTo(String sql) {
-    return SqlText.replaceRegclasses(
-        SqlText.replaceNames(sql, name -> names.getOrDefault(name, name)), names);
+    return SqlText.replaceRegclasses(SqlText.replaceTables(sql, names), names);
   }
 }
