@@ -54,6 +54,20 @@ def promotion_runs_a_function_whose_name_is_computed(rig):
     assert "run as a superuser" not in Path(f"{rig.replica.folder}.log").read_text(), "an ordinary role's code ran as a superuser"
 
 
+@expected_to_fail("promotion-runs-a-function-whose-name-is-computed", fails_with="ran as a superuser")
+@case()
+def promotion_plans_a_query_that_is_a_string(rig):
+    """A superuser's materialized view hands a query to ts_stat(). It reads an ordinary role's table, whose index has her function."""
+    rig.follow("""CREATE ROLE mallory; CREATE FUNCTION allowed() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+          IF current_user = 'postgres' THEN RAISE LOG 'run as a %', 'superuser'; END IF;
+          RETURN true; END $$;
+        CREATE TABLE notes (id int PRIMARY KEY, body tsvector); CREATE INDEX ON notes (id) WHERE allowed();
+        ALTER FUNCTION allowed OWNER TO mallory; ALTER TABLE notes OWNER TO mallory;
+        CREATE MATERIALIZED VIEW words AS SELECT * FROM ts_stat('SELECT body FROM public.notes')""")
+    promote(rig)
+    assert "run as a superuser" not in Path(f"{rig.replica.folder}.log").read_text(), "an ordinary role's code ran as a superuser"
+
+
 @expected_to_fail("promotion-leaves-out-a-table-that-the-wal-cannot-restore", fails_with="archive gives 42P01")
 @case()
 def promotion_leaves_out_a_rewritten_table(rig):

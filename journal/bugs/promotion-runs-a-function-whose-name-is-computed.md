@@ -5,6 +5,8 @@ Open. Security.
 **Found by.** Known before this round.
 
 **How it showed.** A superuser's index calls a superuser's function, which puts the name of an ordinary role's together and executes that. The promotion runs it as a superuser, as `REINDEX` does on the source.
+Nor is a table found that a query in a string names, as for `ts_stat()`: the refresh of a superuser's view then runs an ordinary role's code in that table, or in a child. By the code, the same holds for a superuser's check or index
+whose function reads the parent of such a child through a view, or in a body that is not a string; that has not been run.
 Two lesser gaps are of the same kind. During a step, a role's code can read the tables that are lent to it, and without a superuser's event trigger it can run DDL on them. And an extension's function that the source
 keeps from `PUBLIC` has the extension's own privileges until the conversion has made the revocations.
 
@@ -12,6 +14,6 @@ keeps from `PUBLIC` has the extension's own privileges until the conversion has 
 
 **What was tried.** [Names that a body spells out](promotion-runs-a-function-that-a-superusers-calls-by-name.md) are now found. Nothing tells beforehand what dynamic SQL will call.
 
-**How to avoid it.** Let no superuser's table or function call a function that an ordinary role owns. Keep untrusted users out of the replica while it is promoted.
+**How to avoid it.** Let no superuser's table or function call a function that an ordinary role owns, or read such a role's table in those ways. Keep untrusted users out of the replica while it is promoted.
 
-**Test.** `promotion_runs_a_function_whose_name_is_computed` in `it/known-issues`.
+**Test.** `promotion_runs_a_function_whose_name_is_computed` and `promotion_plans_a_query_that_is_a_string` in `it/known-issues`.

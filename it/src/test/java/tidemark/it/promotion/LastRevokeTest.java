@@ -487,6 +487,37 @@ class LastRevokeTest {
     }
   }
 
+  /** The planner evaluates the predicates of a table's indexes for any query of it. */
+  @SideBySide
+  @Test
+  void noFunctionRunsTheCodeOfAnotherRolesTableThatItReads() throws SQLException {
+    String tables =
+        """
+        ; CREATE FUNCTION humble() RETURNS bool IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN ASSERT current_user <> session_user OR current_setting(''application_name'') !~ ''promote''; RETURN true; END';
+        CREATE TABLE parent (id int); GRANT SELECT ON parent TO pg_monitor;
+        CREATE TABLE codes (PRIMARY KEY (id)) INHERITS (parent); INSERT INTO codes VALUES (1); CREATE INDEX ON codes (id) WHERE humble();
+        CREATE MATERIALIZED VIEW hers AS SELECT 1 AS id; CREATE INDEX ON hers (id) WHERE humble();
+        ALTER FUNCTION humble OWNER TO pg_monitor; ALTER TABLE codes OWNER TO pg_monitor; ALTER TABLE hers OWNER TO pg_monitor;
+        CREATE FUNCTION in_codes(int) RETURNS bool LANGUAGE sql AS 'SELECT $1 IN (SELECT id FROM public.codes)';
+        CREATE FUNCTION in_parent(int) RETURNS bool LANGUAGE sql AS 'SELECT $1 IN (SELECT id FROM public.parent)';
+        CREATE FUNCTION in_hers(int) RETURNS bool LANGUAGE sql AS 'SELECT $1 IN (SELECT id FROM public.hers)';
+        CREATE TABLE coded (id int PRIMARY KEY CHECK (in_codes(id))); INSERT INTO coded VALUES (1);
+        CREATE TABLE above (id int PRIMARY KEY CHECK (in_parent(id))); INSERT INTO above VALUES (1);
+        CREATE MATERIALIZED VIEW of_hers AS SELECT in_hers(1)
+        """;
+    try (Replication replication = Replication.of(SCHEMA + tables)) {
+      promoteAfterUnread(replication, "SELECT");
+      PromotionReport report =
+          promote(replication.cluster(), "--source-lost", "--accept-old-grants");
+
+      assertThat(report.leftOut())
+          .as(report::text)
+          .allMatch(each -> each.why().contains("would run another role's code"));
+      assertThat(whatIsLeftOut(report)).containsExactly("the rows of public.of_hers");
+    }
+  }
+
   /** Two of the tables swap their names. */
   @SideBySide
   @ParameterizedTest

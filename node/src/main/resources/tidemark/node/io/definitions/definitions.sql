@@ -137,7 +137,8 @@ WITH locked AS MATERIALIZED (
         CASE WHEN word[2] ^@ '"' THEN btrim(word[2], '"') ELSE lower(word[2]) END) used(schema, name),
     LATERAL (
       SELECT tableoid, oid, pronamespace FROM pg_proc WHERE proname = used.name::name
-      UNION ALL SELECT tableoid, oid, relnamespace FROM pg_class WHERE relname = used.name::name AND relkind = 'v'
+      UNION ALL SELECT tableoid, oid, relnamespace FROM pg_class WHERE relname = used.name::name
+        AND relkind IN ('v', 'm', 'r', 'p')
       UNION ALL SELECT tableoid, oid, typnamespace FROM pg_type WHERE typname = used.name::name AND typtype = 'd')
       named(catalog, id, space_id)
     JOIN space ON space.oid = space_id
@@ -163,7 +164,11 @@ WITH locked AS MATERIALIZED (
         UNION ALL
         SELECT refclassid, refobjid FROM pg_depend WHERE classid = catalog AND objid = id AND deptype IN ('a', 'i')
         UNION ALL
-        SELECT 'pg_proc'::regclass, caller FROM called_by_name c WHERE (c.catalog, c.id) = (reached.catalog, reached.id)
+        -- A parent does not run its child's code, but a function that reads it may. So it goes under another catalog.
+        SELECT tableoid, inhparent FROM pg_inherits WHERE inhrelid = id AND catalog IN ('pg_class'::regclass, tableoid)
+        UNION ALL
+        SELECT 'pg_proc'::regclass, caller FROM called_by_name c
+        WHERE c.id = reached.id AND reached.catalog IN (c.catalog, 'pg_inherits'::regclass)
         OFFSET 0) next
   )
   TABLE reached
