@@ -21,7 +21,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
 | Wrong answer | [A spare head opens after a promotion that no gate has seen](a-spare-head-opens-if-no-gate-has-seen-the-promotion.md) |
 | Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
-| Wrong answer | [After a lost source, a promotion can take a column for a table that was just renamed](promotion-takes-a-column-for-a-renamed-table.md) |
 | Wrong answer | [After a lost source, a promotion leaves out a table that was partitioned by a user's function or type in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Wrong answer | [The consistent LSN goes back if the source, the replica and the data directory are all restored](lsn-goes-back-when-everything-is-restored.md) |
@@ -41,13 +40,14 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
 | Stop | [A node that is cut off from the databases alone keeps its role](node-cut-off-from-its-databases-keeps-its-role.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
-| Stop | [A promoted site that gets an empty database is not built until the gate restarts](an-emptied-promoted-site-waits-for-a-restart.md) |
+| Stop | [A promotion leaves out a function that returns a table's rows, if the replica has the same](promotion-keeps-a-function-that-returns-a-former-views-rows.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A reader's prepared statement fails for good after a type is altered](prepared-statement-fails-after-a-type-is-replaced.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
 | Stop | [A second site needs an operator if the node and the first copy are lost, and the source has no record either](second-site-needs-an-operator-if-the-source-has-no-record-either.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
+| Stop | [A site that is filled again after a promotion stays closed while one of its servers is down](a-retired-server-that-is-down-keeps-its-site-closed.md) |
 | Stop | [A table with a virtual column stays closed if a user's operator class tells apart equal values of its key](key-with-a-users-operator-class-beside-a-virtual-column.md) |
 | Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
 | Stop | [After new queues, a waiting site refuses readers if only its spare copy has the whole state](waiting-site-refuses-if-only-its-spare-copy-is-whole.md) |
@@ -57,8 +57,10 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [If the chosen copy dies during a promotion, no command promotes its peer](a-promotion-cannot-do-without-its-chosen-copy.md) |
 | Stop | [Some queries that need a real table are refused](queries-that-need-a-table-are-refused.md) |
 | Stop | [Superusers on a head can take all connections of a copy](superusers-on-a-head-take-the-connections-of-a-copy.md) |
+| Stop | [The spare copy of a promoted site is still fed, and never removes old row versions](spare-copy-of-a-promoted-site-keeps-old-versions.md) |
 | Stop | [Two kinds of old disk keep the replica closed until an operator acts](some-old-disks-need-an-operator.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
+| Stop | [Without a superuser, tables stay closed after the source moves an extension](plain-role-cannot-follow-a-moved-extension.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a sync or `verify` that is reading rows](index-build-waits-for-a-sync-that-is-reading.md) |
 | Harm to the source | [`SET UNLOGGED` and `SET EXPRESSION` can fail, or lock their table early](set-unlogged-fails-or-locks-early.md) |
 | Harm to the source | [A very short `lock_timeout` expires behind a sync, and the owner's dump no longer restores](source-users-notice-the-sync-and-the-triggers.md) |
@@ -71,6 +73,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A note that is reset just before the source restarts stops replication](note-that-is-reset-before-a-restart-stops-replication.md) |
 | Stall | [A promoted head changes rows one by one if the statement has a cast, and a head's `COLLATE "default"` conflicts](a-promoted-head-changes-rows-one-by-one.md) |
 | Stall | [A read through a head hangs if its copy freezes](read-hangs-on-a-frozen-copy.md) |
+| Stall | [A rebuild of all shards lets go of an intact copy's frames before it can empty that copy](a-rebuild-of-all-shards-trims-an-intact-copys-frames.md) |
 | Stall | [A restarted site that has all that was published stays closed while capture is down](restarted-site-stays-closed-while-capture-is-down.md) |
 | Stall | [A table that one copy has closed is resynced, and refuses, though another copy has it](table-refuses-though-the-spare-copy-has-it.md) |
 | Stall | [A table that one shard has renamed or resynced refuses while another shard is stalled](renamed-table-refuses-while-another-shard-is-stalled.md) |
@@ -112,6 +115,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A promotion of a waiting site chose a copy that lacked the whole state](promotion-chose-a-copy-without-the-whole-state.md) |
 | Lost data | [A promotion picked the copy on which a table was closed](promotion-picked-the-copy-that-lacked-a-table.md) |
 | Lost data | [A rebuild took from a waiting site the state in which every table was whole](rebuild-took-a-waiting-sites-whole-state.md) |
+| Lost data | [A replaced head was promoted though its successor had been](a-replaced-head-was-promoted-beside-its-promoted-successor.md) |
 | Lost data | [A replication connection went on writing to the source after a planned promotion](replication-connection-wrote-after-a-promotion.md) |
 | Lost data | [A restore of the source during `resync --all` overwrote the second site](a-restore-during-a-resync-overwrote-the-second-site.md) |
 | Lost data | [A restored source was copied again unasked](restored-source-was-copied-again-unasked.md) |
@@ -260,6 +264,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that had just got a partition](promotion-leaves-out-the-parent-of-a-new-partition.md) |
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that was made in the last moments](promotion-left-out-a-new-partitioned-table.md) |
 | Wrong answer | [After a lost source, a promotion missed the last bounds of an enum or a domain](promotion-missed-the-last-bounds-of-an-enum.md) |
+| Wrong answer | [After a lost source, a promotion took a column or a function for a table that was just renamed](promotion-takes-a-column-for-a-renamed-table.md) |
 | Wrong answer | [After a lost source, a promotion went by a partition's old bound, and by columns' old names](promotion-kept-a-partitions-old-bound.md) |
 | Wrong answer | [After a lost source, a table that had just left its parent lacked its checks](a-former-child-lost-its-checks-in-a-promotion.md) |
 | Wrong answer | [After a lost source, a table that was made in the last moments took duplicates](promoted-table-of-the-last-moments-took-duplicates.md) |
@@ -312,6 +317,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A promotion let a user of the source into a schema of the replica's own](promotion-opens-a-replicas-schema-to-a-source-user.md) |
 | Security | [A promotion made a table's grants without its row security](grants-were-made-without-their-row-security.md) |
 | Security | [A promotion ran an ordinary role's function that a superuser's called by name](promotion-runs-a-function-that-a-superusers-calls-by-name.md) |
+| Security | [A promotion ran the code of an ordinary role's table that a superuser's function reads](a-promotion-ran-the-code-of-a-table-that-a-superusers-function-reads.md) |
 | Security | [A promotion took an object of the replica for the source's of that name](promotion-took-a-namesake-for-the-sources-object.md) |
 | Security | [A promotion's refresh ran the check of another role's child as a superuser](a-promotions-refresh-ran-a-childs-check-as-superuser.md) |
 | Security | [A publication with a name like Tidemark's stopped replication](a-publication-with-a-like-name-stopped-replication.md) |
@@ -410,6 +416,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A planned promotion set off a pending `resync --all`, and left readers refused](a-planned-promotion-set-off-a-resync-and-left-it.md) |
 | Stop | [A power loss soon after a restart left a gap in ZooKeeper's log, and the cluster did not start](a-power-loss-left-a-gap-in-zookeepers-log.md) |
 | Stop | [A promoted database had three closed tables when it became a source](promoted-database-had-closed-tables-as-a-source.md) |
+| Stop | [A promoted site that got an empty database was not built until the gate restarted](an-emptied-promoted-site-waits-for-a-restart.md) |
 | Stop | [A promotion made a new table's deferrable constraint immediate](promotion-made-a-deferred-constraint-immediate.md) |
 | Stop | [A promotion of a replica older than 18 could leave out a parent that has a virtual column](promotion-to-17-trips-over-a-parents-virtual-column.md) |
 | Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
@@ -452,6 +459,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [After a lost source, a promotion took a type in a policy for a column](a-promotion-took-a-policys-type-for-a-column.md) |
 | Stop | [After a power loss, a sync or rebuild waited for two hours](power-loss-hung-a-connection-for-two-hours.md) |
 | Stop | [After a spare copy was rebuilt from the source, the gate could discard the intact copies of all shards](rebuilt-spare-copy-makes-the-gate-discard-intact-ones.md) |
+| Stop | [After an ordinary failover, `promote --replica` refused the only head left](the-only-head-left-was-refused-as-replaced.md) |
 | Stop | [After an unseen change of key, a channel waited for ever for a moved row](half-of-a-moved-row-was-sent.md) |
 | Stop | [After new queues, in-step mode held a shard at an earlier capture's time for ever](in-step-mode-held-a-shard-at-an-earlier-captures-time.md) |
 | Stop | [After new queues, the head never moved to a spare copy](head-never-moved-to-a-spare-copy-after-new-queues.md) |
@@ -563,6 +571,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A replica that restarted together with a single node refused readers until its whole backlog was applied](replica-that-restarts-with-a-single-node-stays-closed.md) |
 | Stall | [A schema change, and every table, waited for a vacuum against wraparound](schema-change-waits-for-a-wraparound-vacuum.md) |
 | Stall | [A server that admitted no one stopped apply after some schema changes](a-full-server-stopped-apply-after-some-schema-changes.md) |
+| Stall | [A shard was filled alone again, to spare one whose copies lacked a row](a-shard-was-spared-for-a-peer-that-lacked-the-same-row.md) |
+| Stall | [A spare copy was rebuilt for a row that a slow copy had yet to hand over](a-spare-was-rebuilt-for-a-row-that-a-slow-copy-still-had.md) |
 | Stall | [A table that one shard had changed refused while another shard was stalled](changed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A table whose column was widened refused readers for as long as its site waited](widened-table-refuses-at-a-site-that-waits.md) |
 | Stall | [After new queues, a second site waited for as long as the first waited for a closed table](second-site-waits-with-the-first-after-new-queues.md) |
