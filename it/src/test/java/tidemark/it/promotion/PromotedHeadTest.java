@@ -101,6 +101,50 @@ class PromotedHeadTest {
   }
 
   @SideBySide
+  @Test
+  void theWordOnlyInDataIsLeftAlone() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        """
+        CREATE TABLE loans (id int PRIMARY KEY, note text); CREATE TABLE "Odd ""(é" (id int PRIMARY KEY);
+        CREATE TABLE notes (id int PRIMARY KEY, body text);
+        CREATE FUNCTION checked() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM loans; RETURN new; END';
+        CREATE TRIGGER checked BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION checked()
+        """);
+    try (Pairing.Running running = Pairing.OLD_TO_NEW_SHARDS.start(source)) {
+      Database head = running.replication().replica();
+      running.replication().catchUp();
+      promote(running.replication().cluster());
+
+      assertSoftly(
+          softly -> {
+            softly
+                .assertThat(
+                    refusal(
+                        head,
+                        "COPY notes FROM PROGRAM 'echo 1:Private, only loans' (DELIMITER ':')"))
+                .isEmpty();
+            String slow =
+                """
+                SET track_functions = pl; SELECT FROM loans WHERE note = 'Closed, only readers of loans';
+                SELECT 1 / (pg_stat_get_xact_function_calls('tidemark.names_after_only'::regproc) IS NULL)::int""";
+            softly.assertThat(refusal(head, slow)).as("the slow search").isEmpty();
+            for (String name :
+                List.of(
+                    "\"Odd \"\"(é\"",
+                    "(\"public\" . LOANS)",
+                    "public/* a */.loans",
+                    "public. -- a\nloans")) {
+              softly
+                  .assertThat(refusal(head, "TABLE ONLY " + name))
+                  .as(name)
+                  .isEqualTo(UNSUPPORTED);
+            }
+          });
+    }
+  }
+
+  @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW_SHARDS", "NEW_TO_OLD_SHARDS"})
   void anAggregateReadsConstantsInTheReadersStyles(Pairing pairing) {

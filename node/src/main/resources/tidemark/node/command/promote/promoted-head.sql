@@ -55,7 +55,8 @@ CREATE FUNCTION tidemark.guard_table(statistics name, statement text, running na
   LANGUAGE plpgsql STABLE SECURITY DEFINER SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   own record;
-  texts text[] := CASE WHEN functions IS NULL THEN ARRAY[statement] ELSE '{}' END;
+  -- The context of a trigger may end with a row of a COPY, which is no SQL.
+  texts text[] := CASE WHEN functions IS NULL THEN ARRAY[regexp_replace(statement, $re$\nCOPY [^\n]*, line [0-9].*$re$, '')] ELSE '{}' END;
   read oid[];
   written oid[];
   refused bool := false;
@@ -92,6 +93,11 @@ BEGIN
           SELECT FROM pg_depend JOIN pg_rewrite r ON (r.tableoid, r.oid) = (classid, objid)
           WHERE (refclassid, refobjid) = (p.tableoid, p.oid) AND ev_class = ANY (read))));
   END IF;
+  -- The search is slow, so it gets only texts in which a comment or this table's name follows the word.
+  texts := ARRAY(
+    SELECT each_text FROM unnest(texts) each_text
+    WHERE lower(each_text COLLATE "C") ~ format($re$only[\s(]*(?:%1$s?(?:/\*|--)|(?:%1$s[.]\s*)?(?:/\*|--|"?%2$s))$re$,
+      $re$(?:(?:(?:"[^"]*")+|[^\s".]+)\s*)$re$, regexp_replace(lower(replace(own.relname, '"', '""')), '[^a-z0-9_]', '.', 'g')));
   IF refused OR EXISTS (
       SELECT FROM unnest(texts) each_text, tidemark.names_after_only(each_text)
       WHERE relation = own.relname AND coalesce(schema = own.nspname, true)) THEN
