@@ -491,6 +491,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Ledgers that were only on two lost disks stopped replication](ledgers-on-no-bookie-stopped-replication.md) |
 | Stop | [No ordinary role could read a head whose functions were not public by default](no-plain-role-could-read-a-hardened-head.md) |
 | Stop | [On a promoted head, a `DELETE` of a parent's own rows failed](a-delete-of-a-parents-own-rows-failed.md) |
+| Stop | [On a promoted head, the word "only" in data slowed statements, and could fail a `COPY`](the-word-only-in-data-hurt-a-promoted-head.md) |
 | Stop | [One batch took a wide row from each of its channels, and exhausted the heap](one-batch-took-a-wide-row-from-each-channel.md) |
 | Stop | [One damaged ZooKeeper log kept the other members waiting](a-damaged-zookeeper-log-kept-the-other-members-waiting.md) |
 | Stop | [One silent copy stopped the site at the next key update](silent-copy-stopped-the-site-at-a-key-update.md) |

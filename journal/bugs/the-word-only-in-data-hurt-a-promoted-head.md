@@ -4,7 +4,7 @@ Fixed. Stop.
 
 **Found by.** A tester of the fix for [the-search-for-only-slowed-a-promoted-head](the-search-for-only-slowed-a-promoted-head.md).
 
-**How it showed.** With the string `'read only mode'` in it, a message of 130 updates took 3 s and not 0.02. A `COPY` of the row `Private, only users can see it` got 0A000 if a trigger read `users`.
+**How it showed.** With the string `'only 1'` in it, a message of 130 updates took 3 s and not 0.02. A `COPY` of the row `Private, only users can see it` got 0A000 if a trigger read `users`.
 
 **Cause.** The search is slow on a text with many strings, and ran for each table of each plan, whatever followed the word. And the context that it searches ends with the row of a `COPY`, which it took for SQL.
 

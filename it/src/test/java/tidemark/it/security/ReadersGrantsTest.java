@@ -13,6 +13,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.base.postgres.Session;
 
@@ -138,7 +139,11 @@ class ReadersGrantsTest {
       replication
           .replica()
           .execute("GRANT SELECT ON a.t, b.t TO pg_checkpoint", SWAP_FOR_ONE_REVOCATION);
-      resyncAllAfter(replication, "DROP TABLE a.t; ALTER TABLE a.pay RENAME TO t");
+      requestResyncAfter(replication, "DROP TABLE a.t; ALTER TABLE a.pay RENAME TO t");
+      // With its queues, capture could follow the change before it sees the request.
+      new Disk(replication.cluster().dataFolder("run")).erase();
+      replication.run().restart();
+      replication.assertSame();
       assertThat(replication.replica().value("SELECT is_called FROM swaps")).isEqualTo("t");
       assertThat(asReader(replication, "TABLE a.t")).isEqualTo("42501");
       assertThat(asReader(replication, "TABLE b.t")).isEmpty();
@@ -167,11 +172,15 @@ class ReadersGrantsTest {
   }
 
   private static void resyncAllAfter(Replication replication, String change) {
+    requestResyncAfter(replication, change);
+    replication.run().restart();
+    replication.assertSame();
+  }
+
+  private static void requestResyncAfter(Replication replication, String change) {
     replication.run().stop();
     replication.source().execute(change);
     finish(replication.cluster().command("resync", "--all", "--yes"), 0);
-    replication.run().restart();
-    replication.assertSame();
   }
 
   /** What a reader has built keeps the view that a schema change has replaced, and its grants. */
