@@ -3,6 +3,7 @@ package tidemark.it.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
 import java.sql.Connection;
@@ -13,7 +14,6 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
-import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.base.postgres.Session;
 
@@ -139,11 +139,8 @@ class ReadersGrantsTest {
       replication
           .replica()
           .execute("GRANT SELECT ON a.t, b.t TO pg_checkpoint", SWAP_FOR_ONE_REVOCATION);
-      requestResyncAfter(replication, "DROP TABLE a.t; ALTER TABLE a.pay RENAME TO t");
-      // With its queues, capture could follow the change before it sees the request.
-      new Disk(replication.cluster().dataFolder("run")).erase();
-      replication.run().restart();
-      replication.assertSame();
+      loseSlot(replication);
+      resyncAllAfter(replication, "DROP TABLE a.t; ALTER TABLE a.pay RENAME TO t");
       assertThat(replication.replica().value("SELECT is_called FROM swaps")).isEqualTo("t");
       assertThat(asReader(replication, "TABLE a.t")).isEqualTo("42501");
       assertThat(asReader(replication, "TABLE b.t")).isEmpty();
@@ -171,16 +168,21 @@ class ReadersGrantsTest {
     }
   }
 
-  private static void resyncAllAfter(Replication replication, String change) {
-    requestResyncAfter(replication, change);
-    replication.run().restart();
-    replication.assertSame();
+  /** Otherwise capture may follow a change before it sees the request for a resync. */
+  private static void loseSlot(Replication replication) {
+    String slots = "FROM pg_replication_slots WHERE database = current_database()";
+    replication.run().stop();
+    eventually(
+        () -> assertThat(replication.source().rows("SELECT 1 " + slots + " AND active")).isEmpty());
+    replication.source().execute("SELECT pg_drop_replication_slot(slot_name) " + slots);
   }
 
-  private static void requestResyncAfter(Replication replication, String change) {
+  private static void resyncAllAfter(Replication replication, String change) {
     replication.run().stop();
     replication.source().execute(change);
     finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+    replication.run().restart();
+    replication.assertSame();
   }
 
   /** What a reader has built keeps the view that a schema change has replaced, and its grants. */
