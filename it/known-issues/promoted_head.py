@@ -48,3 +48,11 @@ def only_is_missed_in_a_later_view(rig):
 def only_is_missed_in_a_long_message(rig):
     """No message of more than 8 kB is searched."""
     count_with_only(rig, "SELECT count(*) FROM ONLY loans" + " " * 9000)
+
+
+@expected_to_fail("a-promoted-head-can-still-miss-only", fails_with=r"ONLY counts \[\(0,\)\]")
+@case(shards=2)
+def only_is_missed_before_the_name_of_the_database(rig):
+    """The search knows names of one and of two parts."""
+    (database,), = rig.replica.sql("SELECT quote_ident(current_database())")
+    count_with_only(rig, f"SELECT count(*) FROM ONLY {database}.public.loans")

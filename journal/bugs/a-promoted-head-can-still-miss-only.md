@@ -7,7 +7,7 @@ Open. Wrong answer.
 **How it showed.** `ONLY` finds no rows, and raises no error:
 - in a view, rule, policy or inlined SQL function that is made after the promotion, or an inlined function that only another one calls;
 - in a statement that an earlier message has given to SQL's `PREPARE`;
-- in a message of more than 8 kB, after a nested comment or a tagged dollar quote, or before a name with Unicode escapes;
+- in a message of more than 8 kB, after a nested comment or a tagged dollar quote, or before a name with Unicode escapes or with the name of the database;
 - in an SQL function, if `lc_messages` is not English; in a policy that binds a view's owner and not the reader.
 
 **Cause.** The head's tables are partitioned, and the planner does not tell [the guard](promoted-head-differs-from-a-table.md) whether it has `ONLY`. So the guard searches texts.
@@ -19,4 +19,4 @@ a message of 4,000 updates 44 s and not 0.7, and it refused statements for words
 
 **Cost.** None beyond the above.
 
-**Test.** `only_is_missed_in_a_later_view` and `only_is_missed_in_a_long_message` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `only_is_missed_in_a_later_view`, `only_is_missed_in_a_long_message` and `only_is_missed_before_the_name_of_the_database` in [it/known-issues](../../it/known-issues), expected to fail.
