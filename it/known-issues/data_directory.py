@@ -66,3 +66,48 @@ def three_nodes_become_one(rig):
     rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
     rig.start()
     assert eventually(lambda: attempt(rig.replica, "TABLE bystander") == [(1,)], 60), f"the row has not arrived: {rig.status()['summary']}"
+
+
+@expected_to_fail("run-exits-if-it-starts-on-a-full-disk", fails_with=r"run has exited, for lack of room: True")
+@case()
+def run_starts_on_a_full_disk(rig):
+    """It has run there before, and should wait for room."""
+    disk = rig.folder / "disk"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=20g", "tmpfs", disk], check=True)
+    rig.callback(subprocess.run, ["umount", "-l", disk])
+
+    def start():
+        with open(rig.folder / "tidemark.log", "a") as log:
+            rig.process = subprocess.Popen(["./tidemark", "run", "--source", rig.source.uri, "--replica", rig.replica.uri, "--data-dir", disk / "data"],
+                                           stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+
+    rig.source.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    start()
+    assert rig.caught_up(150), "the set-up has failed: " + rig.log()
+    rig.kill()
+    subprocess.run(["mount", "-o", f"remount,size={shutil.disk_usage(disk).used}", disk], check=True)
+    start()
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        rig.process.wait(150)
+    assert rig.process.poll() is None, f"run has exited, for lack of room: {'No space left' in rig.log()}"
+
+
+@expected_to_fail("a-node-takes-its-own-old-sessions-for-another-tidemark", fails_with=r"the node has exited", race=True)
+@case()
+def node_meets_its_own_old_sessions(rig):
+    """Its machine dies and returns without its data, before the replica has noticed that those sessions are dead."""
+    rig.follow()
+    rig.goes_on()
+    ports = ", ".join(str(port) for port, in rig.replica.sql("SELECT client_port FROM pg_stat_activity WHERE application_name ~ '^tidemark'"))
+    subprocess.run(["nft", "add table ip cut; add chain ip cut out { type filter hook output priority 0; };"
+                    f"add rule ip cut out tcp sport {{ {ports} }} drop"], check=True)
+    rig.kill()
+    shutil.rmtree(rig.folder / "one")
+    rig.start()
+    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
+    deadline = time.monotonic() + 240
+    while rig.process.poll() is None and not rig.caught_up(1):
+        assert time.monotonic() < deadline, "the replica stands still"
+    assert rig.process.poll() is None or "another Tidemark" not in rig.log(), "the node has exited: it sees another Tidemark"
+    rig.goes_on()

@@ -33,11 +33,13 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [Without a superuser a REVOKE on a placeholder is lost, and a view that is made on one never works](privileges-do-not-pass-through-a-placeholder.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
 | Stop | [`pg_upgrade` refuses every copy and head](pg-upgrade-refuses-a-replica.md) |
+| Stop | [`run` exits if it starts on a full disk](run-exits-if-it-starts-on-a-full-disk.md) |
 | Stop | [A `REVOKE` from one role stops other roles' views from before a schema change](a-revoke-stops-other-roles-views-on-a-former-view.md) |
 | Stop | [A clone can still pass for the original](a-clone-can-still-pass-for-the-original.md) |
 | Stop | [A commit that comes again with other changes stops the site](a-commit-that-comes-again-with-other-changes-stops-the-site.md) |
 | Stop | [A few readers of a table with many partitions fill the replica's lock table](readers-of-a-parent-fill-the-lock-table.md) |
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
+| Stop | [A node that has lost its queues takes its own old sessions for another Tidemark](a-node-takes-its-own-old-sessions-for-another-tidemark.md) |
 | Stop | [A node that is cut off from the databases alone keeps its role](node-cut-off-from-its-databases-keeps-its-role.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
 | Stop | [A promotion leaves out a function that returns a table's rows, if the replica has the same](promotion-keeps-a-function-that-returns-a-former-views-rows.md) |

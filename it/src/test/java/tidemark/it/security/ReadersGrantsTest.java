@@ -125,6 +125,7 @@ class ReadersGrantsTest {
               "GRANT SELECT ON rates TO %s WITH GRANT OPTION"
                   .formatted(reader.text("SELECT session_user")));
       reader.execute("BEGIN; GRANT SELECT (k) ON rates TO PUBLIC");
+      loseSlot(replication);
       resyncAllAfter(replication, "DROP TABLE rates; ALTER TABLE salaries RENAME TO rates");
       assertThatThrownBy(() -> reader.execute("COMMIT")).isInstanceOf(SQLException.class);
       assertThat(asReader(replication, "SELECT k FROM rates")).isEqualTo("42501");
