@@ -19,7 +19,7 @@ def load():
             importlib.import_module(file.stem)
     for name in CASES:
         entry = Path(f"journal/bugs/{BUGS[name].entry}.md")
-        if not entry.read_text().splitlines()[2].startswith("Open."):
+        if not entry.read_text().splitlines()[2].startswith(("Open.", "Unavoidable.")):
             sys.exit(f"{name}: {entry} does not say that the bug is open")
 
 

@@ -16,6 +16,7 @@ import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
 import tidemark.core.log.VersionedFormat;
 import tidemark.node.Json;
+import tidemark.node.base.config.Accepted;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.ConfigFile;
@@ -65,7 +66,8 @@ public final class DataDir implements AutoCloseable {
       TableSelection selection,
       Decoding decoding,
       int port,
-      String tls) {}
+      String tls,
+      List<String> accept) {}
 
   private record Overridden(List<DatabaseUri> uris) {}
 
@@ -184,7 +186,8 @@ public final class DataDir implements AutoCloseable {
             config.selection(),
             config.decoding(),
             config.members().get(0).port(),
-            hasOperatorsCertificates(config) ? config.tls().orElseThrow().toString() : null);
+            hasOperatorsCertificates(config) ? config.tls().orElseThrow().toString() : null,
+            config.accepted().entries());
     AtomicFileWriter.write(
         path.resolve(RUN), AtomicFileWriter.SECRET, Json.write(run)); // It may hold passwords.
   }
@@ -218,6 +221,8 @@ public final class DataDir implements AutoCloseable {
           .withSites(run.sites())
           .withSelection(run.selection())
           .withDecoding(Optional.ofNullable(run.decoding()).orElse(Decoding.LOGICAL))
+          .withAccepted(
+              Optional.ofNullable(run.accept()).map(Accepted::new).orElse(Accepted.NOTHING))
           .withTls(Optional.ofNullable(run.tls()).map(Path::of).or(() -> ownCertificates(path)))
           .withMembers(List.of(member(path, run.port())));
     } catch (IOException e) {

@@ -36,7 +36,8 @@ public record Config(
     Apply apply,
     Optional<Path> tls,
     Optional<ExternalServices> existing,
-    List<NodeConfig> members) {
+    List<NodeConfig> members,
+    Accepted accepted) {
   public static final int DEFAULT_CHANNELS = 40;
 
   /** The time that the gate spends on one copy or apply node per report interval, with a margin. */
@@ -190,7 +191,8 @@ public record Config(
         apply,
         tls,
         existing,
-        others);
+        others,
+        accepted);
   }
 
   public Config withSites(List<Site> others) {
@@ -227,7 +229,8 @@ public record Config(
         apply,
         tls,
         existing,
-        members);
+        members,
+        accepted);
   }
 
   public Config withSelection(TableSelection other) {
@@ -245,7 +248,8 @@ public record Config(
         apply,
         tls,
         existing,
-        members);
+        members,
+        accepted);
   }
 
   public Config withDecoding(Decoding other) {
@@ -263,7 +267,8 @@ public record Config(
         apply,
         tls,
         existing,
-        members);
+        members,
+        accepted);
   }
 
   public Config withTls(Optional<Path> folder) {
@@ -281,6 +286,26 @@ public record Config(
         apply,
         folder,
         existing,
-        members);
+        members,
+        accepted);
+  }
+
+  public Config withAccepted(Accepted other) {
+    return new Config(
+        source,
+        sites,
+        channels,
+        captures,
+        plan,
+        selection,
+        flushInterval,
+        decoders,
+        decoding,
+        queue,
+        apply,
+        tls,
+        existing,
+        members,
+        other);
   }
 }

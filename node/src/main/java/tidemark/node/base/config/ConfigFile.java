@@ -112,6 +112,9 @@ public final class ConfigFile {
     Optional<ExternalServices> existing = ExternalServices.read(root, folder);
     Config.Apply apply = apply(root.section("apply"));
     Optional<Path> tls = tls(root.section("tls"));
+    Accepted accepted =
+        root.get("accept", value -> new Accepted(TomlSection.texts(value)))
+            .orElse(Accepted.NOTHING);
     LocalSettings.read(root, folder);
     root.finish();
     OptionalInt chosen = channels.map(OptionalInt::of).orElse(OptionalInt.empty());
@@ -129,7 +132,8 @@ public final class ConfigFile {
         apply,
         tls,
         existing,
-        members);
+        members,
+        accepted);
   }
 
   private int captures(Optional<SourceUri> source, List<NodeConfig> members, int channels) {
@@ -149,9 +153,7 @@ public final class ConfigFile {
   }
 
   private List<String> patterns(String key, List<String> flag) {
-    List<String> inFile =
-        root.get(key, value -> TomlSection.list(value).stream().map(TomlSection::text).toList())
-            .orElse(List.of());
+    List<String> inFile = root.get(key, TomlSection::texts).orElse(List.of());
     return flag.isEmpty() ? inFile : flag;
   }
 

@@ -144,6 +144,10 @@ public final class TomlSection {
     return cast(value, TomlArray.class, "a [list]").toList();
   }
 
+  static List<String> texts(Object value) {
+    return list(value).stream().map(TomlSection::text).toList();
+  }
+
   static Function<Object, Integer> number(int least, int most) {
     return value -> {
       if (value instanceof Long number && number >= least && number <= most) {

@@ -37,9 +37,10 @@ final class DatabaseOptions {
   private Optional<Decoding> decoding = Optional.empty();
 
   @Mixin private TablePatterns tables;
+  @Mixin private AcceptOption accept;
 
   Config read(LocationOptions location) {
-    return withDecoding(ConfigFile.read(location.file(), tables.with(source, replica, channels)));
+    return withOptions(ConfigFile.read(location.file(), tables.with(source, replica, channels)));
   }
 
   /**
@@ -49,7 +50,7 @@ final class DatabaseOptions {
   Config readOrLastRun(LocationOptions location) {
     boolean unnamed = location.file().isEmpty() && source.isEmpty() && replica.isEmpty();
     return unnamed && DataDir.wasUsed(location.dataDir())
-        ? withDecoding(DataDir.readLastRun(location.dataDir()))
+        ? withOptions(DataDir.readLastRun(location.dataDir()))
         : read(location);
   }
 
@@ -74,7 +75,7 @@ final class DatabaseOptions {
     return uris;
   }
 
-  private Config withDecoding(Config config) {
-    return decoding.map(config::withDecoding).orElse(config);
+  private Config withOptions(Config config) {
+    return accept.addTo(decoding.map(config::withDecoding).orElse(config));
   }
 }

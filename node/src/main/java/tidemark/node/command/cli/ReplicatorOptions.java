@@ -90,7 +90,10 @@ final class ReplicatorOptions {
               .formatted(describe(file.get()), describe(run)),
           "Give the --data-dir that goes with this file. If the databases have moved, start \"tidemark run\" with the file first.");
     }
-    return file.map(read -> run.withPasswordsFrom(read, DataDir.readOverridden(location.dataDir())))
+    return file.map(
+            read ->
+                run.withPasswordsFrom(read, DataDir.readOverridden(location.dataDir()))
+                    .withAccepted(read.accepted().and(run.accepted().entries())))
         .orElse(run);
   }
 
