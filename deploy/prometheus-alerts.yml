@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: '{{ $labels.site }} has {{ $value }} closed tables. "tidemark status" names each, with the reason and the fix.'
 
+      - alert: TidemarkTableNotReplicated
+        expr: max by (job, site) (tidemark_unreplicated_tables) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.site }} goes on without {{ $value }} tables, and a failover would lose them. "tidemark status" names each, with the reason and the fix.'
+
       - alert: TidemarkPausedLong
         expr: max by (job) (tidemark_paused) == 1
         for: 1h

@@ -16,6 +16,7 @@ public final class SourceMessageCodec implements SourceMessage.Codec {
               SchemaChange.Ddl.class,
               SchemaChange.Truncate.class,
               SchemaChange.Close.class,
+              SchemaChange.GoOn.class,
               SchemaChange.NamesChanged.class,
               SchemaChange.NamesCompared.class,
               SchemaChange.Republished.class,

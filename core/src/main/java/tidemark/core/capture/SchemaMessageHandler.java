@@ -1,6 +1,7 @@
 package tidemark.core.capture;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tidemark.core.Problem;
@@ -12,6 +13,7 @@ import tidemark.core.log.Tuple;
 import tidemark.core.routing.Router;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.SiteHold;
 import tidemark.core.source.WalEvent;
 
 /** Turns Tidemark's logical messages, and truncations, into barriers on every channel. */
@@ -128,7 +130,12 @@ final class SchemaMessageHandler {
         !subject.hasRows().test(open) && schema.catalog().isResyncing(open.table(), open.token());
     SchemaChange forCopies = open;
     if (lost) {
-      forCopies = new SchemaChange.Close(List.of(open.table()), ClosureReason.Cause.NOT_COPIED, "");
+      forCopies =
+          new SchemaChange.Close(
+              List.of(open.table()),
+              ClosureReason.Cause.NOT_COPIED,
+              "",
+              Map.of(open.table(), SiteHold.ALWAYS));
       subject.announce().accept(forCopies);
     }
     Change replay = open.snapshot().asReplay(open.table(), lost ? Catalog.STALE : open.token());

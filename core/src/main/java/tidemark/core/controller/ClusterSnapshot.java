@@ -25,6 +25,24 @@ public record ClusterSnapshot(
     long queuedBytes,
     Map<String, Integer> loads,
     List<Site> sites) {
+  /**
+   * For {@link Catalog#goingOnFrom}: the lowest LSN that a waiting site has published. Empty if the
+   * catalog needs nothing of the kind, or some waiting site has yet to say.
+   */
+  public Optional<Lsn> publishedUnderFormat5() {
+    Lsn published = Lsn.MAX;
+    boolean isDue = false;
+    for (Site site : sites) {
+      if (site.spec().waitsForClosedTables() && site.consistent().lsn().equals(Lsn.ZERO)) {
+        return Optional.empty();
+      } else if (site.spec().waitsForClosedTables()) {
+        published = published.min(site.consistent().lsn());
+      }
+      isDue |= !site.consistent().lsn().equals(Lsn.ZERO) && !site.frontier().catalog().selective();
+    }
+    return isDue ? Optional.of(published) : Optional.empty();
+  }
+
   /** A capture's report, and when it came. */
   public record CaptureReport(Event.WatermarksReported report, long nanos) {}
 

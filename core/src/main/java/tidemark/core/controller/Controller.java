@@ -202,6 +202,9 @@ public final class Controller {
       cluster.watermarks().confirmPause(confirmed.at());
     } else if (event instanceof Event.UnwaitedRestored restored) {
       cluster.site(restored.site()).restoreUnwaited(restored.lsn());
+    } else if (event instanceof Event.HoldLifted) {
+      cluster.watermarks().liftHold();
+      step.applyLimitsChanged();
     } else if (event instanceof Event.Resumed) {
       cluster.watermarks().setPause(Optional.empty());
       step.applyLimitsChanged();

@@ -28,7 +28,8 @@ public sealed interface Event
         Event.PauseRestored,
         Event.PauseConfirmed,
         Event.UnwaitedRestored,
-        Event.Resumed {
+        Event.Resumed,
+        Event.HoldLifted {
   /**
    * Time has passed. The first tick starts the term's work, and timeouts are noticed only at a
    * tick.
@@ -106,4 +107,9 @@ public sealed interface Event
 
   /** From {@code tidemark resume}, after the stored pause has been removed. */
   record Resumed() implements Event {}
+
+  /**
+   * From {@code tidemark promote}: sites apply beyond a table's closing, and still publish none.
+   */
+  record HoldLifted() implements Event {}
 }

@@ -443,6 +443,7 @@ final class SiteState {
       List<ClusterSnapshot.Copy> copySnapshots,
       ClusterSnapshot.Heads heads) {
     TimedLsn frontier = spec.waitsForClosedTables() ? applied() : consistent;
+    Catalog closed = closedTables.dated(readableAt(frontier));
     return new ClusterSnapshot.Site(
         spec,
         consistent,
@@ -452,23 +453,19 @@ final class SiteState {
         watermarks.heldAt(spec),
         open && Arrays.stream(read).noneMatch(CopyState::hasFailed),
         isPromoted(),
-        new ClusterSnapshot.Frontier(
-            frontier, closedTables.dated(readableAt(frontier)), lastWhole(frontier)),
+        new ClusterSnapshot.Frontier(frontier, closed, closed.lastWithAllOpen(lastWhole(frontier))),
         catalogs.copy(),
         heads,
         copySnapshots,
         Arrays.stream(read).map(copy -> copySnapshots.get(copies.indexOf(copy))).toList());
   }
 
-  /**
-   * A new gate resumes a head at once, but learns of most closed tables from the copies. A site
-   * that waits shows none of those that the source has closed.
-   */
+  /** A new gate resumes a head at once, but learns of most closed tables from the copies. */
   private boolean mayHideClosedTables() {
     return hasHeads()
         && open
         && (quarantinedOnHead.isEmpty()
-            || !(spec.waitsForClosedTables() || catalogs.isReportedAt(consistent.lsn()))
+            || !catalogs.isReportedAt(consistent.lsn())
             || Arrays.stream(read)
                 .anyMatch(copy -> copy.phase() == CopyPhase.AWAY && !copy.hasFailed()));
   }
@@ -488,7 +485,7 @@ final class SiteState {
     }
   }
 
-  /** The last LSN up to this one at which no table was closed; zero if there was none. */
+  /** The last LSN up to this one at which no table held the sites; zero if there was none. */
   private TimedLsn lastWhole(TimedLsn applied) {
     return closedTables.lastWhole(recordedWhole(applied));
   }

@@ -20,6 +20,7 @@ import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.SiteHold;
 import tidemark.core.schema.SourceSchemaState;
 import tidemark.core.schema.SourceSchemaState.NameDigest;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
@@ -54,6 +55,8 @@ final class CatalogDraft {
   final List<Long> selectors;
   final Map<ObjectKind, NameDigest> names;
 
+  final Set<Integer> created;
+
   private final Set<Integer> emptied = new TreeSet<>();
   private final Catalog before;
 
@@ -75,6 +78,7 @@ final class CatalogDraft {
     definers = new ArrayList<>(before.source().definers());
     selectors = new ArrayList<>(before.source().selectors());
     names = new TreeMap<>(before.source().names());
+    created = new TreeSet<>(before.created());
     this.before = before;
   }
 
@@ -87,10 +91,45 @@ final class CatalogDraft {
               && (closed.containsKey(relation)
                   ? closed.get(relation).intact()
                   : cause != Cause.COPY_FAILED); // That is the initial sync's.
-      ClosureReason closure = ClosureReason.of(cause, detail).withIntact(intact);
+      ClosureReason closure =
+          ClosureReason.of(cause, detail).withIntact(intact).withHold(holdFor(relation));
       closed.merge(relation, closure, (earlier, next) -> next.withSince(earlier.since()));
       emptied.add(relation);
     }
+  }
+
+  /** A relation that was open is {@code ONCE_DAMAGED} only for a request, and else held at once. */
+  private SiteHold holdFor(int relation) {
+    if (!before.selective()) {
+      return SiteHold.ALWAYS;
+    } else if (closed.containsKey(relation)) {
+      return closed.get(relation).hold();
+    }
+    return created.contains(relation) ? SiteHold.WHILE_COPYABLE : SiteHold.ONCE_DAMAGED;
+  }
+
+  /** Says whether sites wait for the relation, if it is closed. */
+  void hold(int relation, SiteHold hold) {
+    if (before.selective()) {
+      closed.computeIfPresent(relation, (id, closure) -> closure.withHold(hold));
+    }
+  }
+
+  /** A closed table closes its parents, and sites wait for a parent that has been whole. */
+  void holdForWholeParents(int relation) {
+    TrackedRelation now = tracked.get(relation);
+    if (now != null
+        && closed.containsKey(relation)
+        && closed.get(relation).hold() != SiteHold.ONCE_DAMAGED
+        && now.parents().stream().anyMatch(this::wasWhole)) {
+      hold(relation, SiteHold.ALWAYS);
+    }
+  }
+
+  private boolean wasWhole(int relation) {
+    return before.source().relations().containsKey(relation)
+        && !before.isClosed(relation)
+        && !created.contains(relation);
   }
 
   /** Closes the relation, but one that is already waiting for a resync keeps its first reason. */
@@ -210,7 +249,14 @@ final class CatalogDraft {
             schemas, tracked, typeChangers, droppers, renamers, definers, selectors, names);
     return new SchemaChange.Outcome(
         new Catalog(
-            tables, parents, List.copyOf(types.values()), closed, before.incompleteSince(), source),
+            tables,
+            parents,
+            List.copyOf(types.values()),
+            closed,
+            before.incompleteSince(),
+            source,
+            List.copyOf(created),
+            before.selective()),
         emptied);
   }
 

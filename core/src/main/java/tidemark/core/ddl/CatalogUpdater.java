@@ -17,6 +17,7 @@ import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.ObjectKind;
+import tidemark.core.schema.SiteHold;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 
@@ -68,6 +69,7 @@ final class CatalogUpdater {
       types.closeUsersOfBrokenTypes(accepted);
       closeIfRenamesWereMissed();
       resolveNameClashes();
+      accepted.forEach(draft::holdForWholeParents);
       ddl.tokens().forEach(this::beginResync);
     }
     return draft.finish();
@@ -86,6 +88,7 @@ final class CatalogUpdater {
       if (known == null && state.isDescribed()) {
         accept(state, List.of(), Optional.empty());
         draft.requireResync(id, Cause.NOT_COPIED);
+        draft.hold(id, SiteHold.NEVER);
         checkUsable(state);
       } else if (known != null && (types.areOutdated() || missedChangeTo(id))) {
         draft.requireResync(id, Cause.CONCURRENT_DDL);
@@ -208,6 +211,7 @@ final class CatalogUpdater {
     boolean isNew =
         state.has(Flag.EMPTY) && state.has(Flag.CURRENT) && !state.has(Flag.HAS_CHILDREN);
     accept(state, List.of(ddl.snapshot().transaction()), Optional.empty());
+    draft.created.add(state.id());
     if (!isNew && ddl.origin() != SchemaChange.Origin.FIRST_SNAPSHOT) {
       draft.requireResync(state.id(), Cause.NOT_COPIED);
     } else if (ddl.snapshot().missesAny(draft.selectors)) {

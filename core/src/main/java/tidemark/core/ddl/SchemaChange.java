@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -15,6 +16,7 @@ import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ObjectKind;
+import tidemark.core.schema.SiteHold;
 import tidemark.core.schema.SourceSchemaState.NameDigest;
 import tidemark.core.schema.SourceSchemaState.Storage;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
@@ -170,14 +172,37 @@ public sealed interface SchemaChange extends SourceMessage {
     }
   }
 
-  /** These tables have to be resynced. */
-  record Close(List<Integer> tables, ClosureReason.Cause cause, String detail)
+  /**
+   * These tables have to be resynced.
+   *
+   * @param holds for tables that may be open on some copies and closed on others: whether sites
+   *     wait for them, which would otherwise follow from each copy's own history
+   */
+  record Close(
+      List<Integer> tables, ClosureReason.Cause cause, String detail, Map<Integer, SiteHold> holds)
       implements SchemaChange {
+    public Close {
+      holds = new TreeMap<>(requireNonNullElse(holds, Map.of()));
+    }
+
+    public Close(List<Integer> tables, ClosureReason.Cause cause, String detail) {
+      this(tables, cause, detail, Map.of());
+    }
+
     @Override
     public Outcome applyTo(Catalog catalog) {
       CatalogDraft draft = new CatalogDraft(catalog);
       tables.forEach(table -> draft.close(table, cause, detail));
+      holds.forEach(draft::hold);
       return draft.finish();
+    }
+  }
+
+  /** Comes once after an upgrade from format 5. See {@link Catalog#goingOnFrom}. */
+  record GoOn(Lsn published) implements SchemaChange {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      return new Outcome(catalog.goingOnFrom(published), Set.of());
     }
   }
 

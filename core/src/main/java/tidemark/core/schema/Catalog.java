@@ -1,5 +1,7 @@
 package tidemark.core.schema;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -8,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 
 /**
@@ -15,8 +18,11 @@ import tidemark.core.log.TimedLsn;
  *
  * @param types each after those that it is built from
  * @param closed the relations that refuse readers until they have been resynced
- * @param incompleteSince the commit since which some relation has been closed without a break;
- *     {@link TimedLsn#ZERO} if none is closed
+ * @param incompleteSince the commit since which it has held the sites without a break; {@link
+ *     TimedLsn#ZERO} if it does not {@linkplain #holdsSites hold} them
+ * @param created the relations that the transaction at hand has created
+ * @param selective false in a catalog that comes from format 5, where every closure holds the
+ *     sites. That ends at one commit for all who follow the catalog: see {@link #goingOnFrom}.
  */
 public record Catalog(
     List<Table> tables,
@@ -24,14 +30,27 @@ public record Catalog(
     List<UserType> types,
     Map<Integer, ClosureReason> closed,
     TimedLsn incompleteSince,
-    SourceSchemaState source) {
+    SourceSchemaState source,
+    List<Integer> created,
+    boolean selective) {
   public static final long STALE = 0;
 
   public static final Catalog EMPTY = of(List.of());
 
+  public Catalog {
+    created = requireNonNullElse(created, List.of());
+  }
+
   public static Catalog of(List<Table> tables) {
     return new Catalog(
-        tables, List.of(), List.of(), Map.of(), TimedLsn.ZERO, SourceSchemaState.NONE);
+        tables,
+        List.of(),
+        List.of(),
+        Map.of(),
+        TimedLsn.ZERO,
+        SourceSchemaState.NONE,
+        List.of(),
+        true);
   }
 
   public Optional<Table> table(int id) {
@@ -73,7 +92,8 @@ public record Catalog(
 
   /** This catalog, with exactly these relations closed. */
   public Catalog withClosed(Map<Integer, ClosureReason> closures) {
-    return new Catalog(tables, parents, types, closures, incompleteSince, source);
+    return new Catalog(
+        tables, parents, types, closures, incompleteSince, source, created, selective);
   }
 
   public boolean isResyncingAny() {
@@ -87,15 +107,64 @@ public record Catalog(
         (id, each) -> each.since().equals(TimedLsn.ZERO) ? each.withSince(commit) : each);
     TimedLsn since = incompleteSince.equals(TimedLsn.ZERO) ? commit : incompleteSince;
     return new Catalog(
-        tables, parents, types, dated, closed.isEmpty() ? TimedLsn.ZERO : since, source);
+        tables,
+        parents,
+        types,
+        dated,
+        holdsSites() ? since : TimedLsn.ZERO,
+        source,
+        List.of(),
+        selective);
   }
 
-  /** For the catalog in force at {@code now}: the last position at which no relation was closed. */
+  /** Whether some relation is closed that sites wait for. */
+  public boolean holdsSites() {
+    return !closed.isEmpty() && closed.values().stream().anyMatch(each -> each.hold().holds());
+  }
+
+  /**
+   * For the catalog of an initial sync. A table that it left closed is new, unless an earlier
+   * set-up had it whole.
+   */
+  public Catalog afterSync(Set<Integer> onceWhole) {
+    Map<Integer, ClosureReason> judged = new TreeMap<>(closed);
+    judged.replaceAll(
+        (id, each) ->
+            each.withHold(onceWhole.contains(id) ? SiteHold.ALWAYS : SiteHold.WHILE_COPYABLE));
+    return withClosed(judged);
+  }
+
+  /**
+   * Makes a catalog of format 5 {@link #selective}. If every site has published an LSN at which a
+   * table was closed, none has a whole state to wait at. So they go on without those tables that
+   * would not open by themselves.
+   */
+  public Catalog goingOnFrom(Lsn published) {
+    if (selective) {
+      return this;
+    }
+    Map<Integer, ClosureReason> judged = new TreeMap<>(closed);
+    judged.replaceAll(
+        (id, each) ->
+            each.cause().needsOperator() && published.covers(each.since().lsn())
+                ? each.withHold(SiteHold.NEVER)
+                : each);
+    return new Catalog(tables, parents, types, judged, incompleteSince, source, created, true);
+  }
+
+  /** For the catalog in force at {@code now}: the last position at which it held no site. */
   public TimedLsn lastWhole(TimedLsn now) {
-    if (closed.isEmpty()) {
+    if (!holdsSites()) {
       return now;
     }
     return incompleteSince.equals(TimedLsn.ZERO) ? TimedLsn.ZERO : incompleteSince.justBefore();
+  }
+
+  /** The last position up to {@code whole} at which none of its closed relations was closed. */
+  public TimedLsn lastWithAllOpen(TimedLsn whole) {
+    return closed.values().stream()
+        .map(each -> each.since().equals(TimedLsn.ZERO) ? TimedLsn.ZERO : each.since().justBefore())
+        .reduce(whole, TimedLsn::min);
   }
 
   /** The closed relations, in the order of their names. */
@@ -106,7 +175,7 @@ public record Catalog(
   }
 
   public Catalog with(List<Table> tables, List<ParentTable> parents, List<UserType> types) {
-    return new Catalog(tables, parents, types, closed, incompleteSince, source);
+    return new Catalog(tables, parents, types, closed, incompleteSince, source, created, selective);
   }
 
   /** A catalog with these relations closed, replacing any earlier reasons that they had. */
@@ -123,7 +192,7 @@ public record Catalog(
         since = each.since();
       }
     }
-    return new Catalog(tables, parents, types, all, since, source);
+    return new Catalog(tables, parents, types, all, since, source, created, selective);
   }
 
   /** The kinds of objects whose names the values of some table can print. */

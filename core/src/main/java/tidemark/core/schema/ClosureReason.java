@@ -1,5 +1,7 @@
 package tidemark.core.schema;
 
+import static java.util.Objects.requireNonNullElse;
+
 import tidemark.core.log.TimedLsn;
 
 /**
@@ -10,10 +12,15 @@ import tidemark.core.log.TimedLsn;
  * @param token identifies the resync that is under way; {@link Catalog#STALE} if there is none
  * @param intact whether the table's rows from before {@code since}, with the changes that the
  *     channels have carried since, are still all of it. A promotion then applies those changes.
+ * @param hold whether sites wait for it. Format 5 did not store this.
  */
 public record ClosureReason(
-    Cause cause, String detail, TimedLsn since, long token, boolean intact) {
+    Cause cause, String detail, TimedLsn since, long token, boolean intact, SiteHold hold) {
   private static final String WAIT = "Nothing to do: Tidemark resyncs the table automatically.";
+
+  public ClosureReason {
+    hold = requireNonNullElse(hold, SiteHold.ALWAYS).given(cause, intact);
+  }
 
   /** The kinds of reasons, each with what an operator can do about it. */
   public enum Cause {
@@ -86,7 +93,7 @@ public record ClosureReason(
 
   /** A closure by the transaction at hand, with no resync under way. */
   public static ClosureReason of(Cause cause, String detail) {
-    return new ClosureReason(cause, detail, TimedLsn.ZERO, Catalog.STALE, false);
+    return new ClosureReason(cause, detail, TimedLsn.ZERO, Catalog.STALE, false, SiteHold.ALWAYS);
   }
 
   /** The cause and the detail, for an operator. */
@@ -95,14 +102,18 @@ public record ClosureReason(
   }
 
   public ClosureReason withToken(long other) {
-    return new ClosureReason(cause, detail, since, other, intact);
+    return new ClosureReason(cause, detail, since, other, intact, hold);
   }
 
   public ClosureReason withSince(TimedLsn other) {
-    return new ClosureReason(cause, detail, other, token, intact);
+    return new ClosureReason(cause, detail, other, token, intact, hold);
   }
 
   public ClosureReason withIntact(boolean other) {
-    return new ClosureReason(cause, detail, since, token, other);
+    return new ClosureReason(cause, detail, since, token, other, hold);
+  }
+
+  public ClosureReason withHold(SiteHold other) {
+    return new ClosureReason(cause, detail, since, token, intact, other);
   }
 }

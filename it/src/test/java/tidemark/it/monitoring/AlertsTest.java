@@ -70,6 +70,7 @@ class AlertsTest {
     prometheus.expectAlerts(with(paused, lag, 99), "PausedLong");
     prometheus.expectAlerts(with(well, "tidemark_readable", 0), "Unreadable");
     prometheus.expectAlerts(with(well, "tidemark_closed_tables", 1), "TableClosed");
+    prometheus.expectAlerts(with(well, "tidemark_unreplicated_tables", 1), "TableNotReplicated");
     prometheus.expectAlerts(with(well, "tidemark_source_retained_bytes", 3e10), "RetainsMuchWal");
     prometheus.expectAlerts(
         with(well, "tidemark_source_retained_bytes", 6e10), "RetainsMuchWal", "SlotAtRisk");

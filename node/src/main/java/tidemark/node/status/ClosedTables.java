@@ -14,10 +14,13 @@ import tidemark.core.schema.ClosureReason;
 /**
  * The part of a {@link Status} that says which tables of a site are closed.
  *
+ * @param awaited how many of them hold the sites that wait for closed tables
+ * @param unreplicated how many hold no site, and will not open until an operator acts
  * @param wholeLsn the last LSN at which every table was whole; null if there has been none
  * @param tables the first {@value #MAX_LISTED} of {@code count}, by name
  */
-public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
+public record ClosedTables(
+    int count, int awaited, int unreplicated, String wholeLsn, List<Table> tables) {
   static final int MAX_LISTED = 100;
   private static final int MAX_REASON_CHARACTERS = 1000;
 
@@ -25,9 +28,16 @@ public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
    * One closed table.
    *
    * @param since the time of the commit that closed it, by the source's clock; null if unknown
+   * @param awaited whether the sites that wait for closed tables wait for this one
    */
   public record Table(
-      String name, String cause, String reason, String fix, String sinceLsn, String since) {
+      String name,
+      String cause,
+      String reason,
+      String fix,
+      String sinceLsn,
+      String since,
+      boolean awaited) {
     private static Table of(String name, ClosureReason closure) {
       String reason = closure.reason();
       long seconds = closure.since().micros() / 1_000_000;
@@ -37,7 +47,8 @@ public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
           reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARACTERS)),
           closure.cause().fix(),
           closure.since().lsn().toString(),
-          seconds == 0 ? null : Instant.ofEpochSecond(seconds).toString());
+          seconds == 0 ? null : Instant.ofEpochSecond(seconds).toString(),
+          closure.hold().holds());
     }
 
     private static Table changedAhead(String name, Lsn commit) {
@@ -49,7 +60,8 @@ public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
               + commit
               + ".",
           commit.toString(),
-          null);
+          null,
+          false);
     }
   }
 
@@ -72,12 +84,26 @@ public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
                         : Table.changedAhead(name, ahead.get(name)))
             .toList();
     String wholeLsn = whole.map(Lsn::toString).orElse(null);
-    return Optional.of(new ClosedTables(names.size(), wholeLsn, listed))
+    List<ClosureReason> unawaited =
+        closures.values().stream().filter(each -> !each.hold().holds()).toList();
+    long unreplicated = unawaited.stream().filter(each -> each.cause().needsOperator()).count();
+    return Optional.of(
+            new ClosedTables(
+                names.size(),
+                closures.size() - unawaited.size(),
+                (int) unreplicated,
+                wholeLsn,
+                listed))
         .filter(closed -> closed.count > 0);
   }
 
   public List<String> names() {
     return tables.stream().map(Table::name).toList();
+  }
+
+  /** The names of those that sites wait for. */
+  public List<String> awaitedNames() {
+    return tables.stream().filter(Table::awaited).map(Table::name).toList();
   }
 
   /** Names a few of the tables, in one line. */

@@ -11,6 +11,8 @@ public enum MetricDefinition {
   WAITING_FOR("1 for the cause that holds the site back, if any"),
   WAITING_FOR_CHANNEL("The number of the channel that holds the site back, if one does"),
   CLOSED_TABLES("How many tables the site refuses to show, or waits for"),
+  UNREPLICATED_TABLES(
+      "How many closed tables hold no site, and will not open until an operator acts"),
   TABLE_CLOSED("1 for each closed table, up to 100 of a site, with the reason and the fix"),
   WHOLE_LSN_BYTES("The last LSN at which no table of the site was closed"),
   LAG_SECONDS("How far the site is behind the source. While no gate answers, an upper bound"),

@@ -145,6 +145,7 @@ final class Metrics {
         bits(closed == null ? consistentLsn : closed.wholeLsn()));
     if (closed != null || bits(consistentLsn).isPresent()) {
       set(MetricDefinition.CLOSED_TABLES, site, closed == null ? 0 : closed.count());
+      set(MetricDefinition.UNREPLICATED_TABLES, site, closed == null ? 0 : closed.unreplicated());
     }
     if (closed != null) {
       closed.tables().forEach(table -> closedTable(site, table));

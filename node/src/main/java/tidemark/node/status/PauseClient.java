@@ -27,7 +27,7 @@ public final class PauseClient {
     return resume(config, false);
   }
 
-  /** The same, also if the source is lost. */
+  /** The same, also if the source is lost. Sites then apply beyond a closed table too. */
   public static Optional<Lsn> resumeForPromotion(Config config) throws InterruptedException {
     return resume(config, true);
   }

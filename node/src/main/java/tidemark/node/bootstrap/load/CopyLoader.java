@@ -29,6 +29,7 @@ import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.definitions.StoredDefinitions;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.layout.SecondaryIndexes;
 import tidemark.node.io.replica.layout.TableLayout;
@@ -139,6 +140,10 @@ public final class CopyLoader {
     mayHaveTypes = true;
     reduced = created.reductions().keySet();
     quarantineReduced(since);
+  }
+
+  Set<Integer> tablesWithLastWholeRows() throws SQLException {
+    return fenced(session -> new LastWholeRows(session).all().keySet());
   }
 
   /**

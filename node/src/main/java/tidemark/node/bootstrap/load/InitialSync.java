@@ -4,9 +4,11 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +43,7 @@ public final class InitialSync {
   private final Router router;
   private final Map<Shard, CopyLoader> loaders;
   private final Consumer<SyncProgress> progress;
+  private boolean besideOtherCopies;
 
   public InitialSync(
       Source.Snapshot snapshot,
@@ -51,6 +54,14 @@ public final class InitialSync {
     this.loaders = loaders;
     this.progress = progress;
     this.router = router;
+  }
+
+  /**
+   * For a rebuild: the router's catalog comes from the WAL, and its open tables have been whole.
+   */
+  public InitialSync besideOtherCopies() {
+    besideOtherCopies = true;
+    return this;
   }
 
   public static int connections(Config config) {
@@ -137,19 +148,31 @@ public final class InitialSync {
       leftOut.addAll(close.tables());
       closed = close.applyTo(closed).catalog();
     }
-    if (leftOut.isEmpty()) {
+    if (!besideOtherCopies) {
+      closed = closed.afterSync(onceWhole());
+    }
+    if (closed.equals(router.catalog())) {
       return router.catalog();
     }
     Catalog catalog =
         closed.committedAt(new TimedLsn(snapshot.lsn(), System.currentTimeMillis() * 1000));
     LOG.info(
         "these tables could not be read, and are closed until they are resynced: {}",
-        leftOut.stream().map(catalog::nameOf).toList());
+        catalog.closuresByName().keySet());
     List<Table> rest = catalog.tables().stream().filter(t -> !leftOut.contains(t.id())).toList();
     for (CopyLoader loader : loaders.values()) {
       loader.create(catalog, since, rest);
     }
     return catalog;
+  }
+
+  /** The tables that the copies had whole before they were emptied, as for a resync of all. */
+  private Set<Integer> onceWhole() throws SQLException {
+    Set<Integer> tables = new HashSet<>();
+    for (CopyLoader loader : loaders.values()) {
+      tables.addAll(loader.tablesWithLastWholeRows());
+    }
+    return tables;
   }
 
   private void create(Shard shard, CopyLoader loader, List<TableSync> tables, Lsn since)

@@ -49,6 +49,7 @@ import tidemark.node.role.gate.term.LeaderTerm;
 import tidemark.node.role.gate.term.LeadershipRequests;
 import tidemark.node.role.gate.term.PauseRequests;
 import tidemark.node.role.gate.term.UnwaitedRecord;
+import tidemark.node.role.gate.term.UpgradedCatalog;
 import tidemark.node.status.StatusReport;
 
 /** Waits to lead the gate, and then serves its links. Until then it keeps them waiting. */
@@ -163,6 +164,7 @@ public final class GateRole {
     }
     together.countDown();
     new QuarantineRecovery(term).start(scope);
+    UpgradedCatalog.start(scope, term);
   }
 
   /**

@@ -361,7 +361,7 @@ public final class CopyMigrator {
           List.of(
               new CatalogVersions.Addition(entry, step.whole(), step.advanced(), revert, diff)));
     }
-    if (request.show() && (!defers || target.source().closed().isEmpty())) {
+    if (request.show() && (!defers || !target.source().holdsSites())) {
       if (defers) {
         deferral.end(target, commit);
       }

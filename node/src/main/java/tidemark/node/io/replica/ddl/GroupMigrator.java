@@ -72,10 +72,10 @@ final class GroupMigrator {
     if (!deferral.siteWaits()) {
       return group.members();
     }
-    // A group changes the views at once, so it takes only whole transactions that close nothing.
+    // A group changes the views at once, so it takes only whole transactions that hold no site.
     List<SchemaChangeGroup.Member> open =
         group.members().stream()
-            .takeWhile(member -> member.outcome().catalog().closed().isEmpty())
+            .takeWhile(member -> !member.outcome().catalog().holdsSites())
             .toList();
     return open.subList(0, throughLastEnd(open));
   }

@@ -44,23 +44,30 @@ public final class MissedReplay {
     layout = new TableLayout(table);
   }
 
-  /** Gives one of the copies the rows from which its changes go on. */
-  public boolean restore(Session copy) throws SQLException {
-    MissedChanges missed = new MissedChanges(copy);
-    List<MissedStretch> stretches = missed.stretches(table.id(), lsn);
+  /** Whether the copy has the rows and the changes. It need not have been rewound yet. */
+  public boolean isPossibleOn(Session copy) throws SQLException {
+    List<MissedStretch> stretches = new MissedChanges(copy).stretches(table.id(), lsn);
     if (stretches.isEmpty() || !stretches.get(stretches.size() - 1).table().hasShapeOf(table)) {
       return false;
     }
+    LastWholeRows.Kept kept = new LastWholeRows(copy).at(lsn).get(table.id());
+    return stretches.get(0).truncated()
+        || (kept != null && kept.lsn().bits() + 1 == stretches.get(0).commit());
+  }
+
+  /** Gives one of the copies the rows from which its changes go on. */
+  public boolean restore(Session copy) throws SQLException {
+    if (!isPossibleOn(copy)) {
+      return false;
+    }
+    MissedChanges missed = new MissedChanges(copy);
+    List<MissedStretch> stretches = missed.stretches(table.id(), lsn);
     // The workers may have left rows of the same moves there, with other columns.
     copy.execute(
         "DELETE FROM tidemark_data.handover; DELETE FROM tidemark_data.fragment; TRUNCATE "
             + layout.versions());
     if (!stretches.get(0).truncated()) {
-      LastWholeRows.Kept kept = new LastWholeRows(copy).all().get(table.id());
-      if (kept == null || kept.lsn().bits() + 1 != stretches.get(0).commit()) {
-        return false;
-      }
-      restore(copy, kept, stretches);
+      restore(copy, new LastWholeRows(copy).at(lsn).get(table.id()), stretches);
     }
     for (int channel : missed.channels(StagedChanges.missedStream(table.id()))) {
       channels.put(channel, new Channel(copy, channel, stretches));

@@ -93,7 +93,7 @@ record BottleneckFinder(
 
   /** Whatever keeps the tables from opening is told too. */
   private Optional<Wait> waitingForClosedTables(ClosedTables closed) {
-    if (!site.spec().waitsForClosedTables()) {
+    if (!site.spec().waitsForClosedTables() || closed.awaited() == 0) {
       return Optional.empty();
     }
     boolean hasProblem = slowestCopy().laggard().problem().isPresent();
@@ -101,8 +101,9 @@ record BottleneckFinder(
         (hasProblem ? apply(BACKLOG) : brokenCapture())
             .map(wait -> "; also waiting for " + wait.cause() + ": " + wait.reason())
             .orElse("");
-    String reason = "the site is set to publish nothing while a table is closed" + besides;
-    return Optional.of(new Wait(null, closed.names(), reason, Status.Cause.CLOSED_TABLE, false));
+    String reason = "the site publishes nothing while a table is closed" + besides;
+    return Optional.of(
+        new Wait(null, closed.awaitedNames(), reason, Status.Cause.CLOSED_TABLE, false));
   }
 
   private Optional<Wait> brokenReplica() {

@@ -255,9 +255,9 @@ public final class StatusBuilder {
     Map<String, ClosureReason> closures = site.frontier().catalog().closuresByName();
     Lsn whole = site.frontier().lastWhole().lsn();
     Optional<TimedLsn> held = site.heldAt().filter(frontier::covers);
-    if (closures.isEmpty() && held.isPresent()) {
-      closures = poller.captured().closuresByName();
-      whole = held.get().lsn();
+    if (held.isPresent() && !site.frontier().catalog().holdsSites()) {
+      whole = closures.isEmpty() ? held.get().lsn() : whole;
+      closures.putAll(poller.captured().closuresByName());
     }
     // A table that is closed in the initial sync has never been complete on the replica.
     boolean fromTheStart = whole.equals(Lsn.ZERO) || whole.bits() + 1 == setup.start().bits();

@@ -3,6 +3,7 @@ package tidemark.node.role.gate.rebuild;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.SiteHold;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
@@ -252,11 +254,12 @@ final class CopyRebuild {
     }
     Catalog built =
         new InitialSync(snapshot, new Router(catalog, setup.plan()), loaders, progress)
+            .besideOtherCopies()
             .run(scope, snapshot.lsn(), InitialSync.connections(config));
     Lsn floor = basis.floor();
     if (!built.closed().equals(catalog.closed())) {
       // The other copies must close those tables too, and until then this one shows nothing.
-      floor = resyncSource.orElseThrow().announce(closing(built.closed().keySet()));
+      floor = resyncSource.orElseThrow().announce(closing(built.closed().keySet(), built));
     }
     checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
     for (Target target : targets) {
@@ -332,13 +335,21 @@ final class CopyRebuild {
         .map(Table::id)
         .filter(id -> snapshot.catalog().table(id).isEmpty())
         .forEach(unread::add);
-    SchemaChange.Close close = closing(unread);
+    SchemaChange.Close close = closing(unread, catalog);
     Lsn floor = unread.isEmpty() ? snapshot.lsn() : resyncSource.announce(close);
     return new Basis(close.applyTo(catalog).catalog(), floor);
   }
 
-  private static SchemaChange.Close closing(Set<Integer> tables) {
-    return new SchemaChange.Close(List.copyOf(tables), ClosureReason.Cause.NOT_COPIED, "");
+  /** Other copies may open a table meanwhile, and must still agree on whether sites wait for it. */
+  private static SchemaChange.Close closing(Set<Integer> tables, Catalog catalog) {
+    Map<Integer, SiteHold> holds = new HashMap<>();
+    for (int table : tables) {
+      ClosureReason closure = catalog.closed().get(table);
+      holds.put(
+          table,
+          closure != null && closure.hold() == SiteHold.NEVER ? SiteHold.NEVER : SiteHold.ALWAYS);
+    }
+    return new SchemaChange.Close(List.copyOf(tables), ClosureReason.Cause.NOT_COPIED, "", holds);
   }
 
   private static void check(Source.Snapshot snapshot, Start start) {
@@ -387,7 +398,8 @@ final class CopyRebuild {
   private void checkStaysWhole(Scope parent, List<Copy> copies, Catalog coming)
       throws IOException, SQLException {
     Site site = config.site(copies.get(0).site());
-    if (!site.waitsForClosedTables() || coming.closed().isEmpty()) {
+    if (!site.waitsForClosedTables()
+        || coming.closed().values().stream().allMatch(each -> each.hold() == SiteHold.NEVER)) {
       return;
     }
     try (Scope scope = parent.own(new Scope())) {

@@ -77,7 +77,7 @@ record WholeStateCheck(Site site, String replicator) {
     Lsn lsn = published.orElse(floor);
     return lsn.covers(floor)
         && held.applied().covers(lsn)
-        && new CatalogVersions(held.session()).readableAt(lsn).closed().isEmpty();
+        && !new CatalogVersions(held.session()).readableAt(lsn).holdsSites();
   }
 
   private static Session open(Scope scope, DatabaseUri server) throws SQLException {

@@ -87,6 +87,9 @@ public final class PauseRequests {
     }
     StoredPause.end(term.zooKeeper(), term.leadership());
     term.controller().post(new Event.Resumed());
+    if (forPromotion) {
+      term.controller().post(new Event.HoldLifted());
+    }
     unnoted.raise();
     ended.ifPresent(lsn -> LOG.info("resumed from {}", lsn));
     return new Message.PauseAnswer(ended.orElse(Lsn.ZERO), "");
