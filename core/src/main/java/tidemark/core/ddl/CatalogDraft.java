@@ -48,6 +48,7 @@ final class CatalogDraft {
   final Map<Integer, UserType> types = new LinkedHashMap<>();
   final Map<Integer, String> schemas;
   final Map<Integer, ClosureReason> closed;
+  final ReadLimitsDraft limits;
   final List<Long> typeChangers;
   final List<Long> droppers;
   final List<Long> renamers;
@@ -79,6 +80,7 @@ final class CatalogDraft {
     selectors = new ArrayList<>(before.source().selectors());
     names = new TreeMap<>(before.source().names());
     created = new TreeSet<>(before.created());
+    limits = new ReadLimitsDraft(before.limits());
     this.before = before;
   }
 
@@ -219,6 +221,7 @@ final class CatalogDraft {
     return Objects.equals(relations.get(relation), other.relations.get(relation))
         && Objects.equals(expressions.get(relation), other.expressions.get(relation))
         && Objects.equals(tracked.get(relation), other.tracked.get(relation))
+        && limits.agreesOn(relation, other.limits)
         && Objects.equals(closed.get(relation), other.closed.get(relation));
   }
 
@@ -256,7 +259,8 @@ final class CatalogDraft {
             before.incompleteSince(),
             source,
             List.copyOf(created),
-            before.selective()),
+            before.selective(),
+            limits.finish(tracked)),
         emptied);
   }
 

@@ -186,9 +186,15 @@ public final class CatalogSteps {
         closed.put(parent.id(), intermediateClosure());
       }
     }
-    return tables.size() == after.tables().size() && parents.size() == after.parents().size()
-        ? after
-        : after.with(tables, parents, after.types()).withClosed(closed);
+    if (tables.size() == after.tables().size() && parents.size() == after.parents().size()) {
+      return after;
+    }
+    List<Integer> dropped =
+        names(before).values().stream().filter(id -> !remaining.contains(id)).toList();
+    return after
+        .with(tables, parents, after.types())
+        .withClosed(closed)
+        .withLimits(after.limits().keeping(before.limits(), dropped));
   }
 
   private static ClosureReason intermediateClosure() {

@@ -62,6 +62,7 @@ final class CatalogUpdater {
       }
       ddl.dropped().forEach(this::remove);
       ddl.relations().forEach(this::update);
+      ddl.relations().forEach(this::updateLimits);
       if (typesChanged || types.areOutdated()) {
         // A label may have been renamed.
         draft.tracked.replaceAll((id, tracked) -> tracked.withoutBoundOfUsersType());
@@ -150,6 +151,19 @@ final class CatalogUpdater {
         || !state.isDescribed()
         || state.schemaId() != known.schemaId()
         || !state.name().equals(draft.relations.get(state.id()).name());
+  }
+
+  /** They count even if the rest does not: the partitions of a closed parent stay open. */
+  private void updateLimits(RelationState state) {
+    if (state.limits() == null || !state.isDescribed()) {
+      return;
+    } else if (!ddl.isFromTrigger()) {
+      draft.limits.compare(state.id(), state.limits(), ddl.snapshot());
+    } else if (accepted.contains(state.id())) {
+      draft.limits.replace(state.id(), state.limits(), ddl.snapshot());
+    } else {
+      draft.limits.add(state.id(), state.limits(), ddl.snapshot());
+    }
   }
 
   private void update(RelationState state) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.core.schema.ReadLimit;
 import tidemark.core.schema.SourceSchemaState.Storage;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
@@ -24,6 +25,7 @@ import tidemark.core.schema.Table;
  * @param partitionKey as in {@link TrackedRelation}, if a trigger describes it
  * @param defaults likewise
  * @param notNull likewise
+ * @param limits its own; null in an outline, and in a report of format 5
  */
 public record RelationState(
     int id,
@@ -40,7 +42,8 @@ public record RelationState(
     String bound,
     String partitionKey,
     Map<Integer, Boolean> defaults,
-    List<Integer> notNull) {
+    List<Integer> notNull,
+    List<ReadLimit> limits) {
   /** The most columns that leave room for the replica's own. */
   static final int MAX_COLUMNS = 1594;
 
@@ -178,6 +181,7 @@ public record RelationState(
         null,
         null,
         0,
+        null,
         null,
         null,
         null,

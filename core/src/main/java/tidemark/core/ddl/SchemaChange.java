@@ -16,6 +16,7 @@ import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ObjectKind;
+import tidemark.core.schema.ReadLimit;
 import tidemark.core.schema.SiteHold;
 import tidemark.core.schema.SourceSchemaState.NameDigest;
 import tidemark.core.schema.SourceSchemaState.Storage;
@@ -273,6 +274,22 @@ public sealed interface SchemaChange extends SourceMessage {
         draft.requireResync(table, ClosureReason.Cause.UNPUBLISHED);
       }
       return draft.finish();
+    }
+  }
+
+  /** A {@code GRANT} or {@code REVOKE} has left these relations with these limits of their own. */
+  record LimitsChanged(TransactionSnapshot snapshot, Map<Integer, List<ReadLimit>> limits)
+      implements SchemaChange {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      limits.forEach((relation, own) -> draft.limits.replace(relation, own, snapshot));
+      return draft.finish();
+    }
+
+    @Override
+    public String command() {
+      return "a change of privileges";
     }
   }
 

@@ -32,13 +32,15 @@ public record Catalog(
     TimedLsn incompleteSince,
     SourceSchemaState source,
     List<Integer> created,
-    boolean selective) {
+    boolean selective,
+    ReadLimits limits) {
   public static final long STALE = 0;
 
   public static final Catalog EMPTY = of(List.of());
 
   public Catalog {
     created = requireNonNullElse(created, List.of());
+    limits = requireNonNullElse(limits, ReadLimits.NONE);
   }
 
   public static Catalog of(List<Table> tables) {
@@ -50,7 +52,8 @@ public record Catalog(
         TimedLsn.ZERO,
         SourceSchemaState.NONE,
         List.of(),
-        true);
+        true,
+        ReadLimits.NONE);
   }
 
   public Optional<Table> table(int id) {
@@ -93,7 +96,12 @@ public record Catalog(
   /** This catalog, with exactly these relations closed. */
   public Catalog withClosed(Map<Integer, ClosureReason> closures) {
     return new Catalog(
-        tables, parents, types, closures, incompleteSince, source, created, selective);
+        tables, parents, types, closures, incompleteSince, source, created, selective, limits);
+  }
+
+  public Catalog withLimits(ReadLimits others) {
+    return new Catalog(
+        tables, parents, types, closed, incompleteSince, source, created, selective, others);
   }
 
   public boolean isResyncingAny() {
@@ -114,7 +122,8 @@ public record Catalog(
         holdsSites() ? since : TimedLsn.ZERO,
         source,
         List.of(),
-        selective);
+        selective,
+        limits);
   }
 
   /** Whether some relation is closed that sites wait for. */
@@ -149,7 +158,8 @@ public record Catalog(
             each.cause().needsOperator() && published.covers(each.since().lsn())
                 ? each.withHold(SiteHold.NEVER)
                 : each);
-    return new Catalog(tables, parents, types, judged, incompleteSince, source, created, true);
+    return new Catalog(
+        tables, parents, types, judged, incompleteSince, source, created, true, limits);
   }
 
   /** For the catalog in force at {@code now}: the last position at which it held no site. */
@@ -175,7 +185,8 @@ public record Catalog(
   }
 
   public Catalog with(List<Table> tables, List<ParentTable> parents, List<UserType> types) {
-    return new Catalog(tables, parents, types, closed, incompleteSince, source, created, selective);
+    return new Catalog(
+        tables, parents, types, closed, incompleteSince, source, created, selective, limits);
   }
 
   /** A catalog with these relations closed, replacing any earlier reasons that they had. */
@@ -192,7 +203,7 @@ public record Catalog(
         since = each.since();
       }
     }
-    return new Catalog(tables, parents, types, all, since, source, created, selective);
+    return new Catalog(tables, parents, types, all, since, source, created, selective, limits);
   }
 
   /** The kinds of objects whose names the values of some table can print. */

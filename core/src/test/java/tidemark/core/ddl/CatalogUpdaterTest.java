@@ -563,6 +563,7 @@ class CatalogUpdaterTest {
           bound,
           partitionKey,
           null,
+          List.of(),
           List.of());
     }
 

@@ -136,6 +136,7 @@ final class SourceSchema implements SourceMessage.Codec {
         "",
         "",
         null,
+        List.of(),
         List.of());
   }
 }

@@ -174,12 +174,16 @@ END $$;
 GRANT EXECUTE ON FUNCTION tidemark.missing_column TO PUBLIC;
 
 -- Grants the new table to the readers of the view that it replaces, and drops the view. If users' objects depend on the
--- view, it stays and selects from the table, with the rights of whoever asks.
-CREATE FUNCTION tidemark.replace_view(heir regclass, former text) RETURNS void LANGUAGE plpgsql AS $$
+-- view, it stays and selects from the table, with the rights of whoever asks. A table that is "limited" by row security
+-- or grants on columns gets only the source's grants: one of the replica's would let a role past those.
+CREATE FUNCTION tidemark.replace_view(heir regclass, former text, limited bool) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   old regclass := to_regclass('tidemark.' || former);
   statement text;
 BEGIN
+  IF limited THEN
+    PERFORM tidemark.make_private(heir); -- Default privileges apply to a new parent.
+  END IF;
   IF old IS NULL THEN
     RETURN;
   END IF;
@@ -192,7 +196,7 @@ BEGIN
       WHERE attrelid = old
         AND attname IN (SELECT attname FROM pg_attribute WHERE attrelid = heir)) granted(acl, columns),
     aclexplode(acl)
-  WHERE privilege_type = 'SELECT'
+  WHERE privilege_type = 'SELECT' AND NOT limited
   LOOP
     EXECUTE statement;
   END LOOP;

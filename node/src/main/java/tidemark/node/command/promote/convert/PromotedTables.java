@@ -313,6 +313,11 @@ public final class PromotedTables {
     return definitions.all(Name.class);
   }
 
+  /** Whether row security or grants on columns cover some of the table's rows. */
+  boolean isLimited(int id) {
+    return !catalog.limits().on(id).isEmpty();
+  }
+
   /** Whether replication has made this type on the replica. */
   boolean isReplicatedType(int id) {
     return catalog.types().stream().anyMatch(type -> type.id() == id);

@@ -88,7 +88,7 @@ record TableSteps(
               .collect(Collectors.joining("; "));
       sql.add(call("try_step", Integer.toString(steps.nextNumber() + 1), withdraw));
     }
-    sql.addAll(forViews("replace_view", tables));
+    sql.addAll(replaceViews(tables));
     String subject =
         tables.size() == 1
             ? "table " + tables.get(0).name()
@@ -120,8 +120,20 @@ record TableSteps(
                     Sql.literal(withRows.get(0).name())));
       }
     }
-    sql.addAll(forViews("replace_view", others));
+    sql.addAll(replaceViews(others));
     return String.join(";\n", sql);
+  }
+
+  private List<String> replaceViews(List<Relation> relations) {
+    return relations.stream()
+        .map(
+            each ->
+                call(
+                    "replace_view",
+                    each.name(),
+                    former(each),
+                    Boolean.toString(outline.isLimited(each.owner()))))
+        .toList();
   }
 
   private static List<String> forViews(String function, List<Relation> relations) {

@@ -65,6 +65,7 @@ public final class CatalogDiff {
               || new TableLayout(earlier).shape().equals(new TableLayout(table).shape()))
           || before.closed().containsKey(table.id()) != after.closed().containsKey(table.id())
           || renewed.contains(table.id())
+          || hasOtherLimits(table.id())
           || (!brokenTypes.isEmpty() && earlier.uses(brokenTypes))) {
         changed.add(table.id());
       }
@@ -81,6 +82,7 @@ public final class CatalogDiff {
     for (ParentTable parent : old) {
       // A head may skip the catalogs in which the parent was closed for its type.
       if (renewed.contains(parent.id())
+          || hasOtherLimits(parent.id())
           || (!brokenTypes.isEmpty() && parent.asTable().uses(brokenTypes))
           || before.closed().containsKey(parent.id()) != after.closed().containsKey(parent.id())
           || parent.members().stream().anyMatch(this::changesItsParents)) {
@@ -88,6 +90,10 @@ public final class CatalogDiff {
       }
     }
     return Collections.unmodifiableSet(changed);
+  }
+
+  private boolean hasOtherLimits(int relation) {
+    return !before.limits().on(relation).equals(after.limits().on(relation));
   }
 
   private boolean changesItsParents(int member) {

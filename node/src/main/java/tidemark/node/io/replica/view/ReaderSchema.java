@@ -24,6 +24,7 @@ public final class ReaderSchema {
         + Sql.load(ReaderSchema.class, "safe-drop.sql")
         + Sql.load(ReaderSchema.class, "names.sql")
         + Sql.load(ReaderSchema.class, "make-way.sql")
+        + Sql.load(ReaderSchema.class, "read-limits.sql")
         + Sql.load(ReaderSchema.class, "only.sql")
         + Sql.load(ReaderSchema.class, "virtual-column.sql")
         + Sql.load(ReaderSchema.class, "partial-dump.sql")

@@ -22,6 +22,7 @@ import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.ReadLimit;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
 import tidemark.core.schema.UserType;
@@ -450,12 +451,31 @@ public final class ReaderViews {
     View view = after.get(id);
     String arguments =
         "(%s, %d)".formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
-    String readable = shardGuard.isEmpty() ? unquarantined(id, view) : "";
+    String readable = exempt(id, view) + (shardGuard.isEmpty() ? unquarantined(id, view) : "");
     if (!floor.equals(Lsn.ZERO)) {
       readable += "AND (SELECT tidemark.readable" + arguments + ")\n";
       readable += shardGuard.isEmpty() ? "" : "AND tidemark.readable_planning" + arguments + "\n";
     }
     return shardGuard.isEmpty() ? readable : readable + matchesLsn(id, view);
+  }
+
+  /**
+   * The conditions that the source would show the reader all of the relation's rows and columns.
+   */
+  private String exempt(int id, View view) {
+    StringBuilder conditions = new StringBuilder();
+    for (ReadLimit limit : diff.after().limits().on(id)) {
+      String arguments =
+          "('%s', ARRAY[%s]::text[], %s)"
+              .formatted(
+                  limit.kind(),
+                  limit.exempt().stream().map(Sql::literal).collect(Collectors.joining(", ")),
+                  Sql.literal(view.schema() + "." + view.name()));
+      conditions.append(
+          "AND tidemark_data.exempt_from_planning%1$s AND (SELECT tidemark_data.exempt_from%1$s)\n"
+              .formatted(arguments));
+    }
+    return conditions.toString();
   }
 
   private static String matchesLsn(int id, View view) {

@@ -13,6 +13,7 @@ DECLARE
   _dropped_schemas oid[];
   _publication boolean;  -- It altered or dropped a publication as a whole.
   _other_objects boolean; -- It names something other than a table, a column or a schema.
+  _privileges boolean;   -- It may have granted or revoked something on a table.
   _examined oid[];
   _exclusive oid[];
   _outlined oid[];       -- Those that it may have reached, and that others have locked.
@@ -87,8 +88,9 @@ BEGIN
             AND command_tag IN ('ALTER TYPE', 'ALTER TABLE', 'ALTER VIEW', 'CREATE VIEW')),
         array_agg(objid) FILTER (WHERE object_type = 'schema'),
         bool_or(object_type = 'publication'),
-        bool_or(objsubid = 0 AND object_type NOT IN ('table', 'schema'))
-      INTO _named, _types, _row_types, _schemas, _publication, _other_objects
+        bool_or(objsubid = 0 AND object_type NOT IN ('table', 'schema')),
+        bool_or(command_tag IN ('GRANT', 'REVOKE') AND object_type = 'TABLE')
+      INTO _named, _types, _row_types, _schemas, _publication, _other_objects, _privileges
       FROM pg_event_trigger_ddl_commands()
       LEFT JOIN LATERAL (
         SELECT oid, relkind, relhassubclass FROM pg_class
@@ -126,6 +128,9 @@ BEGIN
   WHEN OTHERS THEN
     _named := NULL;
   END;
+  IF _privileges OR tg_tag = 'DROP OWNED' AND tg_event <> 'sql_drop' THEN
+    PERFORM {name}.announce('LimitsChanged', report) FROM {report_grants} granted(report) WHERE {is_installed};
+  END IF;
   IF _named = '{}' AND num_nonnulls(_types, _schemas, _dropped, _dropped_types, _dropped_schemas) = 0
     AND _publication IS NOT TRUE THEN
     -- No table has changed, but a grant, a policy or a function may have. The first message makes capture read those

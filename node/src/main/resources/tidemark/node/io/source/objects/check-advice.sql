@@ -16,6 +16,11 @@ FROM (
       ARRAY(SELECT t.oid::regclass::text FROM ({tables}) t WHERE t.publishable AND NOT t.identified ORDER BY 1),
       'Without a primary key that is FULL, which logs the whole old row at each update. '
       '"tidemark destroy" restores the former identity.'),
+    ('tables with row security or grants on columns are denied on the replica to the roles that those limit',
+     ARRAY(
+       SELECT c.oid::regclass::text FROM ({selected}) chosen JOIN pg_class c USING (oid)
+       WHERE json_array_length({read_limits}) > 0 ORDER BY 1),
+     'So are their parents, partitions and children. See "Row security and column grants" in docs/security.md.'),
     ('unlogged and foreign tables are not replicated',
      ARRAY(
        SELECT c.oid::regclass::text FROM ({selected}) c

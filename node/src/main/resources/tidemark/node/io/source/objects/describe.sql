@@ -104,7 +104,7 @@ SELECT id,
             -- Such a literal names an object, and that function opens any table.
             THEN regexp_replace(pg_get_partkeydef(id), '.*(::"?(reg|aclitem)|satisfies_hash_partition).*', '') END
         FROM pg_partitioned_table WHERE partrelid = id LIMIT 1) END,
-    'columns', columns.list, 'key', indexes.key, 'indexes', indexes.others, 'writes', {writes}) AS state,
+    'limits', c.limits, 'columns', columns.list, 'key', indexes.key, 'indexes', indexes.others, 'writes', {writes}) AS state,
   {thorough}
     OR (
       c.relpersistence = 'p' AND c.relkind <> 'f' AND columns.common IS NOT FALSE
@@ -120,7 +120,7 @@ FROM unnest({among}) id
 LEFT JOIN LATERAL (
     SELECT c.xmin, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
       relpartbound AS bound, {kind} AS kind, {published_as} AS published_as,
-      {key_version} AS key_version, {parents_version} AS parents_version,
+      {read_limits} AS limits, {key_version} AS key_version, {parents_version} AS parents_version,
       {thorough} AND {in_trigger} AND {is_superseded} AS superseded
     FROM pg_class c WHERE c.oid = id AND (NOT {thorough} OR NOT {in_trigger} OR {has_latest_name})
     ORDER BY {thorough} AND NOT {is_own_row} LIMIT 1) c ON true,
