@@ -1,42 +1,41 @@
 package tidemark.core.log;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tidemark.core.Problem;
 
 /**
  * The formats of everything that one process writes and another, perhaps of another release, reads.
  *
- * <p>A new version is brought in over two releases: the first only reads it, and the second also
- * writes it. So neighbouring releases read each other, and an upgrade can roll either way. {@code
- * docs/upgrading.md} has the rule in full.
+ * <p>A release reads every stored format since the first release, and writes only its own. Messages
+ * are not stored, so nodes of different formats refuse each other. See {@code docs/upgrading.md}.
  */
 public enum VersionedFormat {
   /**
    * A message between nodes. In every version, the first byte is the version and the last four are
    * a checksum.
    */
-  MESSAGE(5, 5, 5),
+  MESSAGE(6, 6),
   /** A frame in a queue. Like a message, it starts with its version and ends with a checksum. */
-  FRAME(5, 5, 5),
+  FRAME(5, 6),
   /**
    * The values in ZooKeeper, and the functions on the source with the logical messages that they
    * write.
    */
-  STATE(5, 5, 5),
+  STATE(5, 6),
   /** Tidemark's tables and functions on a copy or a head. */
-  LAYOUT(5, 5, 5),
+  LAYOUT(5, 6),
   /** A node's data directory. */
-  FOLDER(5, 5, 5);
+  FOLDER(5, 6);
 
   private final int oldest;
   private final int written;
-  private final int newest;
 
-  VersionedFormat(int oldest, int written, int newest) {
+  VersionedFormat(int oldest, int written) {
     this.oldest = oldest;
     this.written = written;
-    this.newest = newest;
   }
 
   public int written() {
@@ -44,7 +43,12 @@ public enum VersionedFormat {
   }
 
   public boolean reads(int version) {
-    return oldest <= version && version <= newest;
+    return oldest <= version && version <= written;
+  }
+
+  /** The versions that an upgrade may lead to, in order. */
+  public List<Integer> upgrades() {
+    return IntStream.rangeClosed(oldest + 1, written).boxed().toList();
   }
 
   /** Why this release cannot use {@code what}, which is of this format in that version. */
@@ -52,17 +56,22 @@ public enum VersionedFormat {
     if (reads(version)) {
       return Optional.empty();
     }
-    boolean newer = version > newest;
+    boolean newer = version > written;
     return Optional.of(
         new Problem(
             "%s is from %s release of Tidemark".formatted(what, newer ? "a newer" : "an older"),
             "The %s format is %d, and this release reads %s.".formatted(this, version, range()),
-            "Only consecutive releases are compatible, so upgrade one release at a time. See docs/upgrading.md."));
+            (this == MESSAGE
+                    ? "All nodes and commands must be of one release."
+                    : newer
+                        ? "Use that release: an upgrade cannot be undone."
+                        : "Destroy it with the build that made it, and sync again.")
+                + " See docs/upgrading.md."));
   }
 
   /** The range of versions that this release can read. */
   public String range() {
-    return oldest == newest ? Integer.toString(oldest) : oldest + " to " + newest;
+    return oldest == written ? Integer.toString(oldest) : oldest + " to " + written;
   }
 
   @Override

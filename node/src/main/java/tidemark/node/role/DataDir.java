@@ -53,6 +53,7 @@ public final class DataDir implements AutoCloseable {
           OWNER,
           OWNER + ".new",
           FORMAT,
+          FORMAT + ".new",
           LOCK);
 
   /** The replicator whose state is here, and the slot that it had when the node last started. */
@@ -90,7 +91,7 @@ public final class DataDir implements AutoCloseable {
             "Another Tidemark process is running there.",
             "Stop that one first, or choose another --data-dir.");
       }
-      if (!hasReadableFormat(path)) {
+      if (readFormat(path).isEmpty()) {
         Files.writeString(path.resolve(FORMAT), VersionedFormat.FOLDER.written() + "\n");
       }
     } catch (IOException e) {
@@ -102,17 +103,28 @@ public final class DataDir implements AutoCloseable {
   }
 
   /**
-   * False if no format is recorded: the directory is new, or a crash came just after it was made.
+   * Empty if no format is recorded: the directory is new, or a crash came just after it was made.
    */
-  private static boolean hasReadableFormat(Path path) throws IOException {
+  private static Optional<Integer> readFormat(Path path) throws IOException {
     Path file = path.resolve(FORMAT);
     String version = Files.exists(file) ? Files.readString(file).strip() : "";
     if (!version.matches("\\d{1,9}")) {
-      return false;
+      return Optional.empty();
     }
     ConfigException.requireReadable(
         VersionedFormat.FOLDER, "the data directory " + path, Integer.parseInt(version));
-    return true;
+    return Optional.of(Integer.parseInt(version));
+  }
+
+  /** Whether an older release has left it, and may still use it. */
+  public static boolean isOutdated(Path path) throws IOException {
+    return readFormat(path).filter(format -> format < VersionedFormat.FOLDER.written()).isPresent();
+  }
+
+  /** No format has yet needed more than its number changed, which keeps older releases out. */
+  static void upgrade(Path path) throws IOException {
+    AtomicFileWriter.write(
+        path.resolve(FORMAT), AtomicFileWriter.SECRET, VersionedFormat.FOLDER.written() + "\n");
   }
 
   /** Whether a {@code run} has got past its checks there before. */
@@ -213,7 +225,7 @@ public final class DataDir implements AutoCloseable {
   /** The addresses and tables of the last {@code run} there, with default settings otherwise. */
   public static Config readLastRun(Path path) {
     try {
-      hasReadableFormat(path);
+      readFormat(path);
       Run run = Json.read(Files.readString(path.resolve(RUN)), Run.class);
       SourceUri source =
           run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();

@@ -18,6 +18,7 @@ import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.upgrade.Upgrade;
 import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
 import tidemark.node.io.cluster.LiveNodes;
 import tidemark.node.io.cluster.NodeLinkServer;
@@ -111,6 +112,7 @@ public final class Node {
           new Retry("recording whose data directory this is"),
           scope -> recordOwner(zooKeeper, self));
     }
+    startUpgrade(roles, config, self, zooKeeper, selection.isPresent());
     NodeLinkServer linkServer = new NodeLinkServer(config);
     for (NodeConfig.Role role : self.roles()) {
       switch (role) {
@@ -132,6 +134,42 @@ public final class Node {
     }
     linkServer.open(roles, self);
     LOG.info("node {} has started as {}", self.name(), self.roles());
+  }
+
+  /**
+   * Returns when the roles may start. A command that runs the node only to drain its queues is not
+   * held up by what this release would refuse.
+   */
+  private static void startUpgrade(
+      Scope roles, Config config, NodeConfig self, ZooKeeperSession zooKeeper, boolean mayRefuse)
+      throws Exception {
+    boolean outdated = DataDir.isOutdated(self.dataDir());
+    if (UpgradeClearance.upgrades(self)) {
+      UpgradeClearance clearance = new UpgradeClearance(config, self);
+      Upgrade upgrade =
+          new Upgrade(
+              config,
+              zooKeeper,
+              () -> {
+                clearance.requireNoOtherRelease();
+                if (mayRefuse) {
+                  clearance.requireAcceptedSetup();
+                }
+              });
+      upgrade.start(roles);
+      if (outdated) {
+        upgrade.begin();
+      }
+    }
+    if (outdated) {
+      roles.spawnWithRetry(
+          new Retry("upgrading the data directory"),
+          scope -> {
+            zooKeeper.awaitConnection();
+            Setup.await(zooKeeper);
+            DataDir.upgrade(self.dataDir());
+          });
+    }
   }
 
   private static void recordOwner(ZooKeeperSession zooKeeper, NodeConfig self) throws Exception {

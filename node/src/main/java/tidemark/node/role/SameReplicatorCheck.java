@@ -174,6 +174,7 @@ public final class SameReplicatorCheck {
             row -> new Claim(subject, row.getString(1), Optional.empty()));
       }
       return new Installation(session)
+          .ofAnyFormat()
           .stored()
           .map(stored -> new Claim(subject, stored.id(), Setup.in(stored).map(Setup::slot)));
     } catch (SQLException | ProblemException e) {

@@ -189,7 +189,7 @@ public record CheckFindings(
     }
 
     private void copy(Copy copy, Session session) throws SQLException {
-      Installation installation = new Installation(session);
+      Installation installation = new Installation(session).ofAnyFormat();
       setUp |= Setup.on(installation).isPresent();
       installation.stored().ifPresent(stored -> owners.put(copy.uri(), stored.id()));
       installation.checkNotAnotherShard(copy);

@@ -143,7 +143,10 @@ public final class Preflight {
     Database replica = Database.replica(now.replica());
     try (Scope scope = new Scope()) {
       Optional<String> found =
-          new Installation(replica.open(scope, "check")).stored().map(Installation.Stored::id);
+          new Installation(replica.open(scope, "check"))
+              .ofAnyFormat()
+              .stored()
+              .map(Installation.Stored::id);
       if (replicator.isEmpty() || (found.isEmpty() ? !keepsACopy : !found.equals(replicator))) {
         throw new ConfigException(
             "the data directory belongs to another replica",
@@ -172,7 +175,7 @@ public final class Preflight {
         problems.add(promotion.get());
         return;
       }
-      Installation installation = new Installation(session);
+      Installation installation = new Installation(session).ofAnyFormat();
       Optional<Installation.Stored> stored = installation.stored();
       Optional<Setup> setup = stored.flatMap(Setup::in);
       setup.ifPresent(found -> problems.addAll(found.conflictsWith(config)));
@@ -217,7 +220,8 @@ public final class Preflight {
   private void checkShard(Scope scope, Copy copy) {
     Database database = new Database(label(copy), copy.uri());
     try {
-      for (Problem found : problemsOf(new Installation(database.open(scope, "check")))) {
+      for (Problem found :
+          problemsOf(new Installation(database.open(scope, "check")).ofAnyFormat())) {
         problems.add(about(copy, found));
       }
     } catch (SQLException e) {

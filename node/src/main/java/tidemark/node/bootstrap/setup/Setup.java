@@ -19,6 +19,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.migration.NotUpgradedException;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
@@ -59,8 +60,15 @@ public record Setup(
     ConfigException.requireReadable(VersionedFormat.STATE, "the replicator's state", format);
   }
 
+  /** Waits until there is one, and the values in ZooKeeper are in this release's format. */
   public static Setup await(ZooKeeperSession zooKeeper) throws Exception {
-    return zooKeeper.await(PATH, Setup.class);
+    for (; ; Thread.sleep(WATCH_MILLIS)) {
+      Setup found = zooKeeper.await(PATH, Setup.class);
+      if (found.format == VersionedFormat.STATE.written()) {
+        return found;
+      }
+      NotUpgradedException.reportSighting();
+    }
   }
 
   /** The result of an initial sync. The queues begin where the plan does, at the snapshot's LSN. */
@@ -82,7 +90,11 @@ public record Setup(
 
   /** Empty until the initial sync is complete. */
   static Optional<Setup> read(ZooKeeperSession zooKeeper) throws Exception {
-    return zooKeeper.read(PATH, Setup.class);
+    Optional<Setup> found = zooKeeper.read(PATH, Setup.class);
+    if (found.filter(setup -> setup.format < VersionedFormat.STATE.written()).isPresent()) {
+      throw NotUpgradedException.report("the replicator's state");
+    }
+    return found;
   }
 
   void store(Leadership capture) throws Exception {
@@ -153,7 +165,7 @@ public record Setup(
 
   Setup withNewQueues(NewQueues next, Lsn now, Lsn taken) {
     return new Setup(
-        format,
+        VersionedFormat.STATE.written(),
         id,
         slot,
         next.catalog(),

@@ -78,6 +78,7 @@ final class PromoteCommand implements Callable<Integer> {
             .map(known -> site(known).servers())
             .orElseGet(() -> Promotion.serversBehind(OptionConverters.replica(replica.get())));
     Optional<String> id = config.flatMap(this::checkBelongsTogether);
+    UpgradeForPromotion.run(servers, sourceLost, confirmation);
     try {
       while (!attempt(config, id, servers)) {
         System.err.println("going on with the other steps");

@@ -183,7 +183,7 @@ public final class ZooKeeperSession implements AutoCloseable {
     client.delete().quietly().deletingChildrenIfNeeded().forPath(ROOT);
   }
 
-  <T> Optional<Versioned<T>> versioned(String path, Class<T> type) throws Exception {
+  public <T> Optional<Versioned<T>> versioned(String path, Class<T> type) throws Exception {
     catchUp();
     return fetch(path, type);
   }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.log.Lsn;
@@ -46,9 +45,20 @@ public final class Installation {
   private static final int GRACE_POLLS = 250;
 
   private final Session session;
+  private final boolean mayBeOutdated;
 
   public Installation(Session session) {
+    this(session, false);
+  }
+
+  private Installation(Session session, boolean mayBeOutdated) {
     this.session = session;
+    this.mayBeOutdated = mayBeOutdated;
+  }
+
+  /** For the checks that come before an upgrade. They may read only what every format has. */
+  public Installation ofAnyFormat() {
+    return new Installation(session, true);
   }
 
   /** Connects to a copy, as "tidemark PURPOSE". */
@@ -70,20 +80,15 @@ public final class Installation {
   }
 
   /**
-   * Fails unless this release can read the database's format. {@code record} is the table that
-   * records who owns the database; copies and heads have different ones.
+   * Fails unless the database is in this release's format. {@code record} is the table that records
+   * who owns the database; copies and heads have different ones. What an older release has promoted
+   * is never upgraded, so the caller's {@link PromotedCheck} has to refuse that.
    */
   public static void requireReadable(Session session, String record) throws SQLException {
-    Optional<Problem> refusal =
-        session
-            .first(
-                "SELECT current_database(), format FROM tidemark_data." + record,
-                row ->
-                    VersionedFormat.LAYOUT.refusal(
-                        "the database " + row.getString(1), row.getInt(2)))
-            .flatMap(found -> found);
-    if (refusal.isPresent()) {
-      throw new ProblemException(List.of(refusal.get()));
+    Optional<StoredLayout> outdated =
+        StoredLayout.read(session, record).filter(StoredLayout::isOutdated);
+    if (outdated.isPresent() && !PromotedCheck.isPromoted(session)) {
+      throw outdated.get().report();
     }
   }
 
@@ -121,7 +126,11 @@ public final class Installation {
       return Optional.empty();
     }
     requireRestored(session);
-    requireReadable(session, "setup");
+    if (mayBeOutdated) {
+      StoredLayout.read(session, "setup");
+    } else {
+      requireReadable(session, "setup");
+    }
     return session.first(
         "SELECT id, attempt, setup FROM tidemark_data.setup",
         row -> new Stored(row.getString(1), row.getInt(2), Optional.ofNullable(row.getString(3))));

@@ -71,10 +71,12 @@ public final class Replica {
     Session session = database.open(scope, purpose);
     boolean installed = Installation.exists(session);
     Installation.requireRestored(session);
+    if (installed) {
+      Installation.requireReadable(session, "setup");
+    }
     if (installed
         && session.queryBoolean(
             "SELECT queues = ? AND place = ? FROM tidemark_data.setup", queues, copy.place())) {
-      Installation.requireReadable(session, "setup");
       return session;
     }
     PromotedCheck.refuse(session, database.uri(), onlySite);

@@ -16,6 +16,7 @@ import tidemark.node.base.postgres.UnconvertedText;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.SourceNotes.Note;
 import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.io.source.objects.SourceUpgrade;
 
 /**
  * A PostgreSQL server's WAL. The next connection to the same address may reach another server, or
@@ -66,6 +67,7 @@ final class PostgresWal implements Source.Wal {
     if (session.queryBoolean("SELECT pg_is_in_recovery()")) {
       throw SlotProblems.standby();
     }
+    SourceUpgrade.runIfDue(examining, database, session, slot.name());
     Position now =
         session
             .first(

@@ -24,6 +24,7 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.io.source.objects.SourceUpgrade;
 
 /**
  * A connection on which capture inspects the source's schema without the event trigger, and
@@ -49,6 +50,7 @@ public final class SchemaProbe {
     this.database = database;
     session = database.open(scope, "schema").withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT);
     SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
+    SourceUpgrade.runIfDue(scope, database, session, slot.name());
     // Printing an index's expression locks its table, behind which others would queue.
     session.execute("SET lock_timeout = '50ms'; SET plan_cache_mode = force_generic_plan");
     objectsSchema = slot.name();

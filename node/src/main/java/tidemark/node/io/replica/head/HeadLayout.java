@@ -142,16 +142,24 @@ public record HeadLayout(
         TableLayout layout = new TableLayout(table);
         steps.add(TrustedNames.inTypesOf(table.allColumns()) + table(layout), "");
         steps.add(PrivateObjects.relations(objects(layout)), "");
-        String guards =
-            views.portionReadable(table.id(), since, guard()) + guard() + views.moneyGuard(table);
-        remotes(table)
-            .forEach(remote -> steps.add(new TableView(table).portion(remote, guards), ""));
+        portions(table, views, since).forEach(portion -> steps.add(portion, ""));
       }
     }
-    // A portion goes without, or no aggregate would be sent either. Shards refuse a join of two.
-    String noRemoteJoin = Sql.load(HeadLayout.class, "no-remote-join.sql");
-    views.create(since, guard() + "\n" + noRemoteJoin).forEach(view -> steps.add(view, ""));
+    views.create(since, viewGuard()).forEach(view -> steps.add(view, ""));
     return steps;
+  }
+
+  List<String> portions(Table table, ReaderViews views, Lsn since) {
+    String guards =
+        views.portionReadable(table.id(), since, guard()) + guard() + views.moneyGuard(table);
+    return remotes(table).stream()
+        .map(remote -> new TableView(table).portion(remote, guards))
+        .toList();
+  }
+
+  /** A portion may be joined, or no aggregate would be sent either. Shards refuse a join of two. */
+  static String viewGuard() {
+    return guard() + "\n" + Sql.load(HeadLayout.class, "no-remote-join.sql");
   }
 
   private List<String> objects(TableLayout layout) {
@@ -162,7 +170,7 @@ public record HeadLayout(
   }
 
   /** The kinds of the objects that are a table's foreign tables. */
-  private List<String> remotes(Table table) {
+  List<String> remotes(Table table) {
     return isSliced(table)
         ? IntStream.range(0, site.shards()).mapToObj(shard -> "on" + shard).toList()
         : List.of("versions");

@@ -29,6 +29,20 @@ public final class CatalogDiff {
     views = changedViews();
   }
 
+  private CatalogDiff(Catalog catalog, Set<Integer> views) {
+    before = catalog;
+    after = catalog;
+    renewed = Set.of();
+    brokenTypes = Set.of();
+    tables = Set.of();
+    this.views = views;
+  }
+
+  /** Nothing changes, but the views of just these relations are to be made again. */
+  public static CatalogDiff ofViews(Catalog catalog, Set<Integer> relations) {
+    return new CatalogDiff(catalog, relations);
+  }
+
   public Catalog before() {
     return before;
   }

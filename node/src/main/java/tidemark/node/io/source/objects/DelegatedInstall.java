@@ -13,9 +13,9 @@ import tidemark.node.base.postgres.Sql;
 
 /**
  * How a role that may not create event triggers gets a {@link SourceObjects}. An administrator (a
- * superuser, or a hosted service's nearest equivalent) creates three functions once, which install
- * and remove Tidemark's objects with the administrator's rights, remove themselves, and can do
- * nothing else.
+ * superuser, or a hosted service's nearest equivalent) creates four functions once for each
+ * release, which install, upgrade and remove Tidemark's objects with the administrator's rights,
+ * remove themselves, and can do nothing else.
  */
 public final class DelegatedInstall {
   /** Stand-ins for the functions' arguments, with no character that quoting would change. */
@@ -63,6 +63,8 @@ public final class DelegatedInstall {
             Sql.literal(role),
             "installation",
             Sql.literal(installation),
+            "upgrading",
+            Sql.literal(SourceUpgrade.script(NAME)),
             "replicating",
             Sql.literal(catalog.query("grant-role.sql", named)),
             "sandbox",
@@ -80,6 +82,10 @@ public final class DelegatedInstall {
   void install(Session session, String name, String purpose) throws SQLException {
     guarded(session, schema(), "install", "text,text")
         .call("SELECT " + schema() + ".install(?, ?)", name, purpose);
+  }
+
+  void upgrade(Session session, String name) throws SQLException {
+    guarded(session, schema(), "upgrade", "text").call("SELECT " + schema() + ".upgrade(?)", name);
   }
 
   /**

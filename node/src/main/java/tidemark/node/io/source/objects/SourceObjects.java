@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.VersionedFormat;
 import tidemark.node.Json;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.DatabaseUri;
@@ -253,6 +254,7 @@ public final class SourceObjects {
     Map<String, String> values = new HashMap<>();
     values.put("text_format", Database.TEXT_FORMAT_CLAUSES);
     values.put("purpose", Sql.literal(purpose));
+    values.put("written", Integer.toString(VersionedFormat.STATE.written()));
     values.put(
         "settings",
         "SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on"
@@ -287,7 +289,9 @@ public final class SourceObjects {
    * Whether the event triggers and the publications are all there. The triggers may be disabled.
    */
   public static boolean isIntact(Session session, String name) throws SQLException {
-    return session.queryBoolean(new SourceCatalog(name).query("is-intact.sql", Map.of()));
+    // An older format may have fewer of them. It is checked again once it has been upgraded.
+    return session.queryBoolean(new SourceCatalog(name).query("is-intact.sql", Map.of()))
+        || SourceUpgrade.isDue(session, name);
   }
 
   /** Whether either decoder is reading this installation's WAL. */

@@ -11,7 +11,7 @@ DO {reading};
 -- that it never commits, and that should not fire event triggers.
 DO {sandbox};
 
--- Only an administrator can create event triggers, or publish the tables of others. These two functions
+-- Only an administrator can create event triggers, or publish the tables of others. These functions
 -- do that for the role. Their arguments are a name of a fixed form and a comment.
 DROP SCHEMA IF EXISTS {name} CASCADE;
 CREATE SCHEMA {name};
@@ -42,6 +42,16 @@ BEGIN
   EXECUTE format('COMMENT ON SCHEMA %I IS %L', objects_schema, purpose);
   EXECUTE format('GRANT USAGE ON SCHEMA %I TO %I', objects_schema, {role_name});
   EXECUTE format('GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA %I TO %I', objects_schema, {role_name});
+END $delegated$;
+
+-- Gives an older release's installation this release's functions.
+CREATE FUNCTION {name}.upgrade(objects_schema text) RETURNS void LANGUAGE plpgsql STRICT SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $delegated$
+BEGIN
+  IF objects_schema COLLATE "C" !~ '^tidemark_[0-9a-f]{12}_[0-9]{1,9}$' THEN
+    RAISE 'that is not a name of Tidemark''s' USING ERRCODE = '42501';
+  END IF;
+  EXECUTE replace({upgrading}, '@objects_schema@', objects_schema);
 END $delegated$;
 
 -- For "tidemark destroy", which leaves nothing behind.

@@ -10,6 +10,9 @@ COMMENT ON SCHEMA {name} IS {purpose};
 -- schema, a drop locks it before the objects that follow.
 CREATE DOMAIN {name}.anchor AS pg_catalog.bool CONSTRAINT anchor CHECK ('{name}'::pg_catalog.regnamespace IS NOT NULL);
 
+-- The format of the installation; see SourceUpgrade.
+CREATE FUNCTION {name}.stored_format() RETURNS pg_catalog.int4 LANGUAGE sql IMMUTABLE AS 'SELECT {written}';
+
 {secret}
 
 -- Logical messages

@@ -1,0 +1,2 @@
+/** What an earlier release has stored opens under this one. */
+package tidemark.it.upgrade;

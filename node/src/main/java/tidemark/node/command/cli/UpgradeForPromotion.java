@@ -1,0 +1,33 @@
+package tidemark.node.command.cli;
+
+import java.util.List;
+import tidemark.core.ProblemException;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.migration.NotUpgradedException;
+import tidemark.node.bootstrap.upgrade.SiteUpgrade;
+
+/**
+ * What {@code promote} does about a site that an older release has left. After a disaster there may
+ * be nothing left to start, so it upgrades the site's servers itself.
+ */
+final class UpgradeForPromotion {
+  private UpgradeForPromotion() {}
+
+  static void run(List<DatabaseUri> servers, boolean sourceLost, ConfirmationPrompt confirmation)
+      throws Exception {
+    SiteUpgrade site = SiteUpgrade.survey(servers);
+    site.requireNoPromotion();
+    if (site.outdated().isEmpty()) {
+      return;
+    } else if (!sourceLost) {
+      throw new ProblemException(
+          site.outdated().get(0) + " is from an older release of Tidemark",
+          "Nothing was changed.",
+          NotUpgradedException.HINT);
+    }
+    System.err.println(
+        "The replica is from an older release, and is upgraded first. Stop any node of that release: it can then no longer apply what its queues hold.");
+    confirmation.ask("Upgrade the replica?", "nothing was changed");
+    site.runAtOnce();
+  }
+}

@@ -1,0 +1,90 @@
+package tidemark.node.io.replica.ddl;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.view.ShardView;
+import tidemark.node.io.replica.view.ViewFloors;
+
+/**
+ * Makes the functions and views of a copy's tables again. Their storage stays as it is. So does a
+ * view that is behind its storage, since it is made again when its schema change is shown.
+ */
+public final class CopyRenewal implements Renewal {
+  private final Session session;
+  private final boolean behindHead;
+  private final Catalog catalog;
+
+  public CopyRenewal(Session session) throws SQLException {
+    this.session = session;
+    behindHead = session.queryBoolean("SELECT place ^@ 'shard ' FROM tidemark_data.setup");
+    Optional<CatalogVersions.Entry> latest = new CatalogVersions(session).latestAfter(-1);
+    catalog = latest.map(CatalogVersions.Entry::catalog).orElse(Catalog.EMPTY);
+  }
+
+  /** A sync that resumes keeps only the tables that it has begun to load. */
+  @Override
+  public Set<Integer> relations() throws SQLException {
+    Set<Integer> relations = new TreeSet<>(ReducedCatalog.relations(catalog));
+    if (isBeingFilled()) {
+      relations.retainAll(ids("SELECT source_table FROM tidemark_data.piece"));
+    }
+    return relations;
+  }
+
+  @Override
+  public int relationsPerTransaction() throws SQLException {
+    return LockBudget.tablesOnCopy(session);
+  }
+
+  @Override
+  public void renew(Set<Integer> relations) throws SQLException {
+    List<Table> tables =
+        catalog.tables().stream().filter(table -> relations.contains(table.id())).toList();
+    List<String> script = new ArrayList<>();
+    for (Table table : tables) {
+      TableLayout layout = new TableLayout(table);
+      if (session.hasRelation(layout.routines().writeType())) {
+        script.add(layout.routines().functions(RetiredObjects.parkedIn(session, layout)));
+      }
+    }
+    Set<Integer> shown = new TreeSet<>(relations);
+    if (!behindHead || new ViewDeferral(session, true).isPending()) {
+      shown.removeAll(ids("SELECT unnest(touched) FROM tidemark_data.catalog WHERE NOT shown"));
+    }
+    ViewFloors floors = new ViewFloors(session);
+    if (behindHead) {
+      for (Table table : tables) {
+        if (shown.contains(table.id())) {
+          floors
+              .onShard(table)
+              .ifPresent(since -> script.add(new ShardView(table).create(catalog, since)));
+        }
+      }
+    } else if (!isBeingFilled()) {
+      Map<Integer, Lsn> since = floors.ofReaders(catalog, shown);
+      new StorageMigration(session, false, new RetiredObjects(Lsn.ZERO, 0))
+          .show(CatalogDiff.ofViews(catalog, since.keySet()), since);
+    }
+    session.execute(String.join(";\n", script));
+  }
+
+  private boolean isBeingFilled() throws SQLException {
+    return session.queryBoolean("SELECT setup IS NULL FROM tidemark_data.setup");
+  }
+
+  private Set<Integer> ids(String query) throws SQLException {
+    return Set.copyOf(session.list(query, row -> row.getInt(1)));
+  }
+}

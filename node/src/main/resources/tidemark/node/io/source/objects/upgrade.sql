@@ -1,0 +1,19 @@
+-- See SourceUpgrade. Only an administrator can make event triggers, so a schema that has them is no impostor's.
+DECLARE
+  stored int;
+BEGIN
+  IF ({format}) IS NULL THEN
+    RETURN;
+  END IF;
+  PERFORM set_config('lock_timeout', '1s', true);
+  LOCK {name}.note_lock IN SHARE UPDATE EXCLUSIVE MODE; -- Keeps another upgrade out, and the schema from being dropped.
+  stored := ({format});
+  IF stored < {written} THEN
+    PERFORM set_config('tidemark.upgrading_from', stored::text, true),
+      set_config('tidemark.delegates', ARRAY(
+        SELECT DISTINCT grantee FROM pg_namespace, aclexplode(nspacl)
+        WHERE nspname = '{name}' AND grantee NOT IN (0, nspowner))::text, true);
+    {silence_triggers}
+    PERFORM {name}.run_own_ddl({changes}, true);
+  END IF;
+END
