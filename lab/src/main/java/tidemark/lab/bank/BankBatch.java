@@ -9,7 +9,7 @@ import tidemark.lab.workload.Batch;
 /**
  * What one batch does to the bank. It has a range of {@code statements} to itself, and of every ten
  * ids inserts four, updates five and deletes one. Last, it changes the currency of the hottest
- * accounts. {@link BatchRunner} says the same in SQL.
+ * accounts. {@link BankBatchScript} says the same in SQL.
  */
 final class BankBatch {
   static final int INSERTS = 4;

@@ -62,15 +62,6 @@ final class BankModel {
     number[commits++] = transferNumber;
   }
 
-  int commits() {
-    return commits;
-  }
-
-  /** Zero before the first commit. */
-  long lastCommitLsn() {
-    return commits == 0 ? 0 : commitLsn[commits - 1];
-  }
-
   /** The transfer that committed last at or below the LSN; zero if there is none. */
   int numberAt(long lsn) {
     int covered = covered(lsn);

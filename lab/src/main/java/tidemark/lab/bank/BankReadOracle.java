@@ -5,34 +5,30 @@ import static tidemark.lab.bank.BankTable.HOLDS;
 import static tidemark.lab.bank.BankTable.POSTINGS;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.Read;
 import tidemark.lab.checker.ReadOracle;
+import tidemark.lab.driver.CommitOrder;
+import tidemark.lab.driver.PendingVerdicts;
 import tidemark.lab.workload.ReadKind;
 
 /** Verifies reads by the {@link BankModel}, as soon as the WAL has been read up to their LSN. */
-final class BankReadOracle implements ReadOracle {
+final class BankReadOracle implements ReadOracle, CommitOrder {
   private static final int HOT_ACCOUNTS = 16;
   private static final int RANGE = 100;
 
   private record Question(String query, Function<BankModel, String> answer) {}
 
-  private record Waiting(long lsn, Runnable verification) {}
-
   private final BankLoad load;
   private final List<BankBatch> batches;
   private final List<BankTable> tables;
   private final BankModel model;
-  private final PriorityQueue<Waiting> waiting =
-      new PriorityQueue<>(Comparator.comparingLong(Waiting::lsn));
-  private long knownThrough;
+  private final PendingVerdicts verdicts = new PendingVerdicts();
 
   BankReadOracle(BankLoad load, List<BankBatch> batches) {
     this.load = load;
@@ -41,25 +37,15 @@ final class BankReadOracle implements ReadOracle {
     model = new BankModel(load, batches);
   }
 
-  synchronized void committed(long lsn, List<Integer> numbers) {
+  @Override
+  public synchronized void committed(long lsn, List<Integer> numbers) {
     numbers.forEach(number -> model.committed(lsn, number));
     knownThrough(lsn);
   }
 
-  /** Every commit at or below the LSN has been reported. */
-  synchronized void knownThrough(long lsn) {
-    knownThrough = Math.max(knownThrough, lsn);
-    while (!waiting.isEmpty() && waiting.peek().lsn() <= knownThrough) {
-      waiting.poll().verification().run();
-    }
-  }
-
-  synchronized int commits() {
-    return model.commits();
-  }
-
-  synchronized Lsn lastCommit() {
-    return new Lsn(model.lastCommitLsn());
+  @Override
+  public synchronized void knownThrough(long lsn) {
+    verdicts.knownThrough(lsn);
   }
 
   /** A transfer that commits close to the LSN, on either side. */
@@ -136,10 +122,7 @@ final class BankReadOracle implements ReadOracle {
 
   private synchronized CompletableFuture<Optional<String>> verdict(
       List<Question> questions, Lsn lsn, List<String> answers) {
-    CompletableFuture<Optional<String>> verdict = new CompletableFuture<>();
-    waiting.add(new Waiting(lsn.bits(), () -> verdict.complete(compare(questions, lsn, answers))));
-    knownThrough(knownThrough);
-    return verdict;
+    return verdicts.at(lsn, () -> compare(questions, lsn, answers));
   }
 
   private Optional<String> compare(List<Question> questions, Lsn lsn, List<String> answers) {

@@ -11,13 +11,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
-import tidemark.lab.bank.Bank;
-import tidemark.lab.bank.BankLoad;
 import tidemark.lab.bench.BenchOptions.Peer;
 import tidemark.lab.bench.BenchOptions.Source;
 import tidemark.lab.bench.BenchReport.Result;
 import tidemark.lab.checker.Checker;
 import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.driver.DrivenSource;
 import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Scratch;
@@ -88,15 +87,18 @@ public final class BenchCommand implements Callable<Integer> {
         .channels(options.channels);
   }
 
-  private Bank openBank(BenchServers servers) {
+  private DrivenSource openBank(BenchServers servers) {
     return servers.openBank(
-        options.bankLoad(), options.sourceNetwork, options.sourceSettings, options.lagWalBytes());
+        options::openWorkload,
+        options.sourceNetwork,
+        options.sourceSettings,
+        options.lagWalBytes());
   }
 
   private Result fromBank() {
     try (BenchServers servers = new BenchServers(options.version(), options.layout())) {
       openBank(servers);
-      return tidemark(servers, Readers.DEFAULT);
+      return tidemark(servers, options.readers());
     }
   }
 
@@ -121,28 +123,28 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Result subscriptions(Peer peer) {
-    BankLoad load = options.bankLoad();
+
     try (BenchServers servers = new BenchServers(options.version(), Site.Layout.ONE_SERVER)) {
-      Bank bank = openBank(servers);
+      DrivenSource bank = openBank(servers);
       Replicator replicator =
           peer == Peer.FILTERED
-              ? Subscriptions.filtered(bank.database(), servers.replica(), load)
-              : Subscriptions.one(bank.database(), servers.replica(), load);
+              ? Subscriptions.filtered(bank, servers.replica())
+              : Subscriptions.one(bank, servers.replica());
       return peer(peer, servers, bank, replicator);
     }
   }
 
   private Result physicalStandby() {
     try (BenchServers servers = new BenchServers(options.version())) {
-      Bank bank = openBank(servers);
+      DrivenSource bank = openBank(servers);
       PhysicalStandby standby = PhysicalStandby.start(servers.bankServer(), bank.database());
       servers.adoptReplica(standby.server(), bank.database().name());
       return peer(Peer.PHYSICAL, servers, bank, standby);
     }
   }
 
-  private Result peer(Peer peer, BenchServers servers, Bank bank, Replicator replicator) {
-    Readers usual = Readers.DEFAULT;
+  private Result peer(Peer peer, BenchServers servers, DrivenSource bank, Replicator replicator) {
+    Readers usual = options.readers();
     // This peer's LSN can move within a transaction, so reads are single statements.
     Readers readers =
         new Readers(usual.connections(), usual.perSecond(), usual.mix(), 0, usual.scanTime());
@@ -173,7 +175,8 @@ public final class BenchCommand implements Callable<Integer> {
         options.layout().servers() == 1 ? null : options.copies,
         options.postgres,
         options.batch == 0 ? null : options.batch,
-        options.width == 1 ? null : options.width);
+        options.width == 1 ? null : options.width,
+        options.isCore() ? options.tables : null);
   }
 
   private static BenchReport.Machine machine() {

@@ -12,12 +12,19 @@ import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
+import tidemark.lab.bank.Bank;
 import tidemark.lab.bank.BankLoad;
 import tidemark.lab.bench.Phases.Phase;
+import tidemark.lab.driver.DrivenSource;
+import tidemark.lab.driver.Pace;
+import tidemark.lab.ledger.CoreLedger;
 import tidemark.lab.rig.ClusterShape;
+import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.lab.workload.Batch;
+import tidemark.lab.workload.CoreSchema;
+import tidemark.lab.workload.Readers;
 import tidemark.lab.workload.Workload;
 import tidemark.node.base.config.ConfigException;
 
@@ -48,8 +55,14 @@ final class BenchOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME|FILE",
-      description = "The generator's workload (default: bank). PostgreSQL runs the bank only.")
+      description = "bank (default) or core; from the generator also another workload.")
   String workload = "bank";
+
+  @Option(
+      names = "--tables",
+      paramLabel = "N",
+      description = "Written tables of the workload core (default: 500).")
+  int tables = CoreSchema.USUAL_TABLES;
 
   @Option(
       names = "--rate",
@@ -98,7 +111,7 @@ final class BenchOptions {
   @Option(
       names = "--time",
       paramLabel = "FACTOR",
-      description = "Scales the times of the workload's phases and batches (default: 1).")
+      description = "Scales the times of the workload's phases, batches and days (default: 1).")
   double time = 1;
 
   @Mixin BackgroundOptions background;
@@ -113,7 +126,7 @@ final class BenchOptions {
       names = "--batch",
       paramLabel = "ROWS",
       description =
-          "With postgres: one transaction of so many rows, open for 20 s of the lag phase.")
+          "With postgres or core: one transaction of so many rows, open for 20 s of the lag phase.")
   long batch;
 
   @Option(
@@ -121,6 +134,13 @@ final class BenchOptions {
       paramLabel = "SECONDS",
       description = "With postgres: kills and restarts capture so far into the lag phase.")
   Optional<Long> killCapture = Optional.empty();
+
+  @Option(
+      names = "--catch-up",
+      paramLabel = "SECONDS",
+      description =
+          "How long to wait for a replica that is behind (default: 600 for core, else a day).")
+  long catchUp = Duration.ofDays(1).toSeconds();
 
   @Option(names = "--rows", paramLabel = "N", description = "Rows to copy (default: 50,000,000).")
   long rows = 50_000_000;
@@ -166,7 +186,8 @@ final class BenchOptions {
   @Option(
       names = "--tellers",
       paramLabel = "N",
-      description = "Connections that commit the bank's load on PostgreSQL (default: 8).")
+      description =
+          "Connections that commit the bank's load on PostgreSQL (default: 8; 16 for core).")
   int tellers = 8;
 
   @Option(
@@ -194,8 +215,13 @@ final class BenchOptions {
   @Option(names = "--json", description = "End with one line of JSON.")
   boolean json;
 
-  /** The workload {@code bank-day} has other defaults. */
+  /** The workloads {@code core} and {@code bank-day} have other defaults. */
   void imply(ParseResult given) {
+    require(isCore() || !given.hasMatchedOption("--tables"), "--tables needs --workload core");
+    if (isCore()) {
+      tellers = given.hasMatchedOption("--tellers") ? tellers : 16;
+      catchUp = given.hasMatchedOption("--catch-up") ? catchUp : 600;
+    }
     if (background.day) {
       workload = given.hasMatchedOption("--workload") ? workload : "bank-day";
       phases = given.hasMatchedOption("--phases") ? phases : EnumSet.of(Phase.LAG);
@@ -222,11 +248,15 @@ final class BenchOptions {
         !phases.contains(Phase.DECODE) || phases.contains(Phase.DRAIN),
         "the decode phase needs the drain phase");
     require(
-        !phases.contains(Phase.QUEUED) || !cluster.equals("run"),
-        "the queued phase needs another --cluster than run");
+        batch == 0
+            || (batch >= 100
+                && (source == Source.POSTGRES || isCore())
+                && phases.contains(Phase.LAG)),
+        "--batch needs at least 100 rows, the lag phase, and --source postgres or --workload core");
+    require(catchUp >= 1, "--catch-up must be at least 1");
     require(
-        batch == 0 || (batch >= 100 && source == Source.POSTGRES && phases.contains(Phase.LAG)),
-        "--batch needs at least 100 rows, --source postgres and the lag phase");
+        !isCore() || (width == 1 && keys == BankLoad.Keys.SKEWED && !phases.contains(Phase.COPY)),
+        "--width, --keys and the copy phase are for the bank only");
     require(
         sourceNetwork == Postgres.Network.LOOPBACK
             || (source == Source.POSTGRES && !phases.contains(Phase.COPY)),
@@ -245,8 +275,12 @@ final class BenchOptions {
 
   private void checkSource() {
     if (source == Source.POSTGRES) {
-      require(workload.equals("bank"), "--workload needs --source generator");
+      require(
+          workload.equals("bank") || isCore(), "PostgreSQL runs the workloads bank and core only");
       bankLoad();
+      if (isCore()) {
+        coreSchema();
+      }
     } else {
       require(
           keys == BankLoad.Keys.SKEWED || workload.equals("bank"), "--keys is for the bank only");
@@ -270,7 +304,29 @@ final class BenchOptions {
     return Site.Layout.of(shards, copies);
   }
 
-  BankLoad bankLoad() {
+  boolean isCore() {
+    return workload.equals("core");
+  }
+
+  /** Creates the workload's tables on a PostgreSQL source. */
+  DrivenSource openWorkload(Database source) {
+    return isCore()
+        ? CoreLedger.open(
+            source, coreSchema(), seed, new Pace(bankLoad().rate(), tellers, pipeline, 1))
+        : Bank.open(source, bankLoad());
+  }
+
+  /** The checker's, on a PostgreSQL source. */
+  Readers readers() {
+    return isCore() ? CoreSchema.READERS : Readers.DEFAULT;
+  }
+
+  private CoreSchema coreSchema() {
+    return CoreSchema.of(
+        tables, size, rate.orElse(CoreSchema.USUAL_RATE), time, batches().stream().findFirst());
+  }
+
+  private BankLoad bankLoad() {
     BankLoad usual = BankLoad.of(seed, (int) Math.round(1e6 * size), keys, rate.orElse(25_000.0));
     return usual.withTellers(tellers, pipeline).withWidth(width).withBatches(batches());
   }
@@ -284,7 +340,7 @@ final class BenchOptions {
   /** Roughly the WAL that the lag phase writes. Beyond that, a server recycles its WAL files. */
   long lagWalBytes() {
     double transfers = phases.contains(Phase.LAG) ? bankLoad().rate() * (warmUp + seconds) : 0;
-    return (long) Math.min(8e9, 1500 * transfers + 300.0 * batch);
+    return (long) Math.min(8e9, (isCore() ? 2 : 1) * (1500 * transfers + 300.0 * batch));
   }
 
   Workload generatorWorkload() {
@@ -306,8 +362,9 @@ final class BenchOptions {
         backlog,
         beforeBacklog,
         background.plan(),
-        batch > 0,
-        killCapture.map(Duration::ofSeconds));
+        batch > 0 && source == Source.POSTGRES,
+        killCapture.map(Duration::ofSeconds),
+        Duration.ofSeconds(catchUp));
   }
 
   Postgres.Version version() {

@@ -36,7 +36,8 @@ record BenchReport(
       Integer copies,
       int postgres,
       Long batch,
-      Integer width) {}
+      Integer width,
+      Integer tables) {}
 
   record Machine(int cores, long memoryMb, String java, String fileSystem) {}
 

@@ -7,10 +7,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import tidemark.lab.bank.Bank;
-import tidemark.lab.bank.BankLoad;
 import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.driver.DrivenSource;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.GeneratorProcess;
 import tidemark.lab.rig.Postgres;
@@ -26,7 +26,7 @@ final class BenchServers implements AutoCloseable {
   private Site site;
   private Database replica;
   private Supplier<ResourceUsage> replicaUsage;
-  private Bank bank;
+  private DrivenSource bank;
   private Postgres bankServer;
   private LoadedSource source;
   private Supplier<ResourceUsage> sourceUsage;
@@ -64,15 +64,18 @@ final class BenchServers implements AutoCloseable {
   /**
    * {@code walBytes} is how much WAL each server should be able to write without creating files.
    */
-  Bank openBank(
-      BankLoad load, Postgres.Network network, Map<String, String> settings, long walBytes) {
+  DrivenSource openBank(
+      Function<Database, DrivenSource> workload,
+      Postgres.Network network,
+      Map<String, String> settings,
+      long walBytes) {
     Postgres server = Postgres.start(version, network, serverSettings(1));
     server.configure(settings);
     server.stop();
     server.restart();
     closers.push(server::close);
     servers.add(server);
-    bank = Bank.open(server.createDatabase("bank"), load);
+    bank = workload.apply(server.createDatabase("bank"));
     closers.push(bank::close);
     servers.forEach(each -> each.preallocateWal(walBytes));
     bankServer = server;
@@ -110,7 +113,7 @@ final class BenchServers implements AutoCloseable {
     return source;
   }
 
-  Bank bank() {
+  DrivenSource bank() {
     return bank;
   }
 

@@ -52,7 +52,8 @@ final class BenchTable {
             .formatted(
                 setup.source(),
                 setup.sourceNetwork(),
-                setup.workload(),
+                setup.workload()
+                    + (setup.tables() == null ? "" : " on %d tables".formatted(setup.tables())),
                 setup.keys(),
                 setup.size(),
                 setup.seed()));
@@ -81,14 +82,21 @@ final class BenchTable {
       row("p99 of the commit, ms", "%,.1f", result -> result.lag().commitP99Ms());
     }
     row("seconds above 1 s", "%,.1f", result -> result.lag().secondsAbove1s());
+    if (results.stream().anyMatch(result -> result.lag().neverSeen() > 0)) {
+      row("transactions never seen", "%,d", result -> result.lag().neverSeen());
+    }
     row("grows", "%s", result -> result.lag().grows() ? "YES" : "no");
     if (results.stream().allMatch(result -> result.lag().batch() != null)) {
       row("batch open, seconds", "%,.1f", result -> result.lag().batch().openSeconds());
       row("p99 meanwhile, ms", "%,.1f", result -> result.lag().batch().p99WhileOpenMs());
       row("queued after, ms", "%,.1f", result -> result.lag().batch().queuedMs(), ms -> ms);
     }
-    if (results.stream().allMatch(result -> result.lag().followingAgainSeconds() != null)) {
-      row("back after the kill, s", "%,.1f", result -> result.lag().followingAgainSeconds());
+    if (results.stream().anyMatch(result -> result.lag().followingAgainSeconds() != null)) {
+      row(
+          "back after the kill, s",
+          "%,.1f",
+          result -> result.lag().followingAgainSeconds(),
+          s -> s);
     }
     costs(result -> result.lag().roles());
     results.stream()

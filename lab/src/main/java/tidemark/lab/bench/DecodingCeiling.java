@@ -7,6 +7,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
+import tidemark.lab.driver.DrivenSource;
 import tidemark.lab.rig.Database;
 import tidemark.node.io.source.PacedSockets;
 
@@ -22,10 +23,10 @@ final class DecodingCeiling {
   private final Database source;
 
   /** What the source commits from now on will be decoded. */
-  DecodingCeiling(Database source) {
-    this.source = source;
+  DecodingCeiling(DrivenSource load) {
+    source = load.database();
     source.execute(
-        "CREATE PUBLICATION nothing FOR TABLE accounts, postings, holds",
+        "CREATE PUBLICATION nothing FOR TABLE " + load.publications(1).get(0),
         "SELECT pg_create_logical_replication_slot('nothing', 'pgoutput')");
   }
 

@@ -7,14 +7,16 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
-import tidemark.lab.bank.Bank;
 import tidemark.lab.bench.BenchReport.LargeBatch;
 import tidemark.lab.checker.Checker;
 import tidemark.lab.checker.LagProbe;
 import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.driver.CommittedBatch;
+import tidemark.lab.driver.DrivenSource;
 import tidemark.lab.rig.Wait;
 
 /** Times the nightly batch and a kill of capture, on threads of its own, during the lag phase. */
@@ -23,10 +25,10 @@ final class LagPhaseEvents implements AutoCloseable {
   private static final Duration FOLLOWING = Duration.ofMillis(250);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
-  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration TIMEOUT = Duration.ofHours(1);
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final Bank bank;
+  private final DrivenSource bank;
   private final Replicator replicator;
   private final Checker checker;
   private final Optional<CompletableFuture<Optional<Double>>> queuedMs;
@@ -35,7 +37,7 @@ final class LagPhaseEvents implements AutoCloseable {
   /** Transfers that were due this long before the batch's commit still came after it. */
   private volatile Duration overdueAtCommit = Duration.ZERO;
 
-  LagPhaseEvents(Phases phases, Bank bank, Replicator replicator, Checker checker) {
+  LagPhaseEvents(Phases phases, DrivenSource bank, Replicator replicator, Checker checker) {
     this.bank = bank;
     this.replicator = replicator;
     this.checker = checker;
@@ -53,7 +55,7 @@ final class LagPhaseEvents implements AutoCloseable {
     // The first question takes half a second to load its classes, at both ends.
     replicator.applying().ifPresent(receiver -> receiver.hasReceived(Lsn.ZERO));
     await("the batch does not commit", () -> bank.committedBatch(0).isPresent());
-    Bank.CommittedBatch batch = bank.committedBatch(0).orElseThrow();
+    CommittedBatch batch = bank.committedBatch(0).orElseThrow();
     overdueAtCommit = bank.overdue();
     return replicator
         .applying()
@@ -85,17 +87,21 @@ final class LagPhaseEvents implements AutoCloseable {
     }
   }
 
-  /** To be called while the load is still running. */
-  Optional<Double> awaitFollowingAgainSeconds() {
-    return followingAgainSeconds.map(CompletableFuture::join);
+  /** To be called while the load is still running. Empty if it does not follow in time. */
+  Optional<Double> awaitFollowingAgainSeconds(Duration timeout) {
+    return followingAgainSeconds.map(
+        each -> each.completeOnTimeout(null, timeout.toSeconds(), TimeUnit.SECONDS).join());
   }
 
-  Optional<LargeBatch> awaitBatch(LagProbe probe) {
+  Optional<LargeBatch> awaitBatch(LagProbe probe, Duration timeout) {
     return queuedMs
-        .map(CompletableFuture::join)
+        .map(
+            each ->
+                each.completeOnTimeout(Optional.empty(), timeout.toSeconds(), TimeUnit.SECONDS)
+                    .join())
         .map(
             queued -> {
-              Bank.CommittedBatch batch = bank.committedBatch(0).orElseThrow();
+              CommittedBatch batch = bank.committedBatch(0).orElseThrow();
               return new LargeBatch(
                   rounded((double) (batch.committedMicros() - batch.beganMicros()) / 1e6),
                   probe.p99Ms(

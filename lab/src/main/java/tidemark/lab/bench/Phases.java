@@ -13,6 +13,7 @@ import java.util.Set;
  *     that way every replicator drains the very same ones
  * @param batch whether the lag phase has the nightly batch
  * @param killCapture how far into the lag phase
+ * @param catchUp how long the replica may take to catch up, each time that it is waited for
  */
 record Phases(
     Set<Phase> wanted,
@@ -22,7 +23,8 @@ record Phases(
     long beforeBacklog,
     Optional<BackgroundActivity.Plan> company,
     boolean batch,
-    Optional<Duration> killCapture) {
+    Optional<Duration> killCapture,
+    Duration catchUp) {
   enum Phase {
     LAG,
     DRAIN,

@@ -5,8 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import tidemark.core.ProblemException;
-import tidemark.lab.bank.Bank;
-import tidemark.lab.bank.BankLoad;
+import tidemark.lab.driver.DrivenSource;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.ResourceUsage;
 import tidemark.lab.rig.Wait;
@@ -42,9 +41,6 @@ final class Subscriptions implements Replicator {
       "SELECT min(greatest(remote_lsn, latest_end_lsn, '0/0')) FROM pg_stat_subscription"
           + " LEFT JOIN pg_replication_origin_status ON external_id = 'pg_' || subid";
 
-  private static final String ACCOUNTS_SHARE =
-      "accounts WHERE (id %1$s), postings WHERE (account_id %1$s), holds WHERE (account_id %1$s)";
-
   private final Database source;
   private final Database replica;
   private final List<String> names;
@@ -55,28 +51,16 @@ final class Subscriptions implements Replicator {
     names = IntStream.range(0, count).mapToObj(i -> "native_" + i).toList();
   }
 
-  /**
-   * One subscription, which keeps transactions atomic. The bank must not have made a transfer yet.
-   */
-  static Subscriptions one(Database source, Database replica, BankLoad load) {
-    Bank.createTables(replica, load);
-    String more = load.batches().isEmpty() ? "" : ", statements, batches";
-    return start(source, replica, List.of("accounts, postings, holds" + more), ORIGIN);
+  /** One subscription, which keeps transactions atomic. The load must not have begun. */
+  static Subscriptions one(DrivenSource source, Database replica) {
+    source.prepareSubscriber(replica);
+    return start(source.database(), replica, source.publications(1), ORIGIN);
   }
 
-  /**
-   * Four subscriptions that divide the accounts, and so commit the two sides of a transfer
-   * separately.
-   */
-  static Subscriptions filtered(Database source, Database replica, BankLoad load) {
-    Bank.createTables(replica, load);
-    String share =
-        ACCOUNTS_SHARE + (load.batches().isEmpty() ? "" : ", statements WHERE (id %1$s)");
-    List<String> shares =
-        IntStream.range(0, FILTERS)
-            .mapToObj(i -> share.formatted("% " + FILTERS + " = " + i))
-            .toList();
-    return start(source, replica, shares, SLOWEST);
+  /** Four subscriptions that share out the rows, and so commit a transaction in parts. */
+  static Subscriptions filtered(DrivenSource source, Database replica) {
+    source.prepareSubscriber(replica);
+    return start(source.database(), replica, source.publications(FILTERS), SLOWEST);
   }
 
   private static Subscriptions start(
@@ -85,7 +69,9 @@ final class Subscriptions implements Replicator {
     replica.execute("CREATE SCHEMA tidemark", LSN_FUNCTION.formatted(lsnQuery));
     for (int i = 0; i < shares.size(); i++) {
       String name = all.names.get(i);
-      source.execute("CREATE PUBLICATION %s FOR TABLE %s".formatted(name, shares.get(i)));
+      source.execute(
+          "CREATE PUBLICATION %s FOR TABLE %s WITH (publish_via_partition_root)"
+              .formatted(name, shares.get(i)));
       replica.execute(
           "CREATE SUBSCRIPTION %1$s CONNECTION '%2$s' PUBLICATION %1$s"
                   .formatted(name, source.uri())

@@ -13,9 +13,20 @@ import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
 
 /** Tidemark as one of the bench's replicators. */
-record TidemarkCluster(LocalCluster cluster, Config config) implements Replicator {
+final class TidemarkCluster implements Replicator {
+  private final LocalCluster cluster;
+  private Config config;
+
   TidemarkCluster(LocalCluster cluster) {
-    this(cluster, cluster.config());
+    this.cluster = cluster;
+  }
+
+  /** Read at first use: {@code run} says where its nodes listen only when it has started. */
+  private synchronized Config config() {
+    if (config == null) {
+      config = cluster.runningConfig();
+    }
+    return config;
   }
 
   @Override
@@ -33,12 +44,14 @@ record TidemarkCluster(LocalCluster cluster, Config config) implements Replicato
 
   @Override
   public void crashCapture() {
-    cluster.node(status().orElseThrow().capture()).restart();
+    List<ChildProcess> captures = cluster.nodesWith("capture");
+    (captures.size() == 1 ? captures.get(0) : cluster.node(status().orElseThrow().capture()))
+        .restart();
   }
 
   private Optional<Status> status() {
     try {
-      return StatusClient.ask(config);
+      return StatusClient.ask(config());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return Optional.empty();
@@ -81,7 +94,7 @@ record TidemarkCluster(LocalCluster cluster, Config config) implements Replicato
 
   private void ask(Request request) {
     try {
-      request.send(config);
+      request.send(config());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

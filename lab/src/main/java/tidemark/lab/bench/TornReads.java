@@ -61,6 +61,16 @@ final class TornReads implements ReadOracle {
   }
 
   @Override
+  public List<String> tableProbes() {
+    return oracle.tableProbes();
+  }
+
+  @Override
+  public List<String> probesOfChangingTables(Lsn lsn) {
+    return oracle.probesOfChangingTables(lsn);
+  }
+
+  @Override
   public boolean trustsLsn() {
     return oracle.trustsLsn();
   }

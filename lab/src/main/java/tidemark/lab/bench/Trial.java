@@ -3,6 +3,7 @@ package tidemark.lab.bench;
 import static tidemark.lab.bench.PhaseMeter.rounded;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
-import tidemark.lab.bank.Bank;
 import tidemark.lab.bench.BenchReport.Cost;
 import tidemark.lab.bench.BenchReport.Decode;
 import tidemark.lab.bench.BenchReport.Drain;
@@ -26,6 +26,7 @@ import tidemark.lab.checker.LagProbe;
 import tidemark.lab.checker.LagReport;
 import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.checker.LoadedSource.Counts;
+import tidemark.lab.driver.DrivenSource;
 import tidemark.lab.rig.ResourceUsage;
 import tidemark.lab.rig.Wait;
 
@@ -33,18 +34,30 @@ import tidemark.lab.rig.Wait;
 final class Trial {
   private static final Duration TICK = Duration.ofSeconds(1);
 
-  /** A replica may take as long as it needs, provided that it never stands still for this long. */
+  /** A replica that stands still for this long has failed. */
   private static final Duration STALL = Duration.ofMinutes(2);
+
+  /** The initial sync shows no progress to a reader, and takes minutes on thousands of tables. */
+  private static final Duration FIRST_SYNC = Duration.ofMinutes(15);
 
   /** However long the source takes over a batch, the load goes on for this long after it. */
   private static final Duration AFTER_A_BATCH = Duration.ofSeconds(10);
+
+  /** The load goes on while the replica recovers from a kill, but for no longer than this. */
+  private static final Duration AFTER_A_KILL = Duration.ofMinutes(5);
 
   private final String name;
   private final BenchServers servers;
   private final LoadedSource source;
   private final Replicator replicator;
   private final Checker checker;
+  private Duration catchUp = Duration.ZERO;
+
   private Lsn end = Lsn.ZERO;
+
+  /** Why the replica did not catch up after the lag phase, whose figures still stand. */
+  private Optional<String> failure = Optional.empty();
+
   private Optional<DecodingCeiling> decoding = Optional.empty();
 
   Trial(String name, BenchServers servers, Replicator replicator, Checker checker) {
@@ -66,26 +79,40 @@ final class Trial {
     }
   }
 
+  /** If the replica fails to catch up, the lag so far is reported, and no further phase. */
   private Result measure(Phases phases) {
-    await(end);
     // The replica is readable after the initial sync, before the replicator streams. One
     // transaction shows that it does.
+    awaitStart();
     end = source.buildBacklog(1);
-    await(end);
+    awaitStart();
+    catchUp = phases.catchUp();
     long refusedAtStart = checker.report().readsRefused();
-    Lag lag = phases.wanted().contains(Phase.LAG) ? lag(phases) : null;
-    Drain drain = phases.wanted().contains(Phase.DRAIN) ? drain(phases) : null;
-    Decode decode = decoding.map(each -> each.measure(end, drain.rows())).orElse(null);
-    Drain queued =
-        replicator
-            .applying()
-            .filter(unused -> phases.wanted().contains(Phase.QUEUED))
-            .map(applying -> queued(applying, phases.backlog()))
-            .orElse(null);
-    Throughput most = phases.wanted().contains(Phase.SOURCE) ? throughput(phases.backlog()) : null;
-    tell("comparing every row");
-    replicator.settle();
-    CheckReport checks = checker.finish(end, STALL);
+    Lag lag = null;
+    Drain drain = null;
+    Decode decode = null;
+    Drain queued = null;
+    Throughput most = null;
+    CheckReport checks;
+    try {
+      lag = phases.wanted().contains(Phase.LAG) ? lag(phases) : null;
+      requireCaughtUp();
+      drain = phases.wanted().contains(Phase.DRAIN) ? drain(phases) : null;
+      decode = decoding.isPresent() ? decoding.get().measure(end, drain.rows()) : null;
+      queued =
+          replicator
+              .applying()
+              .filter(unused -> phases.wanted().contains(Phase.QUEUED))
+              .map(applying -> queued(applying, phases.backlog()))
+              .orElse(null);
+      most = phases.wanted().contains(Phase.SOURCE) ? throughput(phases.backlog()) : null;
+      tell("comparing every row");
+      replicator.settle();
+      checks = checker.finish(end, STALL);
+    } catch (FellBehind behind) {
+      tell(behind.getMessage());
+      checks = checker.abandon(behind.getMessage());
+    }
     return new Result(
         lag,
         drain,
@@ -116,10 +143,14 @@ final class Trial {
       double seconds = meter.seconds();
       Map<String, Cost> costs = meter.costs();
       BackgroundActivity.Report observed = background == null ? null : background.finish();
-      Double followingAgain = events.awaitFollowingAgainSeconds().orElse(null);
+      Double followingAgain =
+          events
+              .awaitFollowingAgainSeconds(Collections.min(List.of(catchUp, AFTER_A_KILL)))
+              .orElse(null);
       end = source.stopLoad();
-      await(end);
-      LagReport lag = probe.finish(STALL);
+      failure = whyNotReached(end);
+      Duration patience = failure.isEmpty() ? STALL : Duration.ZERO;
+      LagReport lag = probe.finish(patience);
       return new Lag(
           rounded(seconds),
           (double) phases.warmUp().toSeconds(),
@@ -136,7 +167,7 @@ final class Trial {
           lag.neverSeen(),
           costs,
           lag.timeline(),
-          events.awaitBatch(probe).orElse(null),
+          events.awaitBatch(probe, patience).orElse(null),
           followingAgain,
           observed);
     }
@@ -147,7 +178,7 @@ final class Trial {
         "lag for %d s after %d s of warm-up"
             .formatted(phases.length().toSeconds(), phases.warmUp().toSeconds()));
     servers.checkpoint();
-    if (source instanceof Bank bank && !phases.batch() && phases.killCapture().isEmpty()) {
+    if (source instanceof DrivenSource bank && !phases.batch() && phases.killCapture().isEmpty()) {
       // Even if this thread is late, the load must not reach the backlog's transfers.
       bank.startLoad(phases.beforeBacklog() - source.counts().committed());
     } else {
@@ -158,12 +189,12 @@ final class Trial {
 
   /** Null for the generator, which commits exactly on schedule. */
   private Double commitP99Ms() {
-    return source instanceof Bank bank ? rounded(bank.takeCommitP99Ms()) : null;
+    return source instanceof DrivenSource bank ? rounded(bank.takeCommitP99Ms()) : null;
   }
 
   private void watch(PhaseMeter meter, Duration length) {
     for (long second = 1, last = length.toSeconds(); second <= last; second++) {
-      if (source instanceof Bank bank && bank.isAnyBatchPending()) {
+      if (source instanceof DrivenSource bank && bank.isAnyBatchPending()) {
         last = Math.max(last, second + AFTER_A_BATCH.toSeconds());
       }
       replicator.requireHealthy();
@@ -174,7 +205,8 @@ final class Trial {
   private void stopCaptureAfter(long transactions) {
     long missing = transactions - source.counts().committed();
     if (missing > 0) {
-      await(source.buildBacklog(missing));
+      end = source.buildBacklog(missing);
+      await(end);
     }
     // Lets the slot's restart point move up, so that the drain does not decode the lag phase again.
     servers.checkpoint();
@@ -185,7 +217,7 @@ final class Trial {
   private Drain drain(Phases phases) {
     stopCaptureAfter(phases.beforeBacklog());
     if (phases.wanted().contains(Phase.DECODE) && replicator instanceof TidemarkCluster) {
-      decoding = Optional.of(new DecodingCeiling(servers.bank().database()));
+      decoding = Optional.of(new DecodingCeiling(servers.bank()));
     }
     return drain(phases.backlog(), () -> {}, replicator::startCapture);
   }
@@ -254,20 +286,61 @@ final class Trial {
         meter.costs());
   }
 
-  private void await(Lsn goal) {
-    Lsn reached = checker.highestLsn();
-    long movedAt = System.nanoTime();
-    while (!checker.awaitLsn(goal, TICK)) {
+  private void awaitStart() {
+    long began = System.nanoTime();
+    while (!checker.awaitLsn(end, TICK)) {
       replicator.requireHealthy();
-      if (!checker.highestLsn().equals(reached)) {
-        reached = checker.highestLsn();
-        movedAt = System.nanoTime();
-      } else if (System.nanoTime() - movedAt > STALL.toNanos()) {
+      if (System.nanoTime() - began > FIRST_SYNC.toNanos()) {
         throw new ProblemException(
-            "%s is stalled at %s, and has not reached %s".formatted(name, reached, goal),
+            name + " does not start",
             checker.report().details() + "\n" + replicator.logTails(),
             "");
       }
+    }
+  }
+
+  private void await(Lsn goal) {
+    failure = whyNotReached(goal);
+    requireCaughtUp();
+  }
+
+  private void requireCaughtUp() {
+    if (failure.isPresent()) {
+      throw new FellBehind(failure.get());
+    }
+  }
+
+  /** Waits for the replica. Empty if it has reached the goal. */
+  private Optional<String> whyNotReached(Lsn goal) {
+    Lsn reached = checker.highestLsn();
+    long began = System.nanoTime();
+    long movedAt = began;
+    while (!checker.awaitLsn(goal, TICK)) {
+      replicator.requireHealthy();
+      long now = System.nanoTime();
+      if (!checker.highestLsn().equals(reached)) {
+        reached = checker.highestLsn();
+        movedAt = now;
+      }
+      if (now - movedAt > STALL.toNanos()) {
+        System.err.println(replicator.logTails());
+        return Optional.of("stalled at %s, and has not reached %s".formatted(reached, goal));
+      }
+      if (now - began > catchUp.toNanos()) {
+        return Optional.of(
+            "at %s and not %s after %d s; see --catch-up"
+                .formatted(reached, goal, catchUp.toSeconds()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Ends the phases, and leaves what has been measured to be reported. */
+  private static final class FellBehind extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    FellBehind(String why) {
+      super(why);
     }
   }
 

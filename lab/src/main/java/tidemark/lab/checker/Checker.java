@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,6 +40,7 @@ public final class Checker implements AutoCloseable {
   private final Set<CompletableFuture<?>> verdicts = ConcurrentHashMap.newKeySet();
   private final List<Thread> threads = new ArrayList<>();
   private final List<SqlClient> extraReaders = new ArrayList<>();
+  private final AtomicReference<List<String>> lastRefused = new AtomicReference<>(List.of());
   private volatile boolean reading = true;
 
   private Checker(String replicaUri, ReadOracle oracle, Readers readers) {
@@ -64,7 +66,8 @@ public final class Checker implements AutoCloseable {
 
   /** Starts a probe whose reads also count here, for the LSN's order and for refusals. */
   public LagProbe probeLag(LoadedSource source) {
-    return LagProbe.start(new SqlClient(replicaUri, findings), source);
+    lastRefused.set(List.of());
+    return LagProbe.start(replicaUri, findings, lastRefused, source);
   }
 
   /** Starts a pool of readers, whose findings count here. */
@@ -157,6 +160,12 @@ public final class Checker implements AutoCloseable {
     return stop();
   }
 
+  /** Stops, with the finding that the replica has not caught up and so was not compared. */
+  public CheckReport abandon(String why) {
+    findings.violated(Kind.NEVER_CAUGHT_UP, why);
+    return stop();
+  }
+
   /** Stops without the final comparison, once every read made so far has been verified. */
   public CheckReport stop() {
     stopReaders();
@@ -178,7 +187,11 @@ public final class Checker implements AutoCloseable {
     long interval = (long) (1e9 * readers.connections() / readers.perSecond());
     while (reading) {
       long began = System.nanoTime();
-      boolean answered = check(outsider, choose(drawKind()));
+      Read read = choose(drawKind());
+      boolean answered = check(outsider, read);
+      if (!answered) {
+        lastRefused.set(read.queries());
+      }
       // Random gaps keep the readers from falling in step with the publisher.
       long gap = ThreadLocalRandom.current().nextLong(2 * interval + 1);
       pause(answered ? began + gap - System.nanoTime() : RETRY_NANOS);

@@ -1,25 +1,33 @@
 package tidemark.lab.checker;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import tidemark.core.log.Lsn;
 import tidemark.lab.checker.LoadedSource.Counts;
 import tidemark.lab.checker.SqlClient.Answer;
 
-/** Reads a row and the consistent LSN every millisecond, and times each transaction by that. */
+/**
+ * Reads a row and the consistent LSN every millisecond, and times each transaction by that. While a
+ * table is known to refuse reads, no transaction counts as seen.
+ */
 public final class LagProbe implements AutoCloseable {
   private static final long INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
 
   private final SqlClient client;
+  private final TableWatch tables;
   private final LoadedSource source;
   private final long uncommittedBefore;
   private final long startMicros = LoadedSource.nowMicros();
   private final LagTally tally = new LagTally(startMicros);
   private volatile boolean probing = true;
 
-  private LagProbe(SqlClient client, LoadedSource source) {
+  private LagProbe(SqlClient client, TableWatch tables, LoadedSource source) {
+    this.tables = tables;
     this.client = client;
     this.source = source;
     this.uncommittedBefore = uncommitted();
@@ -27,11 +35,18 @@ public final class LagProbe implements AutoCloseable {
 
   /** Times the transactions scheduled from now on. See also {@link Checker#probeLag}. */
   public static LagProbe start(String replicaUri, LoadedSource source) {
-    return start(new SqlClient(replicaUri, new Findings()), source);
+    return start(replicaUri, new Findings(), new AtomicReference<>(List.of()), source);
   }
 
-  static LagProbe start(SqlClient client, LoadedSource source) {
-    LagProbe probe = new LagProbe(client, source);
+  static LagProbe start(
+      String replicaUri,
+      Findings findings,
+      AtomicReference<List<String>> lastRefused,
+      LoadedSource source) {
+    TableWatch tables =
+        TableWatch.start(
+            new SqlClient(replicaUri, findings), source.oracle().tableProbes(), lastRefused);
+    LagProbe probe = new LagProbe(new SqlClient(replicaUri, findings), tables, source);
     source.onCommit(probe::committed);
     Thread thread = new Thread(probe::probe, "lag-probe");
     thread.setDaemon(true);
@@ -67,6 +82,7 @@ public final class LagProbe implements AutoCloseable {
   @Override
   public void close() {
     probing = false;
+    tables.close();
     client.close();
   }
 
@@ -82,12 +98,18 @@ public final class LagProbe implements AutoCloseable {
   }
 
   private void probe() {
-    List<String> query = List.of(source.oracle().probe());
+    ReadOracle oracle = source.oracle();
+    Lsn seen = Lsn.ZERO;
     try (client) {
       while (probing) {
         long began = System.nanoTime();
-        Optional<Answer> answer = client.read(query, false);
-        answer.ifPresent(seen -> tally.seen(seen.lsn().bits(), LoadedSource.nowMicros()));
+        List<String> queries = new ArrayList<>(List.of(oracle.probe()));
+        queries.addAll(oracle.probesOfChangingTables(seen));
+        Optional<Answer> answer = client.read(queries, false);
+        if (answer.isPresent() && !tables.isAnyRefusing()) {
+          seen = answer.get().lsn();
+          tally.seen(seen.bits(), LoadedSource.nowMicros());
+        }
         LockSupport.parkNanos(
             answer.isPresent() ? began + INTERVAL_NANOS - System.nanoTime() : RETRY_NANOS);
       }

@@ -21,6 +21,18 @@ public interface ReadOracle {
   String probe();
 
   /**
+   * Such a query for every table, if the time in which any one refuses reads is to count as lag.
+   */
+  default List<String> tableProbes() {
+    return List.of();
+  }
+
+  /** Those of the {@link #tableProbes} whose tables have a schema change above this LSN. */
+  default List<String> probesOfChangingTables(Lsn lsn) {
+    return List.of();
+  }
+
+  /**
    * False if the replica's LSN is only an approximation, which may move backward without any harm.
    */
   default boolean trustsLsn() {

@@ -22,6 +22,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.command.cli.Tidemark;
+import tidemark.node.role.DataDir;
 
 /** Tidemark on this machine, each node a process of its own with its own folder. */
 public final class LocalCluster implements AutoCloseable {
@@ -215,6 +216,11 @@ public final class LocalCluster implements AutoCloseable {
   /** The cluster file, as a node reads it. */
   public Config config() {
     return ConfigFile.read(Optional.of(configFile()), ConfigFile.Flags.NONE);
+  }
+
+  /** As a command finds the nodes. With {@code run} they are in its folder, and not in the file. */
+  public Config runningConfig() {
+    return shape.equals(ClusterShape.RUN) ? DataDir.readLastRun(dataFolder("run")) : config();
   }
 
   public Path configFile() {

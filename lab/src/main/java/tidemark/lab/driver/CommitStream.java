@@ -1,4 +1,4 @@
-package tidemark.lab.bank;
+package tidemark.lab.driver;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -17,43 +17,35 @@ import tidemark.lab.rig.ReconnectingConnection;
 import tidemark.node.io.source.PacedSockets;
 
 /**
- * Follows the source's WAL for the number and commit LSN of each transfer, through restarts of the
- * source. Its publication has one column of one row of each, so that is all it has to decode.
+ * Follows the source's WAL for the number and commit LSN of each transaction, through restarts of
+ * the source. Its publication has one column of one row of each, so that is all it has to decode.
  */
 final class CommitStream implements AutoCloseable {
   private static final String NAME = "bank_truth";
   private static final long RELEASE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Called by the stream's own thread, in the order of the WAL. */
-  interface Listener {
-    void committed(long commitLsn, List<Integer> numbers);
-
-    /** Every commit at or below the LSN has been reported. */
-    void readThrough(long lsn);
-  }
-
   private final Database source;
-  private final Listener listener;
+  private final CommitOrder listener;
   private final ReconnectingConnection walsender;
   private volatile boolean open = true;
   private volatile String lastFailure = "";
   private long readThrough;
 
-  /** The transfers of the transaction that is being read. */
+  /** The numbers of the transaction that is being read. */
   private final List<Integer> numbers = new ArrayList<>();
 
-  private CommitStream(Database source, Listener listener) {
+  private CommitStream(Database source, CommitOrder listener) {
     this.source = source;
     this.listener = listener;
     walsender = new ReconnectingConnection(source::connectToWalsender);
   }
 
-  static CommitStream start(Database source, boolean withBatches, Listener listener) {
+  /** {@code tables} are as in {@code CREATE PUBLICATION}, with the number as their one column. */
+  static CommitStream start(Database source, String tables, CommitOrder listener) {
     source.execute(
-        "CREATE PUBLICATION %s FOR TABLE postings (transfer_id) WHERE (leg = 0)".formatted(NAME)
-            + (withBatches ? ", batches" : "")
-            + " WITH (publish = 'insert')",
+        "CREATE PUBLICATION %s FOR TABLE %s".formatted(NAME, tables)
+            + " WITH (publish = 'insert', publish_via_partition_root)",
         "SELECT pg_create_logical_replication_slot('%s', 'pgoutput')".formatted(slot(source)));
     CommitStream stream = new CommitStream(source, listener);
     Thread thread = new Thread(stream::follow, "bank-commits");
@@ -97,7 +89,7 @@ final class CommitStream implements AutoCloseable {
       boolean replyWanted = false;
       if (message.get() == 'k') {
         readThrough = Math.max(readThrough, message.getLong());
-        listener.readThrough(readThrough);
+        listener.knownThrough(readThrough);
         // A source that is shutting down waits until its last position has been confirmed.
         replyWanted = bytes[bytes.length - 1] != 0;
       } else {

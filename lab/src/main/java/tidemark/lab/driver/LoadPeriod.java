@@ -1,11 +1,11 @@
-package tidemark.lab.bank;
+package tidemark.lab.driver;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import tidemark.lab.checker.LoadedSource;
 
 /**
- * One period of load: consecutive transfers, each due at a time that was fixed at the start and
+ * One period of load: consecutive transactions, each due at a time that was fixed at the start and
  * that does not wait for the ones before.
  */
 final class LoadPeriod {
@@ -22,26 +22,25 @@ final class LoadPeriod {
     next = new AtomicInteger(first);
   }
 
-  static LoadPeriod atRate(int first, long maxTransfers, double perSecond) {
-    return new LoadPeriod(
-        first, (int) Math.min(Integer.MAX_VALUE, first + maxTransfers), 1e6 / perSecond);
+  static LoadPeriod atRate(int first, long most, double perSecond) {
+    return new LoadPeriod(first, (int) Math.min(Integer.MAX_VALUE, first + most), 1e6 / perSecond);
   }
 
-  static LoadPeriod allAtOnce(int first, int transfers) {
-    return new LoadPeriod(first, Math.addExact(first, transfers), 0);
+  static LoadPeriod allAtOnce(int first, int transactions) {
+    return new LoadPeriod(first, Math.addExact(first, transactions), 0);
   }
 
   long scheduledMicros(int number) {
     return startMicros + (long) ((number - first) * microsApart);
   }
 
-  /** The number of the first transfer that is not due. */
+  /** The number of the first transaction that is not due. */
   synchronized int firstNotDue() {
     long elapsed = LoadedSource.nowMicros() - startMicros;
     return microsApart == 0 ? end : (int) Math.min(end, first + 1 + elapsed / microsApart);
   }
 
-  /** Transfers that are not due by now never will be. */
+  /** Transactions that are not due by now never will be. */
   synchronized void end() {
     end = firstNotDue();
   }
@@ -58,7 +57,7 @@ final class LoadPeriod {
     return number < notDue ? number : 0;
   }
 
-  /** Waits until a transfer is due, and returns false if the period has ended before it. */
+  /** Waits until a transaction is due, and returns false if the period has ended before it. */
   boolean awaitDue(int number) {
     while (number >= firstNotDue()) {
       synchronized (this) {
