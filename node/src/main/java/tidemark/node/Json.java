@@ -24,14 +24,15 @@ public final class Json {
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
+  /**
+   * These are arrays, so a new component has to come last. There is one for each column in each
+   * logical message, and their names would double the WAL.
+   */
+  static final List<Class<?>> POSITIONAL =
+      List.of(RelationState.ColumnState.class, RelationState.KeyColumnState.class, SourceSchemaState.Storage.class);
+
   static {
-    // There is one of these for each column in each logical message, and their names would double
-    // the WAL.
-    for (Class<?> compact :
-        List.of(
-            RelationState.ColumnState.class,
-            RelationState.KeyColumnState.class,
-            SourceSchemaState.Storage.class)) {
+    for (Class<?> compact : POSITIONAL) {
       MAPPER.configOverride(compact).setFormat(JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY));
     }
   }

@@ -157,7 +157,7 @@ class UpgradeTest {
             () ->
                 assertThat(copy.rows("SELECT FROM tidemark_data.stage WHERE stream > 0"))
                     .isNotEmpty());
-        stopWithABacklog(replication, copy);
+        stopWithABacklog(replication, copy, WRITES);
         source.execute("ALTER TABLE altered_meanwhile ADD m mood DEFAULT 'glad'", WRITES);
         source.execute("SET session_replication_role = replica; " + OUTDATE);
         servers.forEach(server -> server.execute(OUTDATE));
@@ -189,12 +189,12 @@ class UpgradeTest {
   }
 
   /** Leaves commits in the queues that the copy has not applied. */
-  private static void stopWithABacklog(Replication replication, Database copy) throws Exception {
+  static void stopWithABacklog(Replication replication, Database copy, String writes) throws Exception {
     OpenTransaction stall =
         OpenTransaction.on(
             copy, "BEGIN; LOCK %s IN SHARE MODE".formatted(Copies.currentTable(copy, "accounts")));
     try (stall) {
-      replication.source().execute(WRITES);
+      replication.source().execute(writes);
       Lsn written = replication.sourceLsn();
       eventually(
           () ->

@@ -1,5 +1,7 @@
 package tidemark.node.role;
 
+import tidemark.node.bootstrap.setup.SourceUpgradeCheck;
+import tidemark.node.io.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -26,25 +28,19 @@ record UpgradeClearance(Config config, NodeConfig self) {
   /** Fails with a {@link ConfigException} if this release would refuse to run. */
   void requireAcceptedSetup() {
     Preflight.checkResuming(config);
-    Optional<Problem> obstacle = obstacleOnSource();
+    Optional<Problem> obstacle = slot().flatMap(slot -> SourceUpgradeCheck.obstacle(config, slot));
     if (obstacle.isPresent()) {
       throw new ConfigException(List.of(obstacle.get()));
     }
   }
 
-  /** A source that is down has no say. Capture checks the same when it is back. */
-  private Optional<Problem> obstacleOnSource() {
-    if (!(config.source() instanceof DatabaseUri uri)) {
-      return Optional.empty();
+  private Optional<Source.Slot> slot() {
+    Optional<Source.Slot> known = DataDir.owner(self.dataDir()).map(DataDir.Owner::slot);
+    if (known.isPresent()) {
+      return known;
     }
     try (Scope scope = new Scope()) {
-      Optional<String> slot = DataDir.owner(self.dataDir()).map(owner -> owner.slot().name());
-      if (slot.isEmpty()) {
-        Installation copy = Installation.open(scope, config.replica(), "check").ofAnyFormat();
-        slot = Setup.on(copy).map(setup -> setup.slot().name());
-      }
-      Session source = Database.source(uri).open(scope, "check");
-      return slot.isEmpty() ? Optional.empty() : SourceUpgrade.obstacle(source, slot.get());
+      return Setup.on(Installation.open(scope, config.replica(), "check").ofAnyFormat()).map(Setup::slot);
     } catch (SQLException e) {
       return Optional.empty();
     }

@@ -205,6 +205,9 @@ public final class Database {
   }
 
   public Problem cannotUse(SQLException failure) {
+    if (failure instanceof NotUpgradedException outdated) {
+      return outdated.problem();
+    }
     String hint =
         switch (Objects.toString(failure.getSQLState(), "")) {
           case "28P01", "08004" -> "Put the right password in the URI, PGPASSWORD or ~/.pgpass.";

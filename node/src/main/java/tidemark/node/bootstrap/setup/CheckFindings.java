@@ -1,5 +1,6 @@
 package tidemark.node.bootstrap.setup;
 
+import tidemark.node.io.replica.StoredLayout;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -211,6 +212,14 @@ public record CheckFindings(
     }
 
     private void firstCopy(Installation first) throws SQLException {
+      if (StoredLayout.of(first.session()).filter(StoredLayout::isOutdated).isPresent()) {
+        warnings.add(
+            new Problem(
+                "the replica is from an older release of Tidemark",
+                "This release upgrades it when it starts, and the older one then refuses it.",
+                "See docs/upgrading.md."));
+        Setup.on(first).flatMap(setup -> SourceUpgradeCheck.obstacle(config, setup.slot())).ifPresent(errors::add);
+      }
       try (Scope scope = new Scope()) {
         new ClonedReplicaCheck(config, Source.of(config)).checkUnlessFed(first);
         if (first.stored().isEmpty() && replicatorsOnSource.isPresent()) {

@@ -19,7 +19,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
-import tidemark.node.base.migration.NotUpgradedException;
+import tidemark.node.base.postgres.NotUpgradedException;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;

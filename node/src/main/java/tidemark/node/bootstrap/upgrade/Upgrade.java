@@ -8,7 +8,7 @@ import tidemark.core.ProblemException;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
-import tidemark.node.base.migration.NotUpgradedException;
+import tidemark.node.base.postgres.NotUpgradedException;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;

@@ -3,7 +3,7 @@ package tidemark.node.command.cli;
 import java.util.List;
 import tidemark.core.ProblemException;
 import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.base.migration.NotUpgradedException;
+import tidemark.node.base.postgres.NotUpgradedException;
 import tidemark.node.bootstrap.upgrade.SiteUpgrade;
 
 /**

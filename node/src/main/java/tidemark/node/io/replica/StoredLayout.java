@@ -6,7 +6,7 @@ import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.VersionedFormat;
-import tidemark.node.base.migration.NotUpgradedException;
+import tidemark.node.base.postgres.NotUpgradedException;
 import tidemark.node.base.postgres.Session;
 
 /**

@@ -1,5 +1,6 @@
-package tidemark.node.base.migration;
+package tidemark.node.base.postgres;
 
+import tidemark.core.Problem;
 import java.sql.SQLException;
 
 /**
@@ -21,6 +22,10 @@ public final class NotUpgradedException extends SQLException {
   public static NotUpgradedException report(String what) {
     reportSighting();
     return new NotUpgradedException(what);
+  }
+
+  public Problem problem() {
+    return new Problem(getMessage(), "", HINT);
   }
 
   /** Only wakes them. */

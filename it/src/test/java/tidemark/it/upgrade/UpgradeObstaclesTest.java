@@ -1,0 +1,226 @@
+package tidemark.it.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.upgrade.UpgradeTest.isUpgraded;
+
+import java.nio.file.Files;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Copies;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
+import tidemark.lab.rig.Site;
+
+/** An upgrade from the first release that is refused, held up, or overtaken by a disaster. */
+class UpgradeObstaclesTest {
+  private static final String TABLE =
+      "CREATE TABLE accounts (id int PRIMARY KEY, v int); INSERT INTO accounts SELECT g, 0 FROM generate_series(1, 20) g";
+
+  private static final String WRITE = "UPDATE accounts SET v = v + 1";
+
+  @SideBySide
+  @Test
+  void whatThisReleaseWouldRefuseIsSaidBeforeAnythingChanges() throws Exception {
+    Database source = Servers.newDatabase();
+    Database replica = Servers.newDatabase();
+    String role = "plain_" + source.name();
+    source.execute(TABLE, "CREATE ROLE %s LOGIN".formatted(role));
+    replica.execute(
+        "GRANT pg_signal_backend TO %1$s; ALTER DATABASE %2$s OWNER TO %1$s".formatted(role, replica.name()));
+    String sourceUri = source.uri().replace("postgres@", role + "@");
+    try (Releases releases = new Releases()) {
+      grant(releases, source, sourceUri);
+      try (Replication replication =
+          start(
+              releases,
+              source,
+              replica,
+              cluster ->
+                  cluster
+                      .set("source", sourceUri)
+                      .set("replica", replica.uri().replace("postgres@", role + "@")))) {
+        LocalCluster cluster = replication.cluster();
+        replication.assertSameAfter(WRITE);
+        replication.run().kill();
+        releases.useThis();
+        replication.run().restart();
+        //assertThat(finish(replication.run(), 2)).contains("plain-role");
+        //cluster.set("accept", "[\"plain-role\"]");
+        replication.run().restart();
+        assertThat(finish(replication.run(), 2)).contains("tidemark grants");
+        assertCommandsSayWhatToDo(cluster);
+
+        assertThat(replica.value("SELECT format FROM tidemark_data.setup")).isEqualTo("5");
+        assertThat(Files.readString(cluster.dataFolder("run").resolve("format"))).isEqualTo("5\n");
+        grant(releases, source, sourceUri);
+        releases.useFirst();
+        replication.run().restart();
+        replication.assertSameAfter(WRITE);
+
+        releases.useThis();
+        replication.run().restart();
+        eventually(() -> assertThat(isUpgraded(replica)).as(cluster::logTails).isTrue());
+        replication.assertSameAfter(WRITE, "ALTER TABLE accounts ADD w int DEFAULT 3");
+        replication.assertSameAfter("CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (1)");
+        replication.run().stop();
+        finish(cluster.command("destroy", "--yes"), 0);
+        assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'")).isEmpty();
+      }
+    }
+  }
+
+  private static void assertCommandsSayWhatToDo(LocalCluster cluster) {
+    assertThat(finish(cluster.command("status"), 1)).contains("Tidemark is not running");
+    assertThat(finish(cluster.command("check"), 2)).contains("from an older release", "tidemark grants");
+    assertThat(finish(cluster.command("verify"), 1)).contains("has not been upgraded yet");
+    assertThat(finish(cluster.command("promote", "--yes"), 1)).contains("Nothing was changed", "which upgrade it");
+  }
+
+  /** Runs what the present release's {@code grants} prints. */
+  private static void grant(Releases releases, Database source, String uri) {
+    try (Scratch scratch = Scratch.create("grants")) {
+      List<String> command = List.of(releases.script().toString(), "grants", "--source=" + uri);
+      source.execute(finish(ChildProcess.start(scratch, "grants", command), 0));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anOlderNodeIsWaitedForAndTheSourceAndACopyAreNot() throws Exception {
+    try (Postgres server = Servers.small(Postgres.Version.OLDEST);
+        Releases releases = new Releases();
+        Site site = Site.start(new Site.Layout(1, 2, 1, false), Site::smallServer)) {
+      Database source = server.createDatabase("ledger");
+      source.execute(TABLE);
+      try (Replication replication =
+          Replication.between(
+              source,
+              site,
+              cluster ->
+                  cluster
+                      .launcher(releases.script())
+                      .shape(ClusterShape.parse("coordination+queue+apply+gate,capture")))) {
+        LocalCluster cluster = replication.cluster();
+        replication.assertSameAfter(WRITE);
+        Copies.awaitFollowing(cluster);
+        Site.Server away = site.copies().get(1);
+        List<String> storage = storage(away.database());
+
+        releases.useThis();
+        cluster.node("capture1").restart();
+        eventually(() -> assertThat(cluster.node("capture1").log()).contains("node queue1 runs another release"));
+        assertThat(site.servers()).noneMatch(each -> isUpgraded(each.database()));
+        assertThat(finish(cluster.command("status"), 1)).contains("older release of Tidemark");
+
+        source.execute("ALTER TABLE accounts ADD w int DEFAULT 3", WRITE);
+        server.stop();
+        away.postgres().stop();
+        cluster.node("queue1").restart();
+        eventually(() -> assertThat(isUpgraded(replication.replica())).as(cluster::logTails).isTrue());
+        replication.awaitRows(replication.replica(), "SELECT sum(v) FROM accounts", "20");
+
+        server.restart();
+        replication.assertSameAfter(WRITE);
+        away.postgres().restart();
+        Copies.awaitFollowing(cluster);
+        assertThat(isUpgraded(away.database())).isTrue();
+        assertThat(storage(away.database())).isEqualTo(storage);
+      }
+    }
+  }
+
+  /** Its views are still on the storage from before the closure, and cannot be made again yet. */
+  @SideBySide
+  @Test
+  void aSiteThatWaitsForAClosedTableGoesOnAnswering() throws Exception {
+    try (Postgres server = Servers.small(Postgres.Version.DEFAULT);
+        Releases releases = new Releases()) {
+      Database source = server.createDatabase("ledger");
+      Database replica = Servers.newDatabase();
+      source.execute(TABLE, "CREATE TABLE other AS TABLE accounts", "CREATE TABLE renamed AS TABLE accounts", "CREATE TABLE resynced AS TABLE accounts");
+      try (Replication replication =
+          start(releases, source, replica, cluster -> cluster.set("on-closed-table", "wait"))) {
+        replication.assertSameAfter(WRITE);
+        OpenTransaction closing =
+            OpenTransaction.on(
+                source,
+                "BEGIN; ALTER TABLE accounts ALTER v TYPE int8 USING v + 1; ALTER TABLE renamed RENAME v TO w;"
+                    + " ALTER TABLE resynced ALTER v TYPE int8 USING v + 1; UPDATE other SET v = 1; COMMIT AND CHAIN; LOCK accounts");
+        try (closing) {
+          replication.awaitRows(replica, "SELECT count(*) FROM tidemark_data.view_deferral", "1");
+          releases.useThis();
+          replication.run().restart();
+          eventually(() -> assertThat(isUpgraded(replica)).as(replication.cluster()::logTails).isTrue());
+          assertThat(replica.value("SELECT sum(a.v + o.v + r.v) FROM accounts a JOIN other o USING (id) JOIN renamed r USING (id)"))
+              .isEqualTo("20");
+        }
+        replication.awaitOpen();
+        replication.assertSameAfter(WRITE);
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aPromotionAfterADisasterUpgradesByItself() throws Exception {
+    try (Postgres server = Servers.small(Postgres.Version.DEFAULT);
+        Releases releases = new Releases()) {
+      Database source = server.createDatabase("ledger");
+      Database replica = Servers.newDatabase();
+      source.execute(TABLE, "CREATE VIEW total AS SELECT sum(v) FROM accounts");
+      try (Replication replication = start(releases, source, replica, UnaryOperator.identity())) {
+        replication.assertSame();
+        replication.awaitRows(replica, "SELECT count(*) > 0 FROM tidemark.definitions", "t");
+        UpgradeTest.stopWithABacklog(replication, replica, WRITE);
+        server.kill();
+        releases.useThis();
+
+        // As the older release's first step leaves it.
+        replica.execute("CREATE TABLE tidemark.promotion ()");
+        assertThat(finish(replication.cluster().command("promote", "--source-lost", "--yes"), 1))
+            .contains("older release's \"tidemark promote\"");
+        replica.execute("DROP TABLE tidemark.promotion");
+
+        finish(replication.cluster().command("promote", "--source-lost", "--yes"), 0);
+        assertThat(replica.value("TABLE total")).isEqualTo("20");
+        assertThat(refusal(replica, "INSERT INTO accounts VALUES (1)")).isEqualTo("23505");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void destroyNeedsNoUpgrade() throws Exception {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE);
+    try (Releases releases = new Releases();
+        Replication replication = start(releases, source, Servers.newDatabase(), UnaryOperator.identity())) {
+      replication.assertSame();
+      replication.run().kill();
+      releases.useThis();
+      finish(replication.cluster().command("destroy", "--yes"), 0);
+      assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'")).isEmpty();
+    }
+  }
+
+  private static Replication start(
+      Releases releases, Database source, Database replica, UnaryOperator<LocalCluster.Builder> choices) {
+    return Replication.between(source, replica, cluster -> choices.apply(cluster.launcher(releases.script())));
+  }
+
+  private static List<String> storage(Database copy) {
+    return copy.rows("SELECT relfilenode FROM pg_class WHERE relname ^@ 'current_'");
+  }
+}

@@ -1,0 +1,28 @@
+package tidemark.node.bootstrap.setup;
+
+import java.sql.SQLException;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.objects.SourceUpgrade;
+
+/** Whether Tidemark's role could upgrade an older release's objects on the source. */
+public final class SourceUpgradeCheck {
+  private SourceUpgradeCheck() {}
+
+  /** A source that is down has no say. Capture checks the same when it is back. */
+  public static Optional<Problem> obstacle(Config config, Source.Slot slot) {
+    if (!(config.source() instanceof DatabaseUri uri)) {
+      return Optional.empty();
+    }
+    try (Scope scope = new Scope()) {
+      return SourceUpgrade.obstacle(Database.source(uri).open(scope, "check"), slot.name());
+    } catch (SQLException e) {
+      return Optional.empty();
+    }
+  }
+}
