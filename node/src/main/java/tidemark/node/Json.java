@@ -29,7 +29,10 @@ public final class Json {
    * logical message, and their names would double the WAL.
    */
   static final List<Class<?>> POSITIONAL =
-      List.of(RelationState.ColumnState.class, RelationState.KeyColumnState.class, SourceSchemaState.Storage.class);
+      List.of(
+          RelationState.ColumnState.class,
+          RelationState.KeyColumnState.class,
+          SourceSchemaState.Storage.class);
 
   static {
     for (Class<?> compact : POSITIONAL) {

@@ -38,7 +38,8 @@ class UpgradeObstaclesTest {
     String role = "plain_" + source.name();
     source.execute(TABLE, "CREATE ROLE %s LOGIN".formatted(role));
     replica.execute(
-        "GRANT pg_signal_backend TO %1$s; ALTER DATABASE %2$s OWNER TO %1$s".formatted(role, replica.name()));
+        "GRANT pg_signal_backend TO %1$s; ALTER DATABASE %2$s OWNER TO %1$s"
+            .formatted(role, replica.name()));
     String sourceUri = source.uri().replace("postgres@", role + "@");
     try (Releases releases = new Releases()) {
       grant(releases, source, sourceUri);
@@ -56,8 +57,8 @@ class UpgradeObstaclesTest {
         replication.run().kill();
         releases.useThis();
         replication.run().restart();
-        //assertThat(finish(replication.run(), 2)).contains("plain-role");
-        //cluster.set("accept", "[\"plain-role\"]");
+        // assertThat(finish(replication.run(), 2)).contains("plain-role");
+        // cluster.set("accept", "[\"plain-role\"]");
         replication.run().restart();
         assertThat(finish(replication.run(), 2)).contains("tidemark grants");
         assertCommandsSayWhatToDo(cluster);
@@ -73,19 +74,23 @@ class UpgradeObstaclesTest {
         replication.run().restart();
         eventually(() -> assertThat(isUpgraded(replica)).as(cluster::logTails).isTrue());
         replication.assertSameAfter(WRITE, "ALTER TABLE accounts ADD w int DEFAULT 3");
-        replication.assertSameAfter("CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (1)");
+        replication.assertSameAfter(
+            "CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (1)");
         replication.run().stop();
         finish(cluster.command("destroy", "--yes"), 0);
-        assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'")).isEmpty();
+        assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'"))
+            .isEmpty();
       }
     }
   }
 
   private static void assertCommandsSayWhatToDo(LocalCluster cluster) {
     assertThat(finish(cluster.command("status"), 1)).contains("Tidemark is not running");
-    assertThat(finish(cluster.command("check"), 2)).contains("from an older release", "tidemark grants");
+    assertThat(finish(cluster.command("check"), 2))
+        .contains("from an older release", "tidemark grants");
     assertThat(finish(cluster.command("verify"), 1)).contains("has not been upgraded yet");
-    assertThat(finish(cluster.command("promote", "--yes"), 1)).contains("Nothing was changed", "which upgrade it");
+    assertThat(finish(cluster.command("promote", "--yes"), 1))
+        .contains("Nothing was changed", "which upgrade it");
   }
 
   /** Runs what the present release's {@code grants} prints. */
@@ -120,7 +125,10 @@ class UpgradeObstaclesTest {
 
         releases.useThis();
         cluster.node("capture1").restart();
-        eventually(() -> assertThat(cluster.node("capture1").log()).contains("node queue1 runs another release"));
+        eventually(
+            () ->
+                assertThat(cluster.node("capture1").log())
+                    .contains("node queue1 runs another release"));
         assertThat(site.servers()).noneMatch(each -> isUpgraded(each.database()));
         assertThat(finish(cluster.command("status"), 1)).contains("older release of Tidemark");
 
@@ -128,7 +136,8 @@ class UpgradeObstaclesTest {
         server.stop();
         away.postgres().stop();
         cluster.node("queue1").restart();
-        eventually(() -> assertThat(isUpgraded(replication.replica())).as(cluster::logTails).isTrue());
+        eventually(
+            () -> assertThat(isUpgraded(replication.replica())).as(cluster::logTails).isTrue());
         replication.awaitRows(replication.replica(), "SELECT sum(v) FROM accounts", "20");
 
         server.restart();
@@ -149,7 +158,11 @@ class UpgradeObstaclesTest {
         Releases releases = new Releases()) {
       Database source = server.createDatabase("ledger");
       Database replica = Servers.newDatabase();
-      source.execute(TABLE, "CREATE TABLE other AS TABLE accounts", "CREATE TABLE renamed AS TABLE accounts", "CREATE TABLE resynced AS TABLE accounts");
+      source.execute(
+          TABLE,
+          "CREATE TABLE other AS TABLE accounts",
+          "CREATE TABLE renamed AS TABLE accounts",
+          "CREATE TABLE resynced AS TABLE accounts");
       try (Replication replication =
           start(releases, source, replica, cluster -> cluster.set("on-closed-table", "wait"))) {
         replication.assertSameAfter(WRITE);
@@ -162,8 +175,11 @@ class UpgradeObstaclesTest {
           replication.awaitRows(replica, "SELECT count(*) FROM tidemark_data.view_deferral", "1");
           releases.useThis();
           replication.run().restart();
-          eventually(() -> assertThat(isUpgraded(replica)).as(replication.cluster()::logTails).isTrue());
-          assertThat(replica.value("SELECT sum(a.v + o.v + r.v) FROM accounts a JOIN other o USING (id) JOIN renamed r USING (id)"))
+          eventually(
+              () -> assertThat(isUpgraded(replica)).as(replication.cluster()::logTails).isTrue());
+          assertThat(
+                  replica.value(
+                      "SELECT sum(a.v + o.v + r.v) FROM accounts a JOIN other o USING (id) JOIN renamed r USING (id)"))
               .isEqualTo("20");
         }
         replication.awaitOpen();
@@ -206,18 +222,24 @@ class UpgradeObstaclesTest {
     Database source = Servers.newDatabase();
     source.execute(TABLE);
     try (Releases releases = new Releases();
-        Replication replication = start(releases, source, Servers.newDatabase(), UnaryOperator.identity())) {
+        Replication replication =
+            start(releases, source, Servers.newDatabase(), UnaryOperator.identity())) {
       replication.assertSame();
       replication.run().kill();
       releases.useThis();
       finish(replication.cluster().command("destroy", "--yes"), 0);
-      assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'")).isEmpty();
+      assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'"))
+          .isEmpty();
     }
   }
 
   private static Replication start(
-      Releases releases, Database source, Database replica, UnaryOperator<LocalCluster.Builder> choices) {
-    return Replication.between(source, replica, cluster -> choices.apply(cluster.launcher(releases.script())));
+      Releases releases,
+      Database source,
+      Database replica,
+      UnaryOperator<LocalCluster.Builder> choices) {
+    return Replication.between(
+        source, replica, cluster -> choices.apply(cluster.launcher(releases.script())));
   }
 
   private static List<String> storage(Database copy) {

@@ -189,7 +189,8 @@ class UpgradeTest {
   }
 
   /** Leaves commits in the queues that the copy has not applied. */
-  static void stopWithABacklog(Replication replication, Database copy, String writes) throws Exception {
+  static void stopWithABacklog(Replication replication, Database copy, String writes)
+      throws Exception {
     OpenTransaction stall =
         OpenTransaction.on(
             copy, "BEGIN; LOCK %s IN SHARE MODE".formatted(Copies.currentTable(copy, "accounts")));

@@ -1,7 +1,5 @@
 package tidemark.node.role;
 
-import tidemark.node.bootstrap.setup.SourceUpgradeCheck;
-import tidemark.node.io.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -11,17 +9,15 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.VersionException;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
-import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.NodeConfig;
-import tidemark.node.base.postgres.Database;
-import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Preflight;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.SourceUpgradeCheck;
 import tidemark.node.io.cluster.Message;
 import tidemark.node.io.cluster.NodeLink;
 import tidemark.node.io.replica.Installation;
-import tidemark.node.io.source.objects.SourceUpgrade;
+import tidemark.node.io.source.Source;
 
 /** What must hold before an upgrade changes anything, since the older release cannot run after. */
 record UpgradeClearance(Config config, NodeConfig self) {
@@ -40,7 +36,8 @@ record UpgradeClearance(Config config, NodeConfig self) {
       return known;
     }
     try (Scope scope = new Scope()) {
-      return Setup.on(Installation.open(scope, config.replica(), "check").ofAnyFormat()).map(Setup::slot);
+      return Setup.on(Installation.open(scope, config.replica(), "check").ofAnyFormat())
+          .map(Setup::slot);
     } catch (SQLException e) {
       return Optional.empty();
     }

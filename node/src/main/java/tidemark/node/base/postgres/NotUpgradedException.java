@@ -1,7 +1,7 @@
 package tidemark.node.base.postgres;
 
-import tidemark.core.Problem;
 import java.sql.SQLException;
+import tidemark.core.Problem;
 
 /**
  * Something stored is still in an older format. It counts as a server that is away, so every role

@@ -1,6 +1,5 @@
 package tidemark.node.bootstrap.setup;
 
-import tidemark.node.io.replica.StoredLayout;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -32,6 +31,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ReplicaSuitability;
 import tidemark.node.io.replica.SiteLocaleCheck;
+import tidemark.node.io.replica.StoredLayout;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
@@ -218,7 +218,9 @@ public record CheckFindings(
                 "the replica is from an older release of Tidemark",
                 "This release upgrades it when it starts, and the older one then refuses it.",
                 "See docs/upgrading.md."));
-        Setup.on(first).flatMap(setup -> SourceUpgradeCheck.obstacle(config, setup.slot())).ifPresent(errors::add);
+        Setup.on(first)
+            .flatMap(setup -> SourceUpgradeCheck.obstacle(config, setup.slot()))
+            .ifPresent(errors::add);
       }
       try (Scope scope = new Scope()) {
         new ClonedReplicaCheck(config, Source.of(config)).checkUnlessFed(first);

@@ -39,6 +39,7 @@ import tidemark.node.bootstrap.load.InitialSync;
 import tidemark.node.io.cluster.CaptureWarnings;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.LeadershipLostException;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.QueueReset;
 import tidemark.node.io.replica.Installation;
@@ -609,7 +610,7 @@ public final class ClusterBootstrap {
    * The last attempt at an initial sync. The next removes its slot, even if the replica is empty.
    */
   private record BegunSync(String id, int attempt) {
-    static final String PATH = "/initial-sync";
+    static final String PATH = Znodes.INITIAL_SYNC;
 
     Installation.Stored stored() {
       return new Installation.Stored(id, attempt, Optional.empty());

@@ -9,11 +9,12 @@ import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.node.SourceMessageCodec;
 import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /** Keeps the {@link EarlyClosures} in ZooKeeper, where only the leader can write them. */
 public final class EarlyClosureRecord {
-  private static final String PATH = "/early-closures";
+  private static final String PATH = Znodes.EARLY_CLOSURES;
 
   /** A new attempt can resume a little below what its predecessor knew to be published. */
   private static final int KEPT = 4;

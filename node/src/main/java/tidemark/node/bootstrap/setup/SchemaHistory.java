@@ -14,6 +14,7 @@ import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.SourceMessageCodec;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /**
@@ -78,7 +79,7 @@ public final class SchemaHistory {
   public SchemaHistory(ZooKeeperSession zooKeeper, Setup setup) {
     this.zooKeeper = zooKeeper;
     this.setup = setup;
-    folder = "/catalogs/" + Long.toHexString(setup.queues());
+    folder = Znodes.CATALOGS + Long.toHexString(setup.queues());
   }
 
   public Setup setup() {

@@ -22,6 +22,7 @@ import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.postgres.NotUpgradedException;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.source.Source;
@@ -52,7 +53,7 @@ public record Setup(
     Lsn start,
     Lsn madeAt,
     Lsn vouched) {
-  private static final String PATH = "/setup";
+  private static final String PATH = Znodes.SETUP;
   private static final long WATCH_MILLIS = 500;
 
   public Setup {

@@ -23,6 +23,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.Installation;
 
@@ -36,7 +37,7 @@ public final class StoredAdmissions {
       "Save what you need from the copy; if it refuses readers, \"tidemark promote --source-lost --replica URI\" opens it."
           + " Then give it an empty database, or run \"tidemark resync --all\".";
 
-  private static final String PATH = "/admissions";
+  private static final String PATH = Znodes.ADMISSIONS;
   private static final long WATCH_MILLIS = 500;
   private static final Object UPDATING = new Object();
 

@@ -10,12 +10,13 @@ import tidemark.core.capture.CommitGaps;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.base.config.Copy;
 import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.Installation;
 
 /** Keeps the {@link CommitGaps} in ZooKeeper, until an operator asks for a resync of all tables. */
 public final class StoredCommitGaps {
-  private static final String PATH = "/commit-gaps";
+  private static final String PATH = Znodes.COMMIT_GAPS;
 
   private StoredCommitGaps() {}
 

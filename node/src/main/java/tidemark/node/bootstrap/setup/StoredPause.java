@@ -6,6 +6,7 @@ import tidemark.core.controller.Pause;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /**
@@ -15,7 +16,7 @@ import tidemark.node.io.cluster.ZooKeeperSession;
  * @param coversPublished whether nothing above {@code hold} had been published when it was stored
  */
 public record StoredPause(Pause hold, Lsn latest, boolean coversPublished) {
-  private static final String PATH = "/pause";
+  private static final String PATH = Znodes.PAUSE;
 
   public static Optional<Pause> read(ZooKeeperSession zooKeeper) throws Exception {
     return zooKeeper.read(PATH, StoredPause.class).map(StoredPause::hold);

@@ -8,6 +8,7 @@ import tidemark.core.source.RowLimits;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /**
@@ -64,6 +65,6 @@ public final class StoredRowLimits {
   }
 
   private static String path(int partition) {
-    return "/row-limits-" + partition;
+    return Znodes.ROW_LIMITS + partition;
   }
 }

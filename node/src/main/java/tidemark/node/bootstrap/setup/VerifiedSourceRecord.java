@@ -3,6 +3,7 @@ package tidemark.node.bootstrap.setup;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.WalFingerprint;
@@ -20,7 +21,7 @@ public record VerifiedSourceRecord(
     WalFingerprint.KnownCommit knownCommit,
     Lsn copied,
     boolean amidLargeTransaction) {
-  private static final String PATH = "/admission";
+  private static final String PATH = Znodes.VERIFIED_SOURCE;
 
   public static Optional<VerifiedSourceRecord> read(ZooKeeperSession zooKeeper) throws Exception {
     return zooKeeper.read(PATH, VerifiedSourceRecord.class);

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import tidemark.core.log.VersionedFormat;
 import tidemark.node.base.config.ConfigException;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /**
@@ -17,7 +18,7 @@ final class StateUpgrade {
   /** In order. Each is a class of its own in this package. */
   private static final List<StateStep> STEPS = List.of();
 
-  private static final String SETUP = "/setup";
+  private static final String SETUP = Znodes.SETUP;
 
   private final ZooKeeperSession zooKeeper;
   private final Optional<JsonNode> setup;

@@ -15,7 +15,7 @@ import tidemark.node.base.task.Signal;
  * never blocks: a separate thread writes the latest ones to ZooKeeper.
  */
 public final class CaptureWarnings {
-  private static final String PATH = "/notes";
+  private static final String PATH = Znodes.CAPTURE_WARNINGS;
 
   /**
    * The current messages. Each is empty if there is nothing to report.

@@ -26,7 +26,7 @@ final class LeaderRecord {
   LeaderRecord(CuratorFramework client, ElectionId electionId) {
     this.client = client;
     this.electionId = electionId;
-    holderPath = ZooKeeperSession.ROOT + "/office/" + electionId;
+    holderPath = ZooKeeperSession.ROOT + Znodes.LEADERS + electionId;
     beatPath = holderPath + "/beat";
   }
 

@@ -177,7 +177,7 @@ public final class Leadership {
   }
 
   private static String epochPath(ElectionId electionId) {
-    return "/epoch/" + electionId;
+    return Znodes.EPOCHS + electionId;
   }
 
   /** Tries again after any failure but the end of the term. */

@@ -18,7 +18,7 @@ import tidemark.node.base.task.Scope;
  * have anyway, so it costs no extra messages.
  */
 public final class LiveNodes {
-  private static final String PATH = ZooKeeperSession.ROOT + "/present";
+  private static final String PATH = ZooKeeperSession.ROOT + Znodes.LIVE_NODES;
 
   private LiveNodes() {}
 

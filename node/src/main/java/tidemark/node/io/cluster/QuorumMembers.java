@@ -16,7 +16,7 @@ import tidemark.node.base.task.Scope;
  * node looks healthy, since its client uses the other servers, and it says so through them.
  */
 public final class QuorumMembers {
-  private static final String OUTSIDE = "/outside-the-quorum";
+  private static final String OUTSIDE = Znodes.OUTSIDE_THE_QUORUM;
   private static final String PREFIX = "node-";
 
   /** An election, or catching up after a start, takes less. */

@@ -25,7 +25,7 @@ import tidemark.node.base.task.Task;
  */
 final class ZnodeValues {
   private static final int PIECE_BYTES = 512 << 10;
-  private static final String PIECES = ZooKeeperSession.ROOT + "/pieces";
+  private static final String PIECES = ZooKeeperSession.ROOT + Znodes.PIECES;
 
   /** Begins a list of pieces. Compressed data begins with another byte. */
   private static final char LIST = '+';

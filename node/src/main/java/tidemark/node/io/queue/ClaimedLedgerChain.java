@@ -10,11 +10,12 @@ import tidemark.core.log.CorruptException;
 import tidemark.core.log.Frame;
 import tidemark.core.log.QueueOffset;
 import tidemark.node.io.cluster.LeadershipLostException;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /** A chain that one capture attempt has claimed. Each change is a compare-and-set. */
 final class ClaimedLedgerChain {
-  static final String FOLDER = "/queues";
+  static final String FOLDER = Znodes.QUEUES;
 
   /** Where a queue ends, and whether that is outside any body that spans frames. */
   record End(QueueOffset offset, boolean atBoundary) {

@@ -8,11 +8,12 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.XidSnapshot;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /** Keeps the {@link ResyncedRows} in ZooKeeper, for one capture attempt. */
 final class ResyncRecord {
-  private static final String PATH = "/resynced";
+  private static final String PATH = Znodes.RESYNCED;
 
   private final Leadership leadership;
   private final QueueReplacement replacement;

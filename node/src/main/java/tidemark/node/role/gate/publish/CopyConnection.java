@@ -22,6 +22,7 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.PromotedException;
@@ -190,7 +191,7 @@ public final class CopyConnection {
       session.requirePermission(own.names(), own.names());
       return;
     }
-    String path = "/site-nodes/" + HexFormat.of().formatHex(site.name().getBytes(UTF_8));
+    String path = Znodes.SITE_NODES + HexFormat.of().formatHex(site.name().getBytes(UTF_8));
     ZooKeeperSession.Versioned<SiteNodes> recorded =
         term.zooKeeper().readOrCreate(path, own, SiteNodes.class);
     session.requirePermission(own.names(), recorded.value().names());

@@ -22,6 +22,7 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.PromotedException;
 import tidemark.node.io.replica.head.HeadLayout;
@@ -77,7 +78,7 @@ public final class HeadConnection {
     layout =
         new HeadLayout(
             site, setup.plan(), setup.id(), setup.queues(), term.config().apply().evictAfter());
-    recordPath = "/turns/" + HexFormat.of().formatHex(name.getBytes(UTF_8));
+    recordPath = Znodes.ACTIVE_HEADS + HexFormat.of().formatHex(name.getBytes(UTF_8));
   }
 
   public void start(Scope scope) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.role.gate.term.LeaderTerm;
 
 /**
@@ -26,7 +27,7 @@ public final class PromotedServers {
   public PromotedServers(LeaderTerm term, Site site) throws Exception {
     this.term = term;
     this.site = site;
-    path = "/promoted-" + HexFormat.of().formatHex(site.name().getBytes(UTF_8));
+    path = Znodes.PROMOTED + HexFormat.of().formatHex(site.name().getBytes(UTF_8));
     stored = new Stored(Set.of());
     if (!site.heads().isEmpty()) {
       stored = term.zooKeeper().read(path, Stored.class).orElse(stored);

@@ -11,6 +11,7 @@ import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.source.SourceNotes;
 import tidemark.node.io.source.SourceNotes.Note;
 
@@ -20,7 +21,7 @@ import tidemark.node.io.source.SourceNotes.Note;
  * only once the source has shown that no site has ceased to wait since.
  */
 public final class UnwaitedRecord {
-  private static final String PATH = "/unwaited";
+  private static final String PATH = Znodes.UNWAITED;
 
   /**
    * @param bySite lacks the sites for which no such LSN is known

@@ -1,0 +1,40 @@
+package tidemark.node.io.cluster;
+
+/**
+ * The path of everything that Tidemark keeps in ZooKeeper, below {@code /tidemark}. One that ends
+ * with a slash or a hyphen is completed by a name or a number. They are part of the stored format,
+ * and {@code StoredJsonTest} has the value of each on record.
+ */
+public final class Znodes {
+  public static final String SETUP = "/setup";
+  public static final String INITIAL_SYNC = "/initial-sync";
+  public static final String CATALOGS = "/catalogs/";
+  public static final String QUEUES = "/queues";
+
+  // Capture's records.
+  public static final String ADMISSIONS = "/admissions";
+  public static final String VERIFIED_SOURCE = "/admission";
+  public static final String COMMIT_GAPS = "/commit-gaps";
+  public static final String EARLY_CLOSURES = "/early-closures";
+  public static final String RESYNCED = "/resynced";
+  public static final String ROW_LIMITS = "/row-limits-";
+  public static final String CAPTURE_WARNINGS = "/notes";
+
+  // The gate's records.
+  public static final String PAUSE = "/pause";
+  public static final String UNWAITED = "/unwaited";
+  public static final String ACTIVE_HEADS = "/turns/";
+  public static final String SITE_NODES = "/site-nodes/";
+  public static final String PROMOTED = "/promoted-";
+
+  // Elections and membership.
+  public static final String EPOCHS = "/epoch/";
+  public static final String LEADERS = "/office/";
+  public static final String LIVE_NODES = "/present";
+  public static final String OUTSIDE_THE_QUORUM = "/outside-the-quorum";
+
+  /** The pieces of values that are too large for one znode. */
+  public static final String PIECES = "/pieces";
+
+  private Znodes() {}
+}
