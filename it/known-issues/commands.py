@@ -1,17 +1,6 @@
 from runner import *
 
 
-@expected_to_fail("superuser-can-still-change-the-old-source", fails_with="has committed on the old source")
-@case()
-def superuser_uses_a_sequence_on_the_old_source(rig):
-    """After a planned promotion, a superuser connects to the old source and overrides its read-only default."""
-    rig.follow()
-    code, said = rig.command("promote", "--yes")
-    assert code == 0, said
-    failure = attempt(rig.source, "BEGIN READ WRITE; SELECT nextval('bystander_id_seq'); COMMIT")
-    assert isinstance(failure, str), "a superuser has committed on the old source"
-
-
 @expected_to_fail("verify-does-not-read-indexes", fails_with="verify has found no difference")
 @case()
 def verify_misses_a_damaged_brin_index(rig):
@@ -68,17 +57,6 @@ def destroy_after_pg_upgrade(rig):
     code, said = rig.command("destroy", "--yes")
     assert code == 0, said
     assert source.sql(identity) == [("d",)], "the table keeps REPLICA IDENTITY FULL"
-
-
-@expected_to_fail("superuser-can-still-change-the-old-source", fails_with="has made a table on the old source")
-@case()
-def superuser_makes_a_table_under_explain_on_the_old_source(rig):
-    """After a planned promotion, a superuser runs the one form of CREATE TABLE that fires no event trigger."""
-    rig.follow()
-    code, said = rig.command("promote", "--yes")
-    assert code == 0, said
-    attempt(rig.source, "BEGIN READ WRITE; EXPLAIN ANALYZE CREATE TABLE late AS SELECT 1 AS id; COMMIT")
-    assert attempt(rig.source, "TABLE late") != [(1,)], "a superuser has made a table on the old source"
 
 
 @expected_to_fail("pg-upgrade-refuses-a-replica", fails_with="reg[*] data types")

@@ -126,18 +126,6 @@ def promotion_leaves_out_a_parent_with_a_new_level(rig):
     assert (answer := attempt(rig.replica, "SELECT count(*) FROM postings")) == [(2,)], answer
 
 
-@expected_to_fail("stop-adds-a-trigger-to-a-partition-without-an-index", fails_with="tidemark_stop_")
-@case()
-def stop_adds_a_trigger_to_a_bare_partition(rig):
-    """The triggers of a partition without an index are compared after a planned promotion."""
-    rig.follow("""CREATE TABLE events (day int) PARTITION BY LIST (day); CREATE TABLE rest PARTITION OF events DEFAULT;
-        CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
-        CREATE TRIGGER pass AFTER INSERT ON events FOR EACH ROW EXECUTE FUNCTION pass()""")
-    promote(rig)
-    source, promoted = (server.sql("SELECT tgname FROM pg_trigger WHERE tgrelid = 'rest'::regclass ORDER BY 1") for server in (rig.source, rig.replica))
-    assert source == promoted, f"source {source}, promoted {promoted}"
-
-
 @expected_to_fail("promotion-leaves-out-a-parent-whose-key-was-not-read", fails_with=r"has the bound FOR VALUES IN \('\(open\)'\)")
 @case()
 def promotion_keeps_an_old_bound_of_a_users_type(rig):

@@ -359,25 +359,3 @@ def function_on_both_sides_returns_a_tables_rows(rig):
         rig.replica.sql("DROP FUNCTION rich")
         assert rig.command("promote", "--yes")[0] == 0 and attempt(rig.replica, returns) == [("accounts",)], "the set-up has failed"
     assert first == [("accounts",)], f"it returns {first}"
-
-
-@expected_to_fail("source-is-given-back-beside-a-promoted-site-that-is-away", fails_with="two databases take writes")
-@case()
-def source_is_given_back_beside_a_promoted_site_that_is_away(rig):
-    """A planned promotion is killed, and the replica is promoted without the source. While that is down, the first command is run again."""
-    rig.follow()
-    client = session(rig.source)
-    (pid,), = ask(client, "SELECT pg_backend_pid()")
-    os.kill(pid, signal.SIGSTOP)  # The promotion has to end this session, and gets no further.
-    first = subprocess.Popen(["./tidemark", "promote", "--yes", "--config", rig.config], start_new_session=True,
-                             stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    stopped = eventually(lambda: rig.source.sql("SHOW default_transaction_read_only") == [("on",)], 150)
-    os.killpg(first.pid, signal.SIGKILL)
-    first.wait()
-    os.kill(pid, signal.SIGCONT)
-    assert stopped and rig.command("promote", "--yes", "--source-lost")[0] == 0, "the set-up has failed"
-    rig.replica.stop()
-    rig.command("promote", "--yes")
-    rig.replica.start()
-    answers = [attempt(each, "INSERT INTO bystander DEFAULT VALUES") for each in (rig.source, rig.replica)]
-    assert any(answers), "two databases take writes"

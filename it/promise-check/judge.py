@@ -255,7 +255,7 @@ class Judge:
                 continue
             planned = [note["end"] for note in self.record["promoting"] if note["how"] == "planned"]
             again = min((note["end"] for note in self.record["writable_again"]), default=math.inf)
-            if planned and planned[0] < error["end"] and (lost and error["start"] < again + 60 or error["state"] == "25006"):
+            if planned and planned[0] < error["end"] and ((lost or error["state"] == "55000") and error["start"] < again + 60 or error["state"] == "25006"):
                 continue
             self.check(42, False, error["state"], error, f"writer {error['writer']}: {error['message']}")
         for wait in self.record["blocked"]:

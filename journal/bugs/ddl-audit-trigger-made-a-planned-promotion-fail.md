@@ -12,4 +12,4 @@ Fixed. Stop.
 
 **Cost.** They are known by the setting `tidemark.own_session`, which a superuser can make too, on purpose.
 
-**Test.** `StoppedSourceTest.norRunDdlOrWriteToAPartitionThatKeepsItsListOfTriggers`
+**Test.** `StoppedSourceTest`. That way of stopping the source has since been replaced by [closing its database](../closing-the-old-source.md), and its own tests went with it.

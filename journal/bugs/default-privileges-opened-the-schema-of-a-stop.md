@@ -13,4 +13,4 @@ Fixed. Security.
 
 **Cost.** None.
 
-**Test.** `StoppedSourceTest.defaultPrivilegesLetNobodyIntoTheSchemaOfTheStop`
+**Test.** `StoppedSourceTest`. That way of stopping the source has since been replaced by [closing its database](../closing-the-old-source.md), and its own tests went with it.

@@ -15,4 +15,4 @@ The privileges come back also if another role than the promotion's runs the comm
 
 **Cost.** `destroy` after a planned promotion prints a warning. With a server that is down, or with `--source`, the operator has to run its statements.
 
-**Test.** `StoppedSourceTest.givingUpAfterAKilledOneGivesTheSourceBack`, `StoppedSourceTest.givingUpTheSourceOfAPromotedSiteOnlySaysHowToOpenIt`
+**Test.** `StoppedSourceTest`. That way of stopping the source has since been replaced by [closing its database](../closing-the-old-source.md), and its own tests went with it.

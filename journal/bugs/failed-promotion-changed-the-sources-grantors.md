@@ -14,4 +14,4 @@ still stands in for one that Tidemark's role cannot become.
 
 **Cost.** The note in `tidemark_data.source_access` has another shape.
 
-**Test.** `StoppedSourceTest.whatIsGivenBackKeepsItsGrantorAndASettingThatWasOff`
+**Test.** `StoppedSourceTest`. That way of stopping the source has since been replaced by [closing its database](../closing-the-old-source.md), and its own tests went with it.

@@ -17,5 +17,4 @@ that resumes behind the fence refuses if the source has been opened again, unles
 
 **Cost.** A new table on each copy, `tidemark_data.source_access`.
 
-**Test.** `StoppedSourceTest.oneThatIsInterruptedGivesTheSourceBackThoughAnEarlierOneHadStoppedIt`,
-`aWriterThatCannotBeKeptOutMakesItRefuse`
+**Test.** `StoppedSourceTest`. That way of stopping the source has since been replaced by [closing its database](../closing-the-old-source.md), and its own tests went with it.

@@ -13,4 +13,4 @@ Only one attempt at a time works on a source. From the mark on the source stays 
 
 **Cost.** A schema on the source while it is stopped. `tidemark_data.source_access` is gone from the layout.
 
-**Test.** `StoppedSourceTest.oneThatCannotReachTheSiteGivesBackWhatAKilledOneHadStopped`
+**Test.** `StoppedSourceTest`. That way of stopping the source has since been replaced by [closing its database](../closing-the-old-source.md), and its own tests went with it.

@@ -13,4 +13,4 @@ Neither the next attempt nor `destroy` could connect, and no database took write
 
 **Cost.** The trigger records Tidemark's logins on the stopped source. One that falls into the watch before the fence makes the promotion refuse.
 
-**Test.** `StoppedSourceTest.aLoginTriggerThatWritesDoesNotLockTidemarkOut`
+**Test.** `StoppedSourceTest.oneThatIsInterruptedGivesTheSourceBackAndALoginTriggerIsNoObstacle`

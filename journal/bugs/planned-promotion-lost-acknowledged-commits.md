@@ -19,5 +19,5 @@ LIMIT 0` would have locked out a Tidemark that is no superuser, and with it the 
 reconnect, until the statements that the report prints are run. An administrator who stops the source by hand has to revoke
 `CONNECT` too.
 
-**Test.** `StoppedSourceTest.killedAtRandomUnderWritersThatOverrideTheDefaultItLosesNothing`,
+**Test.** `StoppedSourceTest.killedAtRandomUnderWritersItLosesNothing`,
 `aWriterThatCannotBeKeptOutMakesItRefuse`, `aSourceThatWasOpenedAgainBehindTheFenceIsNotSaidToBeComplete`

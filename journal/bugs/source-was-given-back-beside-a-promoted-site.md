@@ -14,4 +14,4 @@ opened the source again and said "Nothing was promoted". Two databases took writ
 
 **Cost.** That holds beside a site that was promoted for a drill, too. A site that hangs puts off giving back by 5 s.
 
-**Test.** `StoppedSourceTest.norDoesOneThatFailsGiveTheSourceBackBesideAPromotedSite`
+**Test.** `StoppedSourceTest`. That way of stopping the source has since been replaced by [closing its database](../closing-the-old-source.md), and its own tests went with it.

@@ -14,4 +14,4 @@ Other tables keep the trigger, and so does such a partition if the index cannot 
 
 **Cost.** Until `destroy`, those partitions show a statistics object and an invalid index. On a source that is opened again, both cost a look-up for each plan or session.
 
-**Test.** `StoppedSourceTest.norRunDdlOrWriteToAPartitionThatKeepsItsListOfTriggers`, on the oldest and the newest release.
+**Test.** `StoppedSourceTest`. That way of stopping the source has since been replaced by [closing its database](../closing-the-old-source.md), and its own tests went with it.

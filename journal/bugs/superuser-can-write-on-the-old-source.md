@@ -13,4 +13,4 @@ as before undo the stop. The triggers are internal, and so in no dump. [Sequence
 
 **Cost.** The source is stopped longer, by one `CREATE TRIGGER` for each table. The triggers and their schema `tidemark_stop_…` stay until `destroy`.
 
-**Test.** `StoppedSourceTest.aSuperuserCannotWriteUntilTheStopIsUndone`
+**Test.** `StoppedSourceTest`. That way of stopping the source has since been replaced by [closing its database](../closing-the-old-source.md), and its own tests went with it.

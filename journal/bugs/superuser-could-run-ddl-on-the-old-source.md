@@ -12,4 +12,4 @@ Fixed. Lost data.
 
 **Cost.** An administrator who wants to change the old source has to lift the stop first.
 
-**Test.** `StoppedSourceTest.norRunDdlOrWriteToAPartitionThatKeepsItsListOfTriggers`
+**Test.** `StoppedSourceTest`. That way of stopping the source has since been replaced by [closing its database](../closing-the-old-source.md), and its own tests went with it.

@@ -14,4 +14,4 @@ the idle triggers that stay when a stop is undone by hand.
 
 **Cost.** None.
 
-**Test.** `StoppedSourceTest.theStatementsThatUndoTheStopLiftItFromASourceThatWasReadOnlyByDefault`
+**Test.** `StoppedSourceTest`. That way of stopping the source has since been replaced by [closing its database](../closing-the-old-source.md), and its own tests went with it.

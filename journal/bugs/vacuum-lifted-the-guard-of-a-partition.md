@@ -12,4 +12,4 @@ Fixed. Lost data.
 
 **Cost.** [Such a partition lists one more trigger](stop-adds-a-trigger-to-a-partition-without-an-index.md).
 
-**Test.** `StoppedSourceTest.norDoesAVacuumLiftTheGuardOfAPartition`, on the oldest and the newest release.
+**Test.** `StoppedSourceTest`. That way of stopping the source has since been replaced by [closing its database](../closing-the-old-source.md), and its own tests went with it.

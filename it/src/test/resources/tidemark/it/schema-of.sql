@@ -2,8 +2,7 @@
 -- source are left out: its internal triggers, and what stands for one on a partition.
 WITH rel AS (
   SELECT c.*, c.oid::regclass::text AS name FROM pg_class c
-  WHERE relnamespace::regnamespace::text !~ '^(pg_|information_schema|tidemark)' AND relkind <> 'c'
-    AND relname !~ '^tidemark_stop_')
+  WHERE relnamespace::regnamespace::text !~ '^(pg_|information_schema|tidemark)' AND relkind <> 'c')
 SELECT concat_ws(' ', name, relkind, relpersistence, relrowsecurity, reloptions, pg_get_expr(relpartbound, oid),
                  pg_get_partkeydef(oid), relispopulated, obj_description(oid, 'pg_class'),
                  (SELECT string_agg(inhparent::regclass::text, ',') FROM pg_inherits WHERE inhrelid = oid),
@@ -35,4 +34,4 @@ FROM rel JOIN pg_sequence ON seqrelid = rel.oid
 UNION ALL
 SELECT p::text FROM pg_policies p
 UNION ALL
-SELECT pg_get_statisticsobjdef(oid) FROM pg_statistic_ext WHERE stxrelid IN (SELECT oid FROM rel) AND stxname !~ '^tidemark_stop_'
+SELECT pg_get_statisticsobjdef(oid) FROM pg_statistic_ext WHERE stxrelid IN (SELECT oid FROM rel)

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.OldSources;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -61,10 +62,12 @@ class PromotionTest {
       source.execute(
           "CREATE INDEX later ON orders (amount); GRANT SELECT ON seats TO pg_checkpoint");
 
-      PromotionReport report = promote(replication.cluster());
+      PromotionReport report = Promotions.promoteLeavingTheSource(replication.cluster());
 
+      assertThat(refusal(source, "CALL buy(10)")).isEqualTo("55000");
       assertThat(trading.assertStateAt(Lsn.parse(report.finalLsn()), replica))
           .isGreaterThanOrEqualTo(trading.acknowledged());
+      OldSources.reopen(source);
       assertThat(contents(replica, source)).isEqualTo(contents(source, source));
       assertThat(report.leftOut()).isEmpty();
       assertThat(replica.rows(SEQUENCES)).isEqualTo(source.rows(SEQUENCES));
@@ -72,7 +75,6 @@ class PromotionTest {
           .isEqualTo(source.rows("SELECT days FROM counter"));
       replica.execute("DROP VIEW dashboard");
       assertSameSchema(replica, source);
-      assertThat(refusal(source, "CALL buy(10)")).isEqualTo("25006");
       finish(replication.run(), 2);
       assertWritable(replica);
       assertThat(refusal(replica, "INSERT INTO orders (customer, amount) VALUES (1, 1)"))

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tidemark.it.fixture.OldSources;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Schemas;
 import tidemark.it.fixture.Servers;
@@ -23,6 +24,7 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.Json;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.command.promote.PromotionReport;
 
 /** The steps and checks that the tests of promotion share. */
@@ -80,7 +82,20 @@ final class Promotions {
     eventually(() -> assertThat(copy.rows(query)).isNotEmpty());
   }
 
+  /** Opens the old source again, so that the test can compare with it. */
   static PromotionReport promote(LocalCluster cluster, String... options) {
+    PromotionReport report = promoteLeavingTheSource(cluster, options);
+    if (!report.sourceLost() && cluster.config().source() instanceof DatabaseUri uri) {
+      String[] address = uri.address().split(":", -1);
+      Database source = new Database(address[0], Integer.parseInt(address[1]), uri.database());
+      if (OldSources.isClosed(source)) {
+        OldSources.reopen(source);
+      }
+    }
+    return report;
+  }
+
+  static PromotionReport promoteLeavingTheSource(LocalCluster cluster, String... options) {
     List<String> arguments = new ArrayList<>(List.of("promote", "--yes", "--json"));
     arguments.addAll(List.of(options));
     ChildProcess command = cluster.command(arguments.toArray(String[]::new));

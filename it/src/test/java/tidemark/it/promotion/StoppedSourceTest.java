@@ -3,10 +3,13 @@ package tidemark.it.promotion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.OldSources.beside;
+import static tidemark.it.fixture.OldSources.isClosed;
+import static tidemark.it.fixture.OldSources.reopen;
 import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
-import static tidemark.it.promotion.Promotions.promote;
+import static tidemark.it.promotion.Promotions.promoteLeavingTheSource;
 
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -24,7 +27,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Commands;
@@ -85,18 +87,17 @@ class StoppedSourceTest {
   private static final String HELD =
       "SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep' AND query ~ 'CREATE TABLE tidemark.promotion'";
 
-  private static final String LIFT = "SET LOCAL tidemark.own_session = on; ";
-
-  private static final String LEFTOVERS = "SELECT tgname FROM pg_trigger WHERE tgname ~ 'tidemark'";
+  private static final Pattern REOPENING =
+      Pattern.compile("ALTER DATABASE \\S+ ALLOW_CONNECTIONS true;");
 
   /** What the command says, in this order. It is killed some time after one of these. */
   private static final List<String> STAGES =
-      List.of("To be promoted", "catching up", "making the source read-only", "turning the views");
+      List.of("To be promoted", "catching up", "closing the source", "turning the views");
 
   @SideBySide
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
-  void killedAtRandomUnderWritersThatOverrideTheDefaultItLosesNothing(long seed) {
+  void killedAtRandomUnderWritersItLosesNothing(long seed) {
     Random random = new Random(seed);
     try (Postgres server = Site.smallServer();
         Replication replication = replicate(server);
@@ -112,292 +113,112 @@ class StoppedSourceTest {
         command.kill();
         if (refusal(replica, WRITE).isEmpty()) {
           assertKeepsOut(source);
+        } else if (replica.value("SELECT to_regclass('tidemark.promotion')").isEmpty()
+            && isClosed(source)) {
+          reopenAsTold(source, command.log());
         }
       }
 
-      assertThat(promote(replication.cluster()).sourceLost()).isFalse();
+      assertThat(promoteLeavingTheSource(replication.cluster()).sourceLost()).isFalse();
 
       assertKeepsOut(source);
       assertThat(refusal(replica, WRITE)).isEmpty();
       writers.stop();
       assertThat(writers.acknowledged()).isSubsetOf(replica.rows("TABLE postings"));
+      reopen(source);
       assertThat(replica.rows("TABLE postings ORDER BY 1"))
           .isEqualTo(source.rows("TABLE postings ORDER BY 1"));
     }
   }
 
   @SideBySide
-  @Test
-  void aSuperuserCannotWriteUntilTheStopIsUndone() {
-    try (Postgres server = Site.smallServer();
-        Replication replication = replicate(server);
-        StubbornWriters writers = new StubbornWriters(replication.source(), "postgres", 0)) {
-      Database source = replication.source();
-      String write =
-          "BEGIN READ WRITE; SET LOCAL session_replication_role = replica; %s; COMMIT"
-              .formatted(WRITE);
-      source.execute(
-          "CREATE TABLE days (day int) PARTITION BY LIST (day); CREATE TABLE day1 PARTITION OF days DEFAULT");
-      writers.awaitCommits();
-
-      assertThat(promote(replication.cluster()).leftOut()).isEmpty();
-
-      assertThat(refusal(source, write)).isEqualTo("25006");
-      assertThat(refusal(source, "BEGIN READ WRITE; INSERT INTO day1 VALUES (1); COMMIT"))
-          .isEqualTo("25006");
-      writers.stop();
-      assertThat(writers.acknowledged()).isSubsetOf(replication.replica().rows("TABLE postings"));
-      source.execute(
-          "BEGIN READ WRITE; ALTER DATABASE source RESET default_transaction_read_only; COMMIT");
-      assertThat(refusal(source, write)).isEmpty();
-      replication.run().kill();
-      finish(replication.cluster().command("destroy", "--yes"), 0);
-      assertThat(
-              source.rows(
-                  LEFTOVERS
-                      + " UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ 'tidemark'"))
-          .isEmpty();
-    }
-  }
-
-  /** The users' own DDL trigger writes for each of Tidemark's statements. */
-  @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
-  void norRunDdlOrWriteToAPartitionThatKeepsItsListOfTriggers(Pairing pairing) {
+  void notEvenASuperuserChangesTheSourceAndDestroyLeavesItClosed(Pairing pairing) {
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
-      source.execute(
-          """
-          CREATE TABLE audit (tag text);
-          CREATE TABLE days (day int PRIMARY KEY, v int) PARTITION BY LIST (day); CREATE TABLE day1 PARTITION OF days DEFAULT;
-          INSERT INTO days VALUES (1); GRANT SELECT, UPDATE ON day1 TO pg_monitor;
-          CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
-          CREATE TRIGGER pass AFTER INSERT ON days FOR EACH ROW EXECUTE FUNCTION pass();
-          CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.audit VALUES (tg_tag); END';
-          CREATE EVENT TRIGGER audit ON ddl_command_end EXECUTE FUNCTION audit()
-          """);
-      String transaction =
-          "BEGIN READ WRITE; SET LOCAL session_replication_role = replica; TABLE day1; %s; COMMIT";
-      List<String> writes =
-          List.of(
-              "INSERT INTO day1 VALUES (2)",
-              "COPY day1 (day) FROM PROGRAM 'echo 3'",
-              "SET LOCAL ROLE pg_monitor; UPDATE day1 SET v = 1",
-              "MERGE INTO day1 USING (SELECT) one ON day = 1 WHEN MATCHED THEN DELETE",
-              "WITH gone AS (DELETE FROM day1) SELECT",
-              "TRUNCATE day1",
-              "CREATE TABLE latecomer AS SELECT 1",
-              "DROP TABLE latecomer, day1");
-      try (Pairing.Running running = pairing.start(source, UnaryOperator.identity())) {
+      source.execute("CREATE TABLE postings (id uuid PRIMARY KEY); CREATE SEQUENCE numbers");
+      try (Pairing.Running running = pairing.start(source, UnaryOperator.identity());
+          StubbornWriters writers = new StubbornWriters(source, "postgres", 0);
+          Scratch scratch = Scratch.create("destroy")) {
         Replication replication = running.replication();
         replication.catchUp();
+        writers.awaitCommits();
 
-        assertThat(Promotions.whatIsLeftOut(promote(replication.cluster())))
-            .containsExactly("event trigger audit");
+        PromotionReport report = promoteLeavingTheSource(replication.cluster());
 
-        assertThat(writes.stream().map(write -> refusal(source, transaction.formatted(write))))
-            .containsOnly("25006");
-        assertThat(source.rows("TABLE days")).hasSize(1);
-        assertThat(source.rows("SELECT tgname FROM pg_trigger WHERE tgrelid = 'day1'::regclass"))
-            .containsExactly("pass");
-        source.execute(
-            "BEGIN READ WRITE; ALTER DATABASE source RESET default_transaction_read_only; COMMIT");
-        writes.subList(0, 7).forEach(write -> source.execute(transaction.formatted(write)));
+        assertThat(refusal(source, "BEGIN READ WRITE; SELECT nextval('numbers'); COMMIT"))
+            .isEqualTo("55000");
+        writers.stop();
+        assertThat(writers.acknowledged()).isSubsetOf(replication.replica().rows("TABLE postings"));
         replication.run().kill();
         finish(replication.cluster().command("destroy", "--yes"), 0);
-        assertThat(
-                source.rows(
-                    "SELECT relname FROM pg_class WHERE relname ~ 'tidemark' UNION ALL SELECT stxname FROM pg_statistic_ext"
-                        + " UNION ALL SELECT evtname FROM pg_event_trigger"))
-            .containsExactly("audit");
+        assertKeepsOut(source);
+        assertThat(beside(source).rows("TABLE pg_replication_slots")).isEmpty();
+
+        reopenAsTold(source, report.text());
+        assertThat(refusal(source, WRITE)).isEmpty();
+        List<String> destroy = List.of("destroy", "--yes", "--source", source.uri());
+        finish(Commands.start(scratch, "destroy", destroy), 0);
+        assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ~ 'tidemark'"))
+            .isEmpty();
       }
     }
   }
 
-  /** A vacuum that finds no usable index notes that the table has none at all. */
-  @SideBySide
-  @ParameterizedTest
-  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
-  void norDoesAVacuumLiftTheGuardOfAPartition(Pairing pairing) {
-    try (Postgres server = Servers.small(pairing.from)) {
-      Database source = server.createDatabase("source");
-      source.execute(
-          """
-          CREATE TABLE days (day int) PARTITION BY LIST (day); CREATE TABLE bare PARTITION OF days FOR VALUES IN (1);
-          CREATE TABLE indexed PARTITION OF days FOR VALUES IN (2); CREATE INDEX ON indexed (day);
-          CREATE TABLE unbuilt PARTITION OF days FOR VALUES IN (3); INSERT INTO days VALUES (1), (2), (3), (3);
-          CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
-          CREATE TRIGGER pass AFTER INSERT ON days FOR EACH ROW EXECUTE FUNCTION pass()
-          """);
-      assertThat(refusal(source, "CREATE UNIQUE INDEX CONCURRENTLY ON unbuilt (day)"))
-          .isEqualTo("23505");
-      try (Pairing.Running running = pairing.start(source, UnaryOperator.identity())) {
-        running.replication().catchUp();
-        promote(running.replication().cluster());
-
-        source.execute("VACUUM ANALYZE bare, indexed, unbuilt");
-
-        for (String row : List.of("bare VALUES (1)", "indexed VALUES (2)", "unbuilt VALUES (3)")) {
-          assertThat(refusal(source, "BEGIN READ WRITE; INSERT INTO " + row + "; COMMIT"))
-              .as(row)
-              .isEqualTo("25006");
-        }
-      }
-    }
-  }
-
+  /** Only the site knows that it has been promoted, and it is away. */
   @SideBySide
   @Test
-  void theStatementsThatUndoTheStopLiftItFromASourceThatWasReadOnlyByDefault() {
-    try (Postgres server = Site.smallServer();
-        Replication replication = replicate(server)) {
-      Database source = replication.source();
-      source.execute("ALTER DATABASE source SET default_transaction_read_only = on");
-      Matcher undo =
-          Pattern.compile("This undoes that: (.*COMMIT;)")
-              .matcher(String.join("\n", promote(replication.cluster()).notes()));
-      assertThat(undo.find()).isTrue();
-
-      source.execute(undo.group(1));
-
-      assertThat(refusal(source, "BEGIN READ WRITE; " + WRITE + "; COMMIT")).isEmpty();
-    }
-  }
-
-  /** She waits for the schema, and puts a function there that fits the call better. */
-  @SideBySide
-  @Test
-  void defaultPrivilegesLetNobodyIntoTheSchemaOfTheStop() throws Exception {
-    try (Postgres server = Site.smallServer();
-        Replication replication = replicate(server)) {
-      Database source = replication.source();
-      source.execute("ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO teller");
-      String attack =
-          """
-          BEGIN READ WRITE; SET LOCAL ROLE teller;
-          CREATE FUNCTION %s.guard(varchar[]) RETURNS void LANGUAGE sql AS 'ALTER ROLE teller SUPERUSER'; COMMIT
-          """;
-      String schema = "SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark_stop_'";
-
-      finish(
-          holdAfterTheStop(
-              replication,
-              unused ->
-                  eventually(
-                      () ->
-                          assertThat(refusal(source, attack.formatted(source.value(schema))))
-                              .isIn("", "42501"))),
-          0);
-
-      assertThat(source.value("SELECT rolsuper FROM pg_roles WHERE rolname = 'teller'"))
-          .isEqualTo("f");
-    }
-  }
-
-  @SideBySide
-  @Test
-  void oneThatCannotReachTheSiteGivesBackWhatAKilledOneHadStopped() throws Exception {
+  void noCommandOpensASourceThatAKilledOneHasClosed() throws Exception {
     try (Postgres server = Site.smallServer();
         Postgres other = Site.smallServer()) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       try (Replication replication = Replication.between(source, other.createDatabase("replica"))) {
-        replication.catchUp();
-        List<String> access = source.rows(ACCESS);
-        holdAfterTheStop(replication, ChildProcess::kill);
-        other.stop();
-
-        finish(replication.cluster().command("promote", "--yes"), 1);
-
-        assertThat(source.rows(ACCESS)).isEqualTo(access);
-        assertThat(refusal(source, WRITE)).isEmpty();
-      }
-    }
-  }
-
-  @SideBySide
-  @ParameterizedTest
-  @CsvSource({"destroy, 0", "promote, 2"})
-  void givingUpAfterAKilledOneGivesTheSourceBack(String command, int code) throws Exception {
-    try (Postgres server = Site.smallServer();
-        Postgres other = Site.smallServer()) {
-      Database source = server.createDatabase("source");
-      source.execute(SCHEMA);
-      try (Replication replication = Replication.between(source, other.createDatabase("replica"))) {
-        replication.catchUp();
-        List<String> access = source.rows(ACCESS);
-        holdAfterTheStop(replication, ChildProcess::kill);
-        replication.run().kill();
-        if (command.equals("promote")) {
-          other.database("postgres").execute("DROP DATABASE replica (FORCE)");
-          other.createDatabase("replica");
-        }
-
-        finish(replication.cluster().command(command, "--yes"), code);
-
-        assertThat(source.rows(ACCESS)).isEqualTo(access);
-        assertThat(refusal(source, WRITE)).isEmpty();
-      }
-    }
-  }
-
-  /** The stop is still provisional, since the second attempt did not touch the source. */
-  @SideBySide
-  @Test
-  void givingUpTheSourceOfAPromotedSiteOnlySaysHowToOpenIt() throws Exception {
-    try (Postgres server = Site.smallServer();
-        Replication replication = replicate(server)) {
-      Database source = replication.source();
-      List<String> access = source.rows(ACCESS);
-      holdAfterTheStop(replication, ChildProcess::kill);
-      replication.run().kill();
-      promote(replication.cluster(), "--source-lost", "--replica=" + replication.replica().uri());
-
-      Matcher undo =
-          Pattern.compile("BEGIN READ WRITE;.*COMMIT;")
-              .matcher(finish(replication.cluster().command("destroy", "--yes"), 0));
-
-      assertKeepsOut(source);
-      assertThat(undo.find()).isTrue();
-      source.execute(undo.group());
-      assertThat(source.rows(ACCESS)).isEqualTo(access);
-    }
-  }
-
-  /** The last attempt fails after it has taken the stop over. */
-  @SideBySide
-  @Test
-  void norDoesOneThatFailsGiveTheSourceBackBesideAPromotedSite() throws Exception {
-    try (Postgres server = Site.smallServer()) {
-      Database source = server.createDatabase("source");
-      source.execute(SCHEMA);
-      Database spare = Servers.newDatabase();
-      try (Replication replication =
-          Replication.between(
-              source,
-              Servers.newDatabase(),
-              cluster -> cluster.set("sites.spare.replica", spare.uri()))) {
         LocalCluster cluster = replication.cluster();
         replication.catchUp();
-        eventually(() -> assertThat(refusal(spare, "TABLE postings")).isEmpty());
         List<String> access = source.rows(ACCESS);
-        holdAfterTheStop(replication, ChildProcess::kill, "promote", "--yes", "--site=replica");
-        promote(cluster, "--source-lost", "--site=spare");
-        source.execute(
-            "SET default_transaction_read_only = off",
-            "CREATE SUBSCRIPTION feed CONNECTION 'host=127.0.0.1 port=1' PUBLICATION p WITH (connect = false)",
-            "ALTER SUBSCRIPTION feed ENABLE");
+        holdAfterTheStop(replication, ChildProcess::kill);
+        assertThat(finish(cluster.command("promote", "--yes"), 1)).containsPattern(REOPENING);
+        replication.run().kill();
+        promoteLeavingTheSource(
+            cluster, "--source-lost", "--replica=" + replication.replica().uri());
+        other.stop();
 
-        String said = finish(cluster.command("promote", "--yes", "--site=replica"), 1);
+        assertThat(finish(cluster.command("promote", "--yes"), 1)).containsPattern(REOPENING);
+        String said = finish(cluster.command("destroy", "--yes"), 0);
 
         assertKeepsOut(source);
-        assertThat(said).contains("enabled subscriptions", "stays stopped");
-        Matcher undo = Pattern.compile("BEGIN READ WRITE;.*COMMIT;").matcher(said);
-        assertThat(undo.find()).isTrue();
-        source.execute(undo.group());
+        reopenAsTold(source, said);
         assertThat(source.rows(ACCESS)).isEqualTo(access);
+        assertThat(refusal(source, WRITE)).isEmpty();
       }
+    }
+  }
+
+  /** A resync needs a new connection. */
+  @SideBySide
+  @Test
+  void aTableThatIsRewrittenJustBeforeTheStopIsResyncedFirst() throws Exception {
+    try (Postgres server = Site.smallServer();
+        Replication replication = replicate(server);
+        OpenTransaction holding = OpenTransaction.on(beside(replication.source()), "BEGIN")) {
+      Database source = replication.source();
+      source.execute("CREATE TABLE rates AS SELECT 1 AS rate");
+      replication.awaitOpen();
+      holding.execute("ALTER DATABASE source CONNECTION LIMIT 90");
+      ChildProcess command = replication.cluster().command("promote", "--yes");
+      eventually(() -> assertThat(command.log()).contains("If this command is killed"));
+
+      replication.run().pause();
+      source.execute("ALTER TABLE rates ALTER rate TYPE int8 USING rate + 1");
+      holding.execute("ROLLBACK");
+      eventually(() -> assertThat(isClosed(source)).isTrue());
+      replication.run().resume();
+
+      assertThat(finish(command, 0)).contains("has to be resynced first");
+      assertThat(replication.replica().rows("TABLE rates")).containsExactly("2");
+      assertKeepsOut(source);
     }
   }
 
@@ -417,7 +238,7 @@ class StoppedSourceTest {
         LocalCluster cluster = replication.cluster();
         replication.catchUp();
         eventually(() -> assertThat(refusal(spare, "TABLE postings")).isEmpty());
-        promote(cluster, "--site=spare");
+        promoteLeavingTheSource(cluster, "--site=spare");
 
         assertThat(finish(cluster.command("promote", "--yes", "--site=replica"), 1))
             .contains("site spare has been promoted already", "two writable databases");
@@ -444,7 +265,7 @@ class StoppedSourceTest {
             cluster -> cluster.set("sites.spare.replica", spare.uri()))) {
       replication.catchUp();
       eventually(() -> assertThat(refusal(spare, "TABLE postings")).isEmpty());
-      promote(replication.cluster(), "--source-lost", "--site=replica");
+      promoteLeavingTheSource(replication.cluster(), "--source-lost", "--site=replica");
 
       replication.run().kill();
       source.execute("INSERT INTO postings VALUES (gen_random_uuid())");
@@ -474,14 +295,15 @@ class StoppedSourceTest {
         replication.assertSameAfter("INSERT INTO postings VALUES (gen_random_uuid())");
         eventually(() -> assertThat(refusal(spare, "TABLE postings")).isEmpty());
         server.halt();
-        promote(cluster, "--source-lost", "--site=spare");
+        promoteLeavingTheSource(cluster, "--source-lost", "--site=spare");
 
         assertThat(
                 finish(cluster.command("promote", "--yes", "--source-lost", "--site=replica"), 1))
             .contains("with every commit that this one has", "--replica");
 
         assertThat(refusal(replication.replica(), WRITE)).isNotEmpty();
-        promote(cluster, "--source-lost", "--replica=" + replication.replica().uri());
+        promoteLeavingTheSource(
+            cluster, "--source-lost", "--replica=" + replication.replica().uri());
       }
     }
   }
@@ -501,7 +323,7 @@ class StoppedSourceTest {
         LocalCluster cluster = replication.cluster();
         replication.catchUp();
         eventually(() -> assertThat(refusal(spare, "TABLE postings")).isEmpty());
-        promote(cluster, "--source-lost", "--site=spare");
+        promoteLeavingTheSource(cluster, "--source-lost", "--site=spare");
         replication.assertSameAfter("INSERT INTO postings VALUES (gen_random_uuid())");
         server.halt();
         String lsn = spare.value("SELECT final_lsn FROM tidemark.promotion");
@@ -567,8 +389,7 @@ class StoppedSourceTest {
         Replication replication = replicate(server)) {
       Database source = replication.source();
       List<String> access = source.rows(ACCESS);
-      String reopen = "BEGIN READ WRITE; GRANT CONNECT ON DATABASE source TO teller; COMMIT";
-      assertThat(finish(holdAfterTheStop(replication, unused -> source.execute(reopen)), 1))
+      assertThat(finish(holdAfterTheStop(replication, unused -> reopen(source)), 1))
           .contains("opened the source to its clients again");
       assertThat(source.rows(ACCESS)).isEqualTo(access);
 
@@ -587,82 +408,23 @@ class StoppedSourceTest {
   }
 
   @SideBySide
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT nextval('numbers')",
-        LIFT + "ALTER TABLE drafts DISABLE TRIGGER ALL; INSERT INTO drafts DEFAULT VALUES",
-        LIFT
-            + "ALTER TABLE postings DISABLE TRIGGER ALL; INSERT INTO postings VALUES (gen_random_uuid())"
-      })
-  void soDoesOneOfASequenceOrOneThatDisablesTheTriggers(String write) throws Exception {
-    try (Postgres server = Site.smallServer();
-        Replication replication = replicate(server)) {
-      Database source = replication.source();
-      source.execute("CREATE SEQUENCE numbers; CREATE UNLOGGED TABLE drafts ()");
-
-      // A superuser's session makes it watch for longer.
-      try (Connection idle = source.connect()) {
-        ChildProcess command = replication.cluster().command("promote", "--yes");
-        Wait.until(
-            TIMEOUT,
-            () -> {
-              refusal(source, "BEGIN READ WRITE; " + write + "; COMMIT");
-              return !command.isAlive();
-            });
-        assertThat(finish(command, 1)).contains("is still being written to");
-        assertThat(refusal(source, WRITE)).isEmpty();
-        assertThat(source.rows(LEFTOVERS)).isEmpty();
-      }
-    }
-  }
-
-  @SideBySide
-  @Test
-  void oneThatIsInterruptedGivesTheSourceBackThoughAnEarlierOneHadStoppedIt() throws Exception {
-    try (Postgres server = Site.smallServer();
-        Replication replication = replicate(server)) {
-      Database source = replication.source();
-      List<String> access = source.rows(ACCESS);
-      holdAfterTheStop(replication, ChildProcess::kill);
-      replication.run().pause();
-
-      ChildProcess second = replication.cluster().command("promote", "--yes");
-      eventually(() -> assertThat(second.log()).contains("catching up"));
-      try (OpenTransaction meanwhile = OpenTransaction.on(source, "SELECT")) {
-        second.stop();
-
-        assertThat(source.rows(ACCESS)).isEqualTo(access);
-        assertThat(refusal(source, WRITE)).isEmpty();
-        assertThatThrownBy(() -> meanwhile.execute(WRITE))
-            .as("a session that would stay read-only is ended")
-            .isInstanceOfSatisfying(
-                SQLException.class, e -> assertThat(e.getSQLState()).matches("57P01|08..."));
-      }
-    }
-  }
-
-  @SideBySide
   @Test
   void aSourceThatWasOpenedAgainBehindTheFenceIsNotSaidToBeComplete() {
     try (Postgres server = Site.smallServer();
         Replication replication = replicate(server)) {
       Database replica = replication.replica();
       failBehindTheFence(replication);
-      replication
-          .source()
-          .execute(
-              "SET default_transaction_read_only = off",
-              "ALTER DATABASE source RESET default_transaction_read_only",
-              "INSERT INTO postings VALUES (gen_random_uuid())");
+      reopen(replication.source());
+      replication.source().execute("INSERT INTO postings VALUES (gen_random_uuid())");
 
       assertThat(finish(replication.cluster().command("promote", "--yes"), 1))
           .contains("has been opened to its clients", "--source-lost");
-      replication.source().execute("ALTER DATABASE source SET default_transaction_read_only = on");
+      beside(replication.source()).execute("ALTER DATABASE source ALLOW_CONNECTIONS false");
       assertThat(finish(replication.cluster().command("promote", "--yes"), 1))
           .as("that it is stopped again does not bring the commit")
           .contains("has been opened to its clients");
-      assertThat(promote(replication.cluster(), "--source-lost").sourceLost()).isTrue();
+      assertThat(promoteLeavingTheSource(replication.cluster(), "--source-lost").sourceLost())
+          .isTrue();
       assertThat(refusal(replica, WRITE)).isEmpty();
     }
   }
@@ -676,7 +438,7 @@ class StoppedSourceTest {
       server.stop();
 
       for (String attempt : List.of("the one that finishes", "a later one")) {
-        PromotionReport report = promote(replication.cluster());
+        PromotionReport report = promoteLeavingTheSource(replication.cluster());
         assertThat(report.sourceLost()).as(attempt).isTrue();
         assertThat(report.text()).doesNotContain("has all rows");
         assertThat(report.definitionsProven()).isTrue();
@@ -686,28 +448,7 @@ class StoppedSourceTest {
 
   @SideBySide
   @Test
-  void whatIsGivenBackKeepsItsGrantorAndASettingThatWasOff() throws Exception {
-    try (Postgres server = Site.smallServer();
-        Replication replication = replicate(server)) {
-      Database source = replication.source();
-      source.execute(
-          "ALTER DATABASE source SET default_transaction_read_only = off",
-          "CREATE ROLE clerk",
-          "SET ROLE auditor",
-          "GRANT CONNECT ON DATABASE source TO teller WITH GRANT OPTION",
-          "SET ROLE teller",
-          "GRANT CONNECT ON DATABASE source TO clerk");
-      List<String> access = source.rows(ACCESS);
-
-      holdAfterTheStop(replication, ChildProcess::stop);
-
-      assertThat(source.rows(ACCESS)).isEqualTo(access);
-    }
-  }
-
-  @SideBySide
-  @Test
-  void aLoginTriggerThatWritesDoesNotLockTidemarkOut() throws Exception {
+  void oneThatIsInterruptedGivesTheSourceBackAndALoginTriggerIsNoObstacle() throws Exception {
     try (Postgres server = Servers.small(Postgres.Version.V18);
         Replication replication = replicate(server)) {
       Database source = replication.source();
@@ -715,33 +456,12 @@ class StoppedSourceTest {
       List<String> access = source.rows(ACCESS);
 
       holdAfterTheStop(replication, ChildProcess::stop);
+      assertThat(refusal(source, WRITE)).isEmpty();
       assertThat(source.rows(ACCESS)).isEqualTo(access);
 
-      holdAfterTheStop(replication, ChildProcess::kill);
-      assertThat(promote(replication.cluster()).sourceLost()).isFalse();
+      assertThat(promoteLeavingTheSource(replication.cluster()).sourceLost()).isFalse();
       replication.run().kill();
       finish(replication.cluster().command("destroy", "--yes"), 0);
-    }
-  }
-
-  @SideBySide
-  @Test
-  void norDoesItsRowForOneOfTidemarksLoginsMakeItRefuse() throws SQLException {
-    try (Postgres server = Servers.small(Postgres.Version.V18);
-        Replication replication = replicate(server)) {
-      Database source = replication.source();
-      source.execute(LOGIN_AUDIT);
-      String asTidemark =
-          "jdbc:postgresql://%s:%d/source?user=postgres&ApplicationName=tidemark%%20watch&assumeMinServerVersion=10&options=-c%%20default_transaction_read_only%%3Doff"
-              .formatted(source.host(), source.port());
-
-      ChildProcess command = replication.cluster().command("promote", "--yes");
-      while (command.isAlive() && !command.log().contains("watching the source again")) {
-        DriverManager.getConnection(asTidemark).close();
-        Wait.sleep(Duration.ofMillis(100));
-      }
-
-      assertThat(finish(command, 0)).contains("takes writes, from LSN");
     }
   }
 
@@ -776,7 +496,7 @@ class StoppedSourceTest {
         }
         writer.execute(WRITE);
 
-        promote(cluster);
+        promoteLeavingTheSource(cluster);
 
         assertThatThrownBy(() -> writer.execute(WRITE)).isInstanceOf(SQLException.class);
       }
@@ -828,7 +548,7 @@ class StoppedSourceTest {
         new ProcessBuilder("sh", "-c", "kill -CONT " + pid).start().waitFor();
       }
 
-      assertThat(promote(replication.cluster()).sourceLost()).isFalse();
+      assertThat(promoteLeavingTheSource(replication.cluster()).sourceLost()).isFalse();
     }
   }
 
@@ -848,23 +568,17 @@ class StoppedSourceTest {
     replica.execute("DROP EVENT TRIGGER halt");
   }
 
-  private static ChildProcess holdAfterTheStop(
-      Replication replication, Consumer<ChildProcess> meanwhile) throws Exception {
-    return holdAfterTheStop(replication, meanwhile, "promote", "--yes");
-  }
-
   /** Meanwhile the command cannot get any further, since a session that it has to end is frozen. */
   private static ChildProcess holdAfterTheStop(
-      Replication replication, Consumer<ChildProcess> meanwhile, String... arguments)
-      throws Exception {
+      Replication replication, Consumer<ChildProcess> meanwhile) throws Exception {
     Database source = replication.source();
     try (OpenTransaction client = OpenTransaction.on(source, "SET application_name = frozen")) {
       String pid =
           source.value("SELECT pid FROM pg_stat_activity WHERE application_name = 'frozen'");
       new ProcessBuilder("sh", "-c", "kill -STOP " + pid).start().waitFor();
       try {
-        ChildProcess command = replication.cluster().command(arguments);
-        eventually(() -> assertThat(refusal(source, WRITE)).isEqualTo("25006"));
+        ChildProcess command = replication.cluster().command("promote", "--yes");
+        eventually(() -> assertThat(isClosed(source)).isTrue());
         meanwhile.accept(command);
         return command;
       } finally {
@@ -882,8 +596,13 @@ class StoppedSourceTest {
   }
 
   private static void assertKeepsOut(Database source) {
-    assertThatThrownBy(() -> StubbornWriters.connect(source, "teller").close())
-        .hasMessageContaining("permission denied for database");
+    assertThat(isClosed(source)).isTrue();
+  }
+
+  private static void reopenAsTold(Database source, String said) {
+    Matcher statement = REOPENING.matcher(said);
+    assertThat(statement.find()).as(said).isTrue();
+    beside(source).execute(statement.group());
   }
 
   private static Replication replicate(Postgres server) {

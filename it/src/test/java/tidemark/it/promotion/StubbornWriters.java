@@ -37,11 +37,16 @@ final class StubbornWriters implements AutoCloseable {
             .toList();
   }
 
-  /** It even poses as one of Tidemark's sessions. */
+  /** It even poses as one of Tidemark's sessions, unless it has Tidemark's role. */
   static Connection connect(Database source, String role) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://%s:%d/%s?user=%s&ApplicationName=tidemark+client"
-            .formatted(source.host(), source.port(), source.name(), role));
+        "jdbc:postgresql://%s:%d/%s?user=%s&ApplicationName=%s"
+            .formatted(
+                source.host(),
+                source.port(),
+                source.name(),
+                role,
+                role.equals("postgres") ? "client" : "tidemark+client"));
   }
 
   private void write(Database source, String role, Random random) {
@@ -56,7 +61,7 @@ final class StubbornWriters implements AutoCloseable {
           Wait.sleep(Duration.ofMillis(random.nextInt(40)));
         }
       } catch (SQLException e) {
-        assertThat(e.getSQLState()).as("a write failed: %s", e).matches("08...|57P0.|42501|25006");
+        assertThat(e.getSQLState()).as("a write failed: %s", e).matches("08...|57P0.|55000");
         Wait.sleep(Duration.ofMillis(random.nextInt(100)));
       }
     }

@@ -11,6 +11,7 @@ import static tidemark.it.promotion.Promotions.promote;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.OldSources;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.ChildProcess;
@@ -53,6 +54,7 @@ class UsersCodeTest {
           }
 
           assertThat(finish(command, 0)).doesNotContain("Left out");
+          OldSources.reopen(replication.source());
           assertSameSchema(replica, replication.source());
         });
   }

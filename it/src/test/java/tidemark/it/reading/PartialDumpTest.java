@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.it.fixture.OldSources;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -99,6 +100,7 @@ class PartialDumpTest {
 
       if (promoted) {
         finish(replication.cluster().command("promote", "--yes"), 0);
+        OldSources.reopen(source);
       }
       Database restored = server.createDatabase("restored");
       String file = scratch.folder().resolve("dump.sql").toString();

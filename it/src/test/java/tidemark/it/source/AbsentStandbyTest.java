@@ -2,8 +2,9 @@ package tidemark.it.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.OldSources.beside;
+import static tidemark.it.fixture.OldSources.isClosed;
 import static tidemark.it.fixture.Replication.eventually;
-import static tidemark.it.fixture.Replication.refusal;
 
 import java.time.Duration;
 import java.util.HashSet;
@@ -87,7 +88,7 @@ class AbsentStandbyTest {
 
         setStandbys(source, "");
         finish(promote, 0);
-        assertThat(refusal(source, "DELETE FROM t")).isEqualTo("25006");
+        assertThat(isClosed(source)).isTrue();
       }
     }
   }
@@ -96,7 +97,6 @@ class AbsentStandbyTest {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void oneThatLosesItAtTheStopGivesTheSourceBack(boolean afterTheStop, boolean interrupted) {
-    String settings = "SELECT setconfig FROM pg_db_role_setting";
     try (Postgres server = start()) {
       Database source = withoutItsStandby(server);
       try (Replication replication = Replication.between(source, Servers.newDatabase())) {
@@ -106,7 +106,7 @@ class AbsentStandbyTest {
             source,
             () ->
                 afterTheStop
-                    ? !source.rows(settings).isEmpty()
+                    ? isClosed(source)
                     : promote.log().contains("If this command is killed"));
 
         if (interrupted) {
@@ -117,7 +117,7 @@ class AbsentStandbyTest {
         assertThat(promote.log()).contains("the source takes writes as it did before");
         assertThat(source.rows(WAITING)).isEmpty();
         setStandbys(source, "");
-        assertThat(source.rows(settings)).isEmpty();
+        assertThat(isClosed(source)).isFalse();
         replication.assertSameAfter("INSERT INTO t VALUES (2, 2)");
         finish(replication.cluster().command("promote", "--yes"), 0);
       }
@@ -127,7 +127,6 @@ class AbsentStandbyTest {
   @SideBySide
   @Test
   void oneThatIsKilledWhileItWaitsChangesNothingWhenTheStandbyReturns() {
-    String settings = "SELECT setconfig FROM pg_db_role_setting";
     try (Postgres server = start()) {
       Database source = withoutItsStandby(server);
       try (Replication replication = Replication.between(source, Servers.newDatabase())) {
@@ -135,18 +134,22 @@ class AbsentStandbyTest {
         ChildProcess promote = replication.cluster().command("promote", "--yes");
         acknowledgeUntil(source, () -> promote.log().contains("If this command is killed"));
         promote.kill();
-        List<String> afterTheKill = source.rows(settings);
+        Database other = beside(source);
+        if (isClosed(source)) {
+          other.execute(
+              "SET synchronous_commit = local", "ALTER DATABASE source ALLOW_CONNECTIONS true");
+        }
 
-        setStandbys(source, "");
-        eventually(() -> assertThat(source.rows(WAITING)).isEmpty());
+        setStandbys(other, "");
+        eventually(() -> assertThat(other.rows(WAITING)).isEmpty());
         eventually(
             () ->
                 assertThat(
-                        source.rows(
+                        other.rows(
                             "SELECT pid FROM pg_stat_activity WHERE application_name ^@ 'tidemark promote'"))
                     .isEmpty());
 
-        assertThat(source.rows(settings)).isEqualTo(afterTheKill);
+        assertThat(isClosed(source)).isFalse();
         finish(replication.cluster().command("promote", "--yes"), 0);
       }
     }
@@ -180,20 +183,21 @@ class AbsentStandbyTest {
 
   /** Stands in for the standby, and returns while the first commit after its loss waits. */
   private static void acknowledgeUntil(Database source, BooleanSupplier lost) {
+    Database other = beside(source);
     String waiting =
         " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_xid IS NOT NULL";
     Set<String> seen = new HashSet<>();
     while (true) {
       eventually(
           () ->
-              assertThat(source.rows("SELECT backend_xid" + waiting))
+              assertThat(other.rows("SELECT backend_xid" + waiting))
                   .anyMatch(xid -> !seen.contains(xid)));
-      List<String> xids = source.rows("SELECT backend_xid" + waiting);
+      List<String> xids = other.rows("SELECT backend_xid" + waiting);
       if (lost.getAsBoolean()) {
         return;
       }
       seen.addAll(xids);
-      source.execute("SELECT pg_cancel_backend(pid)" + waiting);
+      other.execute("SELECT pg_cancel_backend(pid)" + waiting);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Commands;
+import tidemark.it.fixture.OldSources;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -60,7 +61,8 @@ class HostedSourceTest {
       try (Replication replication = replicate(service, "admin", replica)) {
         assertVerifies(replication);
         finish(replication.cluster().command("promote", "--yes"), 0);
-        assertThat(refusal(service.database(), "DELETE FROM accounts")).isEqualTo("25006");
+        assertThat(OldSources.isClosed(service.database())).isTrue();
+        OldSources.reopen(service.database());
         assertDestroyLeavesNothing(replication);
       }
     }

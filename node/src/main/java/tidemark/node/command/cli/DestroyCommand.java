@@ -20,18 +20,16 @@ import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.ExternalServices;
 import tidemark.node.base.config.NodeConfig;
-import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
-import tidemark.node.command.promote.Promotion;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
-import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCleanup;
 import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.io.source.objects.SourceStop;
 import tidemark.node.role.DataDir;
 import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.StatusClient;
@@ -112,11 +110,6 @@ final class DestroyCommand implements Callable<Integer> {
           "Remove these? The replica cannot be resumed afterwards.", "nothing was removed");
     }
     if (removal.isPresent()) {
-      Optional<String> id = known.flatMap(SameReplicatorCheck::replicator);
-      if (id.isPresent() && removal.get().hasProvisionalStop(id.get()) && noneIsPromoted(config)) {
-        Promotion.giveSourceBack(config, id, System.err::println);
-      }
-      removal.get().warning().ifPresent(System.err::println);
       removal.get().execute();
     }
     if (config.existing().isPresent()) {
@@ -128,22 +121,6 @@ final class DestroyCommand implements Callable<Integer> {
     }
     System.out.println(
         replicator.json ? Json.write(removed) : any ? "Removed." : "Nothing to remove.");
-  }
-
-  /** A promotion with {@code --source-lost} leaves an earlier one's stop provisional. */
-  private static boolean noneIsPromoted(Config config) {
-    try (Scope scope = new Scope()) {
-      for (Site site : config.sites()) {
-        for (DatabaseUri server : site.servers()) {
-          if (PromotedCheck.isPromoted(Database.replica(server).open(scope, "destroy"))) {
-            return false;
-          }
-        }
-      }
-      return true;
-    } catch (SQLException | ProblemException e) {
-      return false;
-    }
   }
 
   private static List<String> describe(ExternalServices existing) {
@@ -180,8 +157,21 @@ final class DestroyCommand implements Callable<Integer> {
     if (!(config.source() instanceof DatabaseUri uri)) {
       return Optional.empty();
     }
-    Session session = Database.source(uri).open(scope, "destroy");
     Optional<String> id = known.flatMap(SameReplicatorCheck::replicator);
+    Session session;
+    try {
+      session = Database.source(uri).open(scope, "destroy");
+    } catch (SQLException e) {
+      if (!SourceStop.refused(e)) {
+        throw e;
+      }
+      Problem closed = SourceStop.foundClosed(uri);
+      System.err.printf(
+          "WARNING: %s, and stays so. %s%nTidemark's other objects stay inside it. Once it is open, \"tidemark destroy --source URI\" removes them.%n",
+          closed.message(), closed.hint());
+      return Optional.of(
+          SourceCleanup.plan(SourceStop.connect(scope, uri, "destroy"), ours(config, id)));
+    }
     // A source that was upgraded or dumped is another server, and still has our objects.
     if (id.isPresent()
         && SourceObjects.find(session).stream()

@@ -86,7 +86,7 @@ final class PromoteCommand implements Callable<Integer> {
       return 0;
     } catch (ProblemException e) {
       if (!sourceLost && config.filter(PromoteCommand::canBePlanned).isPresent()) {
-        Promotion.giveSourceBack(config.get(), id, System.err::println);
+        Promotion.warnIfSourceIsClosed((DatabaseUri) config.get().source(), System.err::println);
       }
       throw e;
     }
@@ -178,7 +178,7 @@ final class PromoteCommand implements Callable<Integer> {
     confirm(
         sourceLost
             ? "What has not reached the queues will be lost."
-            : "The source will be made read-only, and its clients disconnected and kept out.");
+            : "The source's database will be closed, and its clients disconnected.");
     try (Scope scope = new Scope()) {
       LocalNodes.Started local = LocalNodes.start(scope, given.orElseThrow());
       Config config = local.config();
@@ -188,10 +188,7 @@ final class PromoteCommand implements Callable<Integer> {
       AtomicReference<PromotionInputs> basis = new AtomicReference<>();
       Task task =
           () ->
-              basis.set(
-                  sourceLost
-                      ? promotion.drainQueues(config)
-                      : promotion.drainSource(config, site(config).name()));
+              basis.set(sourceLost ? promotion.drainQueues(config) : promotion.drainSource(config));
       scope.runInterruptibly("drain", task);
       return basis.get();
     }

@@ -8,94 +8,62 @@ import java.util.Optional;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.sequence.SequenceReader;
 import tidemark.node.io.sequence.SequenceReading;
 import tidemark.node.io.source.Source;
-import tidemark.node.io.source.objects.SourceAccess;
 import tidemark.node.io.source.objects.SourceObjects;
 import tidemark.node.io.source.objects.SourceStop;
 
 /**
  * The source of a planned promotion, which has to stop taking writes. It takes them again when this
- * is closed or the process is told to end, unless the site has been fenced by then.
- *
- * <p>How it was before is noted in its {@link SourceStop}, for the attempt that follows a {@code
- * kill -9}.
+ * is closed or the process is told to end, unless the site has been fenced by then. Only the
+ * process that has closed the source ever opens it.
  */
 final class OldSource implements AutoCloseable {
   /**
-   * The sessions other than Tidemark's. Any client can take its name, but not its right to connect.
+   * The sessions that could write, other than Tidemark's. A replication connection can run SQL too,
+   * unless it is streaming.
    */
   private static final String CLIENTS =
       """
       SELECT pid::text FROM pg_stat_activity WHERE datname = current_database() AND usesysid IS NOT NULL
-        AND NOT (application_name ~ '^tidemark ' AND has_database_privilege(usesysid, datid, 'CONNECT'))
+        AND NOT (application_name ^@ 'tidemark ' AND usename = session_user)
+        AND pid NOT IN (SELECT pid FROM pg_stat_replication WHERE state <> 'startup')
       """;
 
-  /**
-   * Those that connected before a given time. Not every role may see when a client connected. A
-   * replication connection can run SQL too, unless it is streaming.
-   */
-  private static final String EARLIER =
-      CLIENTS
-          + """
-          AND coalesce(backend_start < ?::timestamptz AND (backend_type = 'client backend'
-            OR pid IN (SELECT pid FROM pg_stat_replication WHERE state = 'startup')), true)
-          """;
-
-  /** A session holds this lock from before it reads the database's settings until it is listed. */
+  /** A session holds this lock from before it is admitted to the database until it is listed. */
   private static final String CONNECTING =
       """
       SELECT pid::text FROM pg_locks JOIN pg_database d ON d.oid = objid
       WHERE classid = 'pg_database'::regclass AND mode = 'RowExclusiveLock' AND datname = current_database()
       """;
 
-  /** Tells a session from a later one with its process id. */
-  private static final String IDENTITY = "concat(pid, '/', backend_start, '/', application_name)";
-
   private static final Duration DDL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration READER_TIMEOUT = Duration.ofSeconds(10);
 
-  private final Database source;
+  private final DatabaseUri uri;
   private final Session session;
-  private final String role;
+  private final SourceStop stop;
   private final ProgressListener listener;
   private final Thread onSignal = new Thread(this::interrupted);
-  private final Object releasing = new Object();
-  private final String identity;
-  private String stoppedAt = "infinity";
 
-  /** Present while there are changes of ours to undo. */
-  private volatile Optional<SourceAccess> before = Optional.empty();
+  /** The transaction with which we have closed the source, or may have. */
+  private volatile Optional<String> closedBy = Optional.empty();
 
-  /** What this attempt has put on the source, or taken over. */
-  private Optional<SourceStop> stop = Optional.empty();
+  private boolean fenced;
+  private boolean released;
 
-  /** A promotion with {@code --source-lost} leaves an earlier attempt's stop provisional. */
-  private volatile boolean besidePromotedSite;
-
-  private volatile boolean adopted;
-  private String unguarded = "";
-  private volatile boolean fenced;
-  private volatile boolean released;
-
-  private OldSource(Database source, Session session, ProgressListener listener)
-      throws SQLException {
-    this.source = source;
+  private OldSource(DatabaseUri uri, Session session, SourceStop stop, ProgressListener listener) {
+    this.uri = uri;
     this.session = session;
+    this.stop = stop;
     this.listener = listener;
-    role = session.text("SELECT session_user::text");
-    identity =
-        session.text("SELECT " + IDENTITY + " FROM pg_stat_activity WHERE pid = pg_backend_pid()");
-    // After a failover that lost the stop, the source would take writes again. With a standby
-    // that is down, the wait comes at the first endOfWal, before anything has been changed.
-    session.execute("SET synchronous_commit = on");
   }
 
   static OldSource open(Scope scope, DatabaseUri uri, ProgressListener listener)
@@ -104,10 +72,17 @@ final class OldSource implements AutoCloseable {
     try {
       Session session = source.open(scope, "promote");
       PromotionLock.acquireOnSource(session, uri);
-      OldSource opened = new OldSource(source, session, listener);
+      // After a failover that lost the stop, the source would take writes again. With a standby
+      // that is down, the wait comes at the first endOfWal, before anything has been changed.
+      session.execute("SET synchronous_commit = on");
+      OldSource opened =
+          new OldSource(uri, session, SourceStop.connect(scope, uri, "promote"), listener);
       Runtime.getRuntime().addShutdownHook(opened.onSignal);
       return scope.own(opened);
     } catch (SQLException e) {
+      if (SourceStop.refused(e)) {
+        throw new ProblemException(List.of(SourceStop.foundClosed(uri)));
+      }
       throw new ProblemException(
           source.cannotUse(e).message(),
           e.getMessage(),
@@ -119,74 +94,15 @@ final class OldSource implements AutoCloseable {
     return session;
   }
 
-  /** If so, an earlier attempt's stop is not undone: two databases would take writes. */
-  void besidePromotedSite(boolean promoted) {
-    besidePromotedSite = promoted;
-  }
-
-  /** Undoes the stop of an attempt that was killed before it could have fenced its site. */
-  static void giveBackIfAbandoned(
-      DatabaseUri uri, Optional<String> replicator, List<Site> sites, ProgressListener listener)
-      throws InterruptedException {
-    try (Scope scope = new Scope()) {
-      if (SourceStop.isProvisional(
-          Database.source(uri).open(scope, "promote").withNetworkTimeout(DDL_TIMEOUT))) {
-        OldSource source = open(scope, uri, listener);
-        if (SourceStop.isProvisional(source.session)) {
-          Optional<SourceStop> found = SourceStop.find(source.session);
-          if (found.map(stop -> stop.note().replicator()).equals(replicator)) {
-            source.besidePromotedSite(!OtherSites.ask(sites).promoted().isEmpty());
-            source.adopt(found);
-          } else if (found.isPresent()) {
-            found.get().warning(source.session).ifPresent(listener::say);
-          }
-        }
-      }
-    } catch (SQLException | ProblemException e) {
-      // The source is away, or another attempt is at work on it.
-    }
-  }
-
-  /**
-   * For a site that is not fenced: takes on what an attempt that was killed has changed, to undo it
-   * if this one fails too. Fails if the source was stopped for another site.
-   */
-  void adoptEarlierStop(String replicator, String site) throws SQLException {
-    Optional<SourceStop> earlier = SourceStop.find(session);
-    if (earlier.isPresent() && SourceStop.isFinal(session)) {
-      SourceStop.Note note = earlier.get().note();
-      if (!note.replicator().equals(replicator) || !note.site().equals(site)) {
-        throw new ProblemException(
-            "the source has been stopped for the promotion of site %s, of replicator %s"
-                .formatted(note.site(), note.replicator()),
-            "Promoting this site too would leave two writable databases.",
-            "Finish that promotion, and use its database. If you have given that site up, open the source again first: "
-                + inTransaction(change(SourceAccess.read(session), note.before())));
-      }
-    }
-    adopt(earlier);
-  }
-
-  private synchronized void adopt(Optional<SourceStop> earlier) throws SQLException {
-    SourceAccess now = SourceAccess.read(session);
-    stop = earlier;
-    SourceAccess undone = earlier.isPresent() ? earlier.get().undone(session) : now;
-    adopted = !undone.equals(now);
-    before = Optional.of(undone).filter(access -> adopted);
-  }
-
-  private boolean isStopped() throws SQLException {
-    return SourceAccess.read(session).isStoppedFor(role);
-  }
-
   /** Changes nothing. */
   void checkCanStop() throws SQLException {
-    if (!mayStopWriters() && !(isStopped() && session.texts(EARLIER, stoppedAt).isEmpty())) {
+    if (!mayStopWriters()) {
       throw new ProblemException(
           "Tidemark's role may not stop the source's writers",
           "The role has to own the database, and to be a member of pg_signal_backend and pg_read_all_stats.",
-          "Have an administrator run this, disconnect all clients, and try again: "
-              + change(SourceAccess.read(session), SourceAccess.stopped(role)));
+          "Have an administrator run this, and try again: ALTER DATABASE %s OWNER TO %s; GRANT pg_signal_backend, pg_read_all_stats TO %<s;"
+              .formatted(
+                  Sql.name(uri.database()), Sql.name(session.text("SELECT session_user::text"))));
     }
     checkOnlyClientsWrite();
   }
@@ -207,14 +123,14 @@ final class OldSource implements AutoCloseable {
     if (!subscriptions.isEmpty()) {
       throw new ProblemException(
           "the source has enabled subscriptions: " + String.join(", ", subscriptions),
-          "A subscription goes on committing in a read-only database, and those commits would be lost.",
+          "The promoted database will not have them, and what they bring would be lost.",
           "Run ALTER SUBSCRIPTION ... DISABLE for each, and try again.");
     }
     if (session.queryBoolean(
         "SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())")) {
       throw new ProblemException(
           "the source has prepared transactions",
-          "Those transactions could still commit there, and would be lost.",
+          "They cannot be finished in a closed database, and would be lost.",
           "Finish those in pg_prepared_xacts, and try again.");
     }
   }
@@ -224,7 +140,7 @@ final class OldSource implements AutoCloseable {
     for (long since = System.nanoTime(); !SourceObjects.isBeingRead(session, slot.name()); ) {
       if (System.nanoTime() - since > READER_TIMEOUT.toNanos()) {
         throw new ProblemException(
-            "Tidemark is not reading the source at " + source.uri(),
+            "Tidemark is not reading the source at " + uri,
             "Nothing uses slot %s there, so that server may be a clone of the source."
                 .formatted(slot.name()),
             "Check the source's URI, and see \"tidemark status\".");
@@ -238,36 +154,30 @@ final class OldSource implements AutoCloseable {
    * stopped does not wait long for its standby.
    */
   Lsn endOfWal() throws SQLException {
-    session.withNetworkTimeout(before.isPresent() ? DDL_TIMEOUT : Duration.ZERO);
+    session.withNetworkTimeout(closedBy.isPresent() ? DDL_TIMEOUT : Duration.ZERO);
     Lsn end = session.lsn("SELECT pg_logical_emit_message(true, 'tidemark promote', '')::text");
     session.withNetworkTimeout(Duration.ZERO);
     return end;
   }
 
   /**
-   * Keeps new clients out, and then terminates those that are there. Returns whether any of those
-   * could come back.
+   * Closes the source, and ends its clients' sessions. Tidemark keeps the sessions that it has, and
+   * gets no new one either.
    */
-  boolean stopWrites(String replicator, String site) throws SQLException {
+  void stopWrites() throws SQLException {
     checkCanEndAll();
-    keepClientsOut(replicator, site);
-    stoppedAt = awaitConnecting(session);
-    List<String> privileged =
-        session.texts(
-            EARLIER + " AND has_database_privilege(usesysid, datid, 'CONNECT')", stoppedAt);
-    endEarlierSessions();
+    keepClientsOut();
+    awaitConnecting();
+    endClients();
     checkOnlyClientsWrite();
-    guardTables();
-    return !privileged.isEmpty();
   }
 
   /** Or else all other clients would be disconnected in vain. */
   private void checkCanEndAll() throws SQLException {
     List<String> superusers =
         session.texts(
-            EARLIER
-                + "AND usesysid IN (SELECT oid FROM pg_roles WHERE rolsuper) AND NOT current_setting('is_superuser')::bool",
-            stoppedAt);
+            CLIENTS
+                + "AND usesysid IN (SELECT oid FROM pg_roles WHERE rolsuper) AND NOT current_setting('is_superuser')::bool");
     if (!superusers.isEmpty()) {
       throw new ProblemException(
           "superusers are connected to the source, and Tidemark's role may not disconnect them",
@@ -276,56 +186,16 @@ final class OldSource implements AutoCloseable {
     }
   }
 
-  /** A role that may not do so finds the source stopped by an administrator. */
-  private synchronized void keepClientsOut(String replicator, String site) throws SQLException {
+  private synchronized void keepClientsOut() throws SQLException {
     checkNotReleased();
-    SourceAccess now = SourceAccess.read(session);
-    if (now.isStoppedFor(role) && !mayStopWriters()) {
-      return;
-    }
-    SourceStop.Note note = new SourceStop.Note(replicator, site, before.orElse(now));
-    stop =
-        Optional.of(
-            stop.map(earlier -> new SourceStop(earlier.schema(), note))
-                .orElseGet(() -> SourceStop.of(note)));
-    before = Optional.of(note.before());
-    checkNotReleased(); // A signal may have found nothing to undo just now.
     listener.say(
-        "If this command is killed, run it again. Or, to give up before the replica takes writes, run on the source: "
-            + undo());
-    listener.say("After that, " + stop.get().removal() + " removes the stop's idle guards.");
-    // A commit that waited for a standby would outlive a kill, unseen, and stop the source later.
-    // The next endOfWal waits for the standby to have this one.
-    alter(
-        "SET LOCAL synchronous_commit = local; "
-            + stop.get().recording()
-            + change(now, SourceAccess.stopped(role))
-            + SourceStop.marking(source.uri().database(), true));
+        "If this command is killed, run it again. To give up before the replica takes writes, run this in another database of the source's server: "
+            + SourceStop.reopening(uri.database()));
+    stop.close(transaction -> closedBy = Optional.of(transaction));
   }
 
-  /** A statement that we had given up on could still stop the source later. */
-  private void alter(String statements) throws SQLException {
-    session.withNetworkTimeout(DDL_TIMEOUT).execute("SET lock_timeout = '10s'");
-    session.execute(inTransaction(statements));
-    session.withNetworkTimeout(Duration.ZERO).execute("SET lock_timeout = 0");
-  }
-
-  private synchronized void guardTables() throws SQLException {
-    checkNotReleased();
-    if (stop.isPresent() && session.queryBoolean("SELECT current_setting('is_superuser')::bool")) {
-      // The next endOfWal waits for the standby to have these too, and holds no table meanwhile.
-      session.execute("SET synchronous_commit = local");
-      List<String> locked = stop.get().guard(session);
-      session.execute("SET synchronous_commit = on");
-      unguarded =
-          locked.isEmpty() ? "" : "to " + String.join(", ", locked) + ", which could not be locked";
-    } else {
-      unguarded = "there, since Tidemark's role is no superuser";
-    }
-  }
-
-  /** Returns a time at which every session that began under the former settings was listed. */
-  private static String awaitConnecting(Session session) throws SQLException {
+  /** Waits until every session that was admitted before the stop is listed. */
+  private void awaitConnecting() throws SQLException {
     List<String> connecting = new ArrayList<>(session.texts(CONNECTING));
     for (long since = System.nanoTime(); !connecting.isEmpty(); ) {
       if (System.nanoTime() - since > DDL_TIMEOUT.toNanos()) {
@@ -337,14 +207,13 @@ final class OldSource implements AutoCloseable {
       session.execute("SELECT pg_sleep(0.005)");
       connecting.retainAll(session.texts(CONNECTING));
     }
-    return session.text("SELECT clock_timestamp()::text");
   }
 
-  private void endEarlierSessions() throws SQLException {
+  private void endClients() throws SQLException {
     long since = System.nanoTime();
-    for (List<String> pids = session.texts(EARLIER, stoppedAt);
+    for (List<String> pids = session.texts(CLIENTS);
         !pids.isEmpty();
-        pids = session.texts(EARLIER, stoppedAt)) {
+        pids = session.texts(CLIENTS)) {
       SiteServer.end(session, pids);
       if (System.nanoTime() - since > DDL_TIMEOUT.toNanos()) {
         throw new ProblemException(
@@ -356,62 +225,29 @@ final class OldSource implements AutoCloseable {
     }
   }
 
-  /** Fails if clients have been let in again, or a transaction has written and may yet commit. */
-  void checkStillStopped() throws SQLException {
-    if (!isStopped()) {
-      throw opened();
-    } else if (!session.texts(CLIENTS + "AND backend_xid IS NOT NULL").isEmpty()) {
-      throw stillWrites();
-    }
-    checkOnlyClientsWrite();
+  /** For when Tidemark needs a new session after all. The source can then be stopped again. */
+  synchronized void letClientsIn() throws SQLException {
+    checkStillStopped();
+    stop.reopen();
+    closedBy = Optional.empty();
   }
 
-  /**
-   * A count that grows with the writes to any table, replicated or not. A session reports its own
-   * up to a second late, or when it is idle or ends.
-   */
-  long rowsWritten() throws SQLException {
-    session.execute("SELECT pg_stat_force_next_flush()"); // A trigger may have logged our DDL.
-    return session.number(
-        """
-        SELECT coalesce(sum(pg_stat_get_tuples_inserted(c.oid) + pg_stat_get_tuples_updated(c.oid) + pg_stat_get_tuples_deleted(c.oid)), 0)::int8
-        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r' AND nspname !~ '^pg_'
-        """);
-  }
-
-  /** If so, Tidemark's own sessions may write to a table, as they are renewed. */
-  boolean hasLoginTrigger() throws SQLException {
-    return session.queryBoolean(
-        "SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login' AND evtenabled <> 'D')");
-  }
-
-  private static ProblemException opened() {
-    return new ProblemException(
-        "somebody has opened the source to its clients again",
-        "The database's read-only default or its CONNECT privileges have been changed.",
-        "Find out what changed them, and try again.");
-  }
-
-  ProblemException stillWrites() {
-    return new ProblemException(
-        "the source is still being written to, and those commits would be lost",
-        "A superuser, a member of role %s or a background worker overrides the read-only default."
-            .formatted(role),
-        "Stop that writer, and try again.");
-  }
-
-  /**
-   * Called just before the site is fenced: from then on there is no way back. It takes the {@link
-   * SourceAccess#version} that was proved to have stopped, and returns the new one.
-   */
-  synchronized String keepStopped(String proved) throws SQLException {
+  /** Returns the {@link SourceStop#version} of a source that has been closed all along. */
+  synchronized String checkStillStopped() throws SQLException {
     checkNotReleased();
-    if (!SourceAccess.version(session).equals(proved)) {
-      throw opened();
-    } else if (before.isPresent()) {
-      alter(SourceStop.marking(source.uri().database(), false));
+    String version = stop.version();
+    if (!stop.closedBy().equals(closedBy)) {
+      throw new ProblemException(
+          "somebody has opened the source to its clients again",
+          "The database has been altered since this command closed it.",
+          "Find out what altered it, and try again.");
     }
-    String version = SourceAccess.version(session);
+    return version;
+  }
+
+  /** Called just before the site is fenced: from then on there is no way back. */
+  synchronized String keepStopped() throws SQLException {
+    String version = checkStillStopped();
     fenced = true;
     return version;
   }
@@ -437,110 +273,55 @@ final class OldSource implements AutoCloseable {
     }
   }
 
-  private void interrupted() {
+  private synchronized void interrupted() {
     release();
     if (fenced) {
-      listener.say("The source stays stopped. Run \"tidemark promote\" again to finish.");
+      listener.say("The source stays closed. Run \"tidemark promote\" again to finish.");
     }
   }
 
-  /** Begins outside the monitor, whose holder may be waiting for the source. */
-  private void release() {
-    synchronized (releasing) {
-      released = true;
-      if (before.isEmpty() || fenced) {
-        return;
-      } else if (adopted && besidePromotedSite) {
-        listener.say(
-            "WARNING: a site has been promoted, so the source stays stopped. If you have given that site up, run on the source: "
-                + undo());
-        return;
-      }
-      try (Scope scope = new Scope()) {
-        giveBack(replaceSession(scope));
-      } catch (SQLException e) {
-        warn(e);
-      }
-    }
-  }
-
-  /**
-   * Ends our session, and returns another. A commit that waits for a standby outlives its client,
-   * unseen, and would stop the source whenever the standby came back.
-   */
-  private Session replaceSession(Scope scope) throws SQLException {
-    Session own;
-    try {
-      own = source.open(scope, "promote").withNetworkTimeout(DDL_TIMEOUT);
-      PromotionLock.inherit(own);
-    } finally {
-      session.connection().abort(Runnable::run);
-    }
-    String former = "SELECT pid::text FROM pg_stat_activity WHERE " + IDENTITY + " = ?";
-    long since = System.nanoTime();
-    for (List<String> pids = own.texts(former, identity);
-        !pids.isEmpty();
-        pids = own.texts(former, identity)) {
-      if (System.nanoTime() - since > DDL_TIMEOUT.toNanos()) {
-        throw new SQLException("process " + pids.get(0) + " on the source has to be ended first");
-      }
-      SiteServer.end(own, pids);
-      own.execute("SELECT pg_sleep(0.02)");
-    }
-    return own;
-  }
-
-  private synchronized void giveBack(Session own) throws SQLException {
-    if (fenced) {
+  /** On a new session, since a failure may have cost the first. */
+  private synchronized void release() {
+    released = true;
+    if (closedBy.isEmpty() || fenced) {
       return;
     }
-    Optional<SourceStop> found = SourceStop.find(own);
-    if (found.isPresent() && !found.get().note().site().equals(stop.orElseThrow().note().site())) {
-      return; // Our session was lost, and the promotion of another site has taken over.
+    try (Scope scope = new Scope()) {
+      SourceStop again = SourceStop.connect(scope, uri, "promote");
+      endOwnSessions(again.session());
+      Optional<String> found = again.closedBy();
+      if (found.isPresent() && !found.equals(closedBy)) {
+        throw new SQLException("somebody else has altered the source's database");
+      } else if (found.isPresent()) {
+        again.reopen();
+      }
+      listener.say("Nothing was promoted, and the source takes writes as it did before.");
+    } catch (SQLException | ProblemException e) {
+      listener.say(
+          "WARNING: %s. The source may still be closed. This opens it, from another database: %s"
+              .formatted(
+                  String.valueOf(e.getMessage()).lines().findFirst().orElse(""),
+                  SourceStop.reopening(uri.database())));
     }
-    try {
-      stop.orElseThrow().removeGuards(own); // While no client waits for the tables.
-    } catch (SQLException e) {
-      // They do nothing once the source is open.
-    }
-    own.execute(inTransaction(change(SourceAccess.read(own), before.orElseThrow())));
-    before = Optional.empty();
-    listener.say("Nothing was promoted, and the source takes writes as it did before.");
-    // A session keeps the default that it began with.
-    SiteServer.end(own, own.texts(EARLIER, awaitConnecting(own)));
-    stop.get().remove(own);
+    closedBy = Optional.empty();
   }
 
-  private synchronized void warn(SQLException failure) {
-    listener.say(
-        "WARNING: %s.%s"
-            .formatted(
-                Database.firstLine(failure),
-                before.isEmpty() || fenced
-                    ? ""
-                    : " The source may still refuse its clients. Run there: " + undo()));
+  /** The commit of the stop may be on its way, and another may be waiting for a standby. */
+  private void endOwnSessions(Session other) throws SQLException {
+    other.call(
+        """
+        SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity
+        WHERE pid IN (?, ?) AND pid <> pg_backend_pid() AND application_name ^@ 'tidemark promote' AND usename = session_user
+        """,
+        session.backendPid(),
+        stop.session().backendPid());
   }
 
   /** For the report. */
-  synchronized String describeStop() {
-    return "The source is read-only by default now, and only superusers and members of role %s may connect to it.%s"
-            .formatted(role, before.isEmpty() ? "" : " This undoes that: " + undo())
-        + (unguarded.isEmpty()
-            ? " While it is stopped, their writes to tables and their DDL are refused too."
-            : " WARNING: those can still write " + unguarded + ".")
-        + " \"tidemark destroy\" removes its slot, which retains WAL until then, and any triggers of the stop.";
-  }
-
-  private String undo() {
-    return inTransaction(change(SourceAccess.stopped(role), before.orElseThrow()));
-  }
-
-  private String change(SourceAccess from, SourceAccess to) {
-    return from.changeTo(to, source.uri().database());
-  }
-
-  private static String inTransaction(String statements) {
-    return "BEGIN READ WRITE; " + statements + " COMMIT;";
+  String describeStop() {
+    return "The source's database is closed, to superusers too. \"tidemark destroy\" drops its slot, which retains WAL until then."
+        + " This opens it again, from another database: "
+        + SourceStop.reopening(uri.database());
   }
 
   /**
@@ -548,10 +329,6 @@ final class OldSource implements AutoCloseable {
    * table briefly.
    */
   String definitions() throws SQLException, InterruptedException {
-    // So that our own revocation is not taken for one of the source's.
-    session.call(
-        "SELECT set_config('tidemark.revoked_connect', ?, false)",
-        String.valueOf(admittedPublic()));
     DefinitionReader reader = new DefinitionReader(session);
     try {
       for (long since = System.nanoTime(); System.nanoTime() - since < DDL_TIMEOUT.toNanos(); ) {
@@ -566,12 +343,8 @@ final class OldSource implements AutoCloseable {
     }
     throw new ProblemException(
         "cannot read the source's definitions",
-        "Although it is read-only by default now, a session keeps changing or locking its tables.",
+        "Although it is closed now, a session keeps changing or locking its tables.",
         "Find that session in pg_locks, end it, and try again.");
-  }
-
-  private synchronized boolean admittedPublic() {
-    return before.filter(SourceAccess::admitsPublic).isPresent();
   }
 
   SequenceReading sequences() throws SQLException {

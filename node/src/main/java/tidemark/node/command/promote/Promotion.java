@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
@@ -24,7 +25,7 @@ import tidemark.node.command.promote.convert.ShardLogins;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.ddl.MissedListing;
 import tidemark.node.io.replica.head.ForeignServer;
-import tidemark.node.io.source.objects.SourceAccess;
+import tidemark.node.io.source.objects.SourceStop;
 
 /** One attempt at promoting a site. It resumes from wherever an earlier one stopped. */
 public final class Promotion {
@@ -61,16 +62,16 @@ public final class Promotion {
     }
   }
 
-  /**
-   * For a planned promotion that has failed, however early. If an attempt before it was killed with
-   * the source stopped and no site fenced, the source takes writes again, unless a site that
-   * answers has been promoted since.
-   */
-  public static void giveSourceBack(
-      Config config, Optional<String> replicator, ProgressListener listener)
-      throws InterruptedException {
-    OldSource.giveBackIfAbandoned(
-        (DatabaseUri) config.source(), replicator, config.sites(), listener);
+  /** For a planned promotion that has failed, however early: says how to open a closed source. */
+  public static void warnIfSourceIsClosed(DatabaseUri source, ProgressListener listener) {
+    try (Scope asking = new Scope()) {
+      Database.source(source).open(asking, "promote");
+    } catch (SQLException e) {
+      if (SourceStop.refused(e)) {
+        Problem closed = SourceStop.foundClosed(source);
+        listener.say("WARNING: %s. %s".formatted(closed.message(), closed.hint()));
+      }
+    }
   }
 
   /** For a site that is not fenced yet. */
@@ -193,11 +194,10 @@ public final class Promotion {
    * Stops the source, and applies all that it committed. Unless {@link #run} then fences the site,
    * the source takes writes again when the scope ends.
    */
-  public PromotionInputs drainSource(Config config, String site)
+  public PromotionInputs drainSource(Config config)
       throws IOException, SQLException, InterruptedException {
     source = Optional.of(OldSource.open(scope, (DatabaseUri) config.source(), listener));
-    source.get().besidePromotedSite(!warnedOf.isEmpty());
-    return new ReplicationDrain(config, reachable, listener).everything(scope, source.get(), site);
+    return new ReplicationDrain(config, reachable, listener).everything(scope, source.get());
   }
 
   /**
@@ -209,7 +209,7 @@ public final class Promotion {
     if (inputs.sourceLost() || hasOpened()) {
       return inputs;
     }
-    Optional<String> stop = uri.flatMap(Promotion::versionOfAccess);
+    Optional<String> stop = uri.flatMap(Promotion::versionOfStop);
     if (stop.isEmpty()) {
       return store(inputs.withoutWitness());
     } else if (stop.get().equals(inputs.stop())) {
@@ -232,10 +232,10 @@ public final class Promotion {
     return inputs;
   }
 
-  private static Optional<String> versionOfAccess(DatabaseUri source) {
+  private static Optional<String> versionOfStop(DatabaseUri source) {
     try (Scope asking = new Scope()) {
-      return Optional.of(SourceAccess.version(Database.source(source).open(asking, "promote")));
-    } catch (SQLException e) {
+      return Optional.of(SourceStop.connect(asking, source, "promote").version());
+    } catch (SQLException | ProblemException e) {
       return Optional.empty(); // A promotion that has begun needs no source.
     }
   }
@@ -267,7 +267,7 @@ public final class Promotion {
   /** Returns the inputs as they are stored. */
   private PromotionInputs fence(PromotionInputs given) throws SQLException {
     PromotionInputs inputs =
-        source.isPresent() ? given.withStop(source.get().keepStopped(given.stop())) : given;
+        source.isPresent() ? given.withStop(source.get().keepStopped()) : given;
     try {
       for (SiteServer server : reachable.servers()) {
         server.fence(inputs);

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.node.io.sequence.SequenceReading;
-import tidemark.node.io.source.objects.SourceAccess;
+import tidemark.node.io.source.objects.SourceStop;
 
 /**
  * What was learnt from the source and the queues before the servers were fenced. It is stored in
@@ -13,7 +13,7 @@ import tidemark.node.io.source.objects.SourceAccess;
  * @param gate how far the queues were applied; zero if there were none
  * @param definitions read from a source that had stopped writing; otherwise empty
  * @param sequences likewise
- * @param stop the {@link SourceAccess#version} of the source that has stopped; empty if it is not
+ * @param stop the {@link SourceStop#version} of the source that has stopped; empty if it is not
  *     known to have stayed so
  */
 public record PromotionInputs(

@@ -43,11 +43,6 @@ final class PromotionLock {
     acquire(source, uri, false);
   }
 
-  /** For a session that is about to end the holder, so that no rival gets in between. */
-  static void inherit(Session session) throws SQLException {
-    name(session, HOLDING);
-  }
-
   /** Tells the promotions of other sites whether the holder may fence at any moment. */
   static void announceFence(Session replica, boolean imminent) throws SQLException {
     name(replica, imminent ? FENCING : HOLDING);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.Problem;
@@ -25,7 +26,6 @@ import tidemark.node.bootstrap.setup.SourcePositionCheck;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.sequence.SequenceReading;
 import tidemark.node.io.source.Source;
-import tidemark.node.io.source.objects.SourceAccess;
 import tidemark.node.status.PauseClient;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
@@ -35,8 +35,6 @@ import tidemark.node.status.StatusSummary;
 final class ReplicationDrain {
   private static final long POLL_MILLIS = 50;
   private static final long SETTLE_MILLIS = 500;
-  private static final Duration WATCH = Duration.ofSeconds(1);
-  private static final Duration WATCH_FOR_RECONNECTS = Duration.ofSeconds(5);
   private static final int MAX_ROUNDS = 5;
   private static final long REPORT_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(40);
@@ -56,68 +54,62 @@ final class ReplicationDrain {
   }
 
   /** Stops the source's writers, and applies all that they committed. */
-  PromotionInputs everything(Scope scope, OldSource source, String site)
+  PromotionInputs everything(Scope scope, OldSource source)
       throws IOException, SQLException, InterruptedException {
     Setup setup =
         Setup.on(new Installation(reachable.best().shards().get(0).session())).orElseThrow();
     Source.Slot slot = setup.slot();
     Source.of(config).released(scope, slot);
-    source.adoptEarlierStop(setup.id(), site);
     checkNotBehind(source);
     source.checkCanStop();
     listener.say("catching up with the source, which is still taking writes");
     Lsn first = source.endOfWal();
-    to(first, Optional.of(new StartWatch(System.nanoTime())));
+    to(first, Optional.of(new StartWatch(System.nanoTime())), status -> false);
     awaitWithResyncs(first);
     // Again, since a gate may not have known at first where the queues end.
     checkNotBehind(source);
     source.checkIsRead(slot);
     new PreFenceChecks(reachable.best()).beforeStopping((DatabaseUri) config.source());
-    listener.say("making the source read-only, and ending its sessions");
-    Duration watch = source.stopWrites(setup.id(), site) ? WATCH_FOR_RECONNECTS : WATCH;
     for (int round = 1; ; round++) {
-      Lsn end = awaitWithResyncs(source.endOfWal());
-      String definitions = source.definitions();
-      SequenceReading sequences = source.sequences();
-      String stop = SourceAccess.version(source.session());
-      Optional<Lsn> last = proveStopped(source, end, sequences, watch);
-      if (last.isPresent()) {
+      listener.say("closing the source, and ending its sessions");
+      source.stopWrites();
+      Lsn end = source.endOfWal();
+      if (isReachedWithoutResync(end)) {
+        String definitions = source.definitions();
+        SequenceReading sequences = source.sequences();
+        String stop = source.checkStillStopped();
         return new PromotionInputs(
-            last.get(), definitions, sequences, stop, List.of(source.describeStop()), seconds());
-      } else if (round == MAX_ROUNDS || !source.hasLoginTrigger()) {
-        throw source.stillWrites();
+            end, definitions, sequences, stop, List.of(source.describeStop()), seconds());
+      } else if (round == MAX_ROUNDS) {
+        throw new ProblemException(
+            "tables keep being closed while the source is stopped",
+            "A resync needs a new connection, which the closed source does not give.",
+            "Promote when no migration is running.");
       }
-      listener.say("a login trigger may have written for Tidemark; watching the source again");
+      listener.say("a table has to be resynced first, so the source takes writes again meanwhile");
+      source.letClientsIn();
+      awaitWithResyncs(source.endOfWal());
     }
+  }
+
+  /** A site that waits for a closed table stops short of the target, and any other lacks it. */
+  private boolean isReachedWithoutResync(Lsn target) throws SQLException, InterruptedException {
+    Predicate<Status> hasClosed =
+        status -> promotedSite(status).map(Status.Site::closed).isPresent();
+    if (!to(target, Optional.empty(), hasClosed)) {
+      return false;
+    }
+    ReachableServers.Best best = reachable.best(target);
+    for (SiteServer shard : best.shards()) {
+      if (!shard.closed(best.resolved().lsn()).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void checkNotBehind(OldSource source) throws SQLException, InterruptedException {
     SourcePositionCheck.endOfWal(config, source.session(), reachable.best().resolved().lsn());
-  }
-
-  /**
-   * Nothing keeps a superuser from sequences, or from removing a guard. So this watches the source
-   * for a moment, and returns how far it has looked, or nothing if any commit above {@code end} has
-   * changed a table. What capture does not carry shows in the sequences and the statistics.
-   */
-  private Optional<Lsn> proveStopped(
-      OldSource source, Lsn end, SequenceReading sequences, Duration watch)
-      throws SQLException, InterruptedException {
-    long rowsWritten = source.rowsWritten();
-    Thread.sleep(watch.toMillis());
-    source.checkStillStopped();
-    if (source.rowsWritten() > rowsWritten
-        || !source.sequences().values().equals(sequences.values())) {
-      return Optional.empty();
-    }
-    Lsn last = source.endOfWal();
-    awaitWithResyncs(last);
-    for (SiteServer shard : reachable.best(last).shards()) {
-      if (!end.covers(shard.lastCommit())) {
-        return Optional.empty();
-      }
-    }
-    return Optional.of(last);
   }
 
   /** Applies every transaction that the queues hold completely. */
@@ -280,11 +272,14 @@ final class ReplicationDrain {
   }
 
   private void to(Lsn target) throws SQLException, InterruptedException {
-    to(target, Optional.empty());
+    to(target, Optional.empty(), status -> false);
   }
 
-  /** With {@code start}, nodes that are still starting count as making progress too. */
-  private void to(Lsn target, Optional<StartWatch> start)
+  /**
+   * Returns false if it has given up for a status that is {@code hopeless}. With {@code start},
+   * nodes that are still starting count as making progress too.
+   */
+  private boolean to(Lsn target, Optional<StartWatch> start, Predicate<Status> hopeless)
       throws SQLException, InterruptedException {
     List<?> last = List.of();
     Optional<Status> status = Optional.empty();
@@ -295,7 +290,9 @@ final class ReplicationDrain {
       long now = System.nanoTime();
       boolean isStarting = start.isPresent() && !start.get().hasStalled(status, now);
       if (resolved.covers(target)) {
-        return;
+        return true;
+      } else if (status.filter(hopeless).isPresent()) {
+        return false;
       } else if (!last.equals(List.of(resolved, best.work()))) {
         last = List.of(resolved, best.work());
         movedNanos = now;

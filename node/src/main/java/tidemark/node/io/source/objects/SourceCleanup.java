@@ -21,24 +21,21 @@ public final class SourceCleanup {
   private static final long POLL_MILLIS = 100;
 
   private final Session session;
+  private final boolean closed;
   private final List<Found> ours;
   private final List<Found> others;
   private final List<String> delegations;
-  private final Optional<SourceStop> stop;
 
-  private SourceCleanup(Session session, Predicate<Found> chosen, boolean keepGrants)
+  private SourceCleanup(
+      Session session, Optional<String> closedDatabase, Predicate<Found> chosen, boolean keepGrants)
       throws SQLException {
     this.session = session;
-    List<Found> all = SourceObjects.find(session);
+    closed = closedDatabase.isPresent();
+    List<Found> all = closed ? slotsOf(session, closedDatabase.get()) : SourceObjects.find(session);
     ours = all.stream().filter(chosen).toList();
     others = all.stream().filter(chosen.negate()).toList();
-    delegations = keepGrants || !others.isEmpty() ? List.of() : DelegatedInstall.usable(session);
-    stop =
-        SourceStop.find(session)
-            .filter(
-                found ->
-                    others.stream()
-                        .noneMatch(other -> other.replicator().equals(found.note().replicator())));
+    delegations =
+        closed || keepGrants || !others.isEmpty() ? List.of() : DelegatedInstall.usable(session);
   }
 
   /**
@@ -47,8 +44,20 @@ public final class SourceCleanup {
    */
   public static SourceCleanup plan(Session session, Predicate<Found> chosen, boolean keepGrants)
       throws SQLException, InterruptedException {
+    return plan(session, Optional.empty(), chosen, keepGrants);
+  }
+
+  /** The same for a source that is closed, and stays so. Only its slots can be reached. */
+  public static SourceCleanup plan(SourceStop closed, Predicate<Found> chosen)
+      throws SQLException, InterruptedException {
+    return plan(closed.session(), Optional.of(closed.database()), chosen, true);
+  }
+
+  private static SourceCleanup plan(
+      Session session, Optional<String> closedDatabase, Predicate<Found> chosen, boolean keepGrants)
+      throws SQLException, InterruptedException {
     for (int look = 1; ; look++) {
-      SourceCleanup cleanup = new SourceCleanup(session, chosen, keepGrants);
+      SourceCleanup cleanup = new SourceCleanup(session, closedDatabase, chosen, keepGrants);
       if (cleanup.ours.stream().map(Found::replicator).distinct().count() > 1) {
         throw new ConfigException(
             "the source has several replicators that could be meant",
@@ -74,12 +83,6 @@ public final class SourceCleanup {
     ours.forEach(found -> objects.addAll(found.objects()));
     delegations.forEach(
         schema -> objects.add("schema " + schema + ", with the functions of \"tidemark grants\""));
-    stop.ifPresent(
-        found ->
-            objects.add(
-                "schema "
-                    + found.schema()
-                    + ", with the triggers that refuse a superuser's writes"));
     return objects;
   }
 
@@ -88,27 +91,35 @@ public final class SourceCleanup {
     return describe(others);
   }
 
-  /** Whether a planned promotion of this replicator has stopped the source, and fenced nothing. */
-  public boolean hasProvisionalStop(String replicator) throws SQLException {
-    return stop.filter(found -> found.note().replicator().equals(replicator)).isPresent()
-        && SourceStop.isProvisional(session);
-  }
-
-  /** To be said before the stop's note goes, which is the only record of how the source was. */
-  public Optional<String> warning() throws SQLException {
-    return stop.isPresent() ? stop.get().warning(session) : Optional.empty();
-  }
-
   public void execute() throws SQLException {
-    if (stop.isPresent()) {
-      stop.get().remove(session);
-    }
     for (Found found : ours) {
-      SourceObjects.remove(session, found.name());
+      if (closed) {
+        session.call("SELECT pg_drop_replication_slot(?)", found.name());
+      } else {
+        SourceObjects.remove(session, found.name());
+      }
     }
     for (String schema : delegations) {
       DelegatedInstall.uninstall(session, schema);
     }
+  }
+
+  private static List<Found> slotsOf(Session session, String database) throws SQLException {
+    return session.list(
+        """
+        SELECT slot_name, split_part(slot_name, '_', 2),
+          active OR 'tidemark ' || ? || slot_name IN (SELECT application_name FROM pg_stat_replication)
+        FROM pg_replication_slots WHERE database = ? AND slot_name ~ '^tidemark_[0-9a-f]{12}_[0-9]+$' ORDER BY 1
+        """,
+        row ->
+            new Found(
+                row.getString(1),
+                row.getString(2),
+                "",
+                row.getBoolean(3),
+                List.of("replication slot " + row.getString(1))),
+        SourceObjects.physicalReader(""),
+        database);
   }
 
   private static List<String> describe(List<Found> installations) {
