@@ -83,22 +83,6 @@ def promotion_leaves_out_a_rewritten_table(rig):
     assert answer == [(1, 2)], f"archive gives {answer}"
 
 
-@expected_to_fail("promoted-shards-are-not-one-database", fails_with="half of a transaction")
-@case(shards=2, config='channels = 4\nplan."public.accounts" = "0-3"')
-def promoted_shards_commit_half_a_transaction(rig):
-    """One shard fails as a transaction commits. Each has its turn, since the order of the commits is not defined."""
-    rig.follow("CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts SELECT k, 0 FROM generate_series(1, 20) k")
-    promote(rig)
-    for copy in rig.copies:
-        with contextlib.closing(connect(copy)) as shard:
-            ask(shard, """CREATE FUNCTION public.fail() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
-                CREATE CONSTRAINT TRIGGER fail AFTER UPDATE ON public.accounts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION public.fail()""")
-            attempt(rig.replica, "UPDATE accounts SET balance = balance + 1")
-            ask(shard, "DROP FUNCTION public.fail CASCADE")
-        balances = rig.replica.sql("SELECT DISTINCT balance FROM accounts")
-        assert len(balances) == 1, f"the shards have committed half of a transaction: {balances}"
-
-
 @expected_to_fail("ddl-beside-a-long-lock-counts-as-unread", fails_with="accept-old-grants")
 @case()
 def grant_beside_a_long_lock_counts_as_unread(rig):
@@ -136,25 +120,3 @@ def promotion_keeps_an_old_bound_of_a_users_type(rig):
                       "tidemark.definitions", "pending")
     (bound,), = rig.replica.sql("SELECT pg_get_expr(relpartbound, oid) FROM pg_class WHERE oid = 'pending'::regclass")
     assert bound == "FOR VALUES IN ('(open)', '(held)')", f"the partition has the bound {bound}"
-
-
-@expected_to_fail("a-promoted-head-changes-rows-one-by-one", fails_with="the head gives 23505")
-@case(shards=2, config='channels = 4\nplan."public.rank" = "0"')
-def promoted_head_checks_a_deferrable_key_after_each_row(rig):
-    """The sum is cast to the column's scale, so the statement is not sent whole."""
-    rig.follow("CREATE TABLE rank (id int PRIMARY KEY, pos numeric(6, 0) UNIQUE DEFERRABLE); INSERT INTO rank VALUES (1, 1), (2, 2), (3, 1000), (4, 999)")
-    promote(rig)
-    error = attempt(rig.replica, "UPDATE rank SET pos = pos + 1")
-    assert error is None, f"the head gives {error}"
-
-
-@expected_to_fail("a-promoted-head-changes-rows-one-by-one", fails_with="another row gives 55P03")
-@case(shards=2, config='channels = 4\nplan."public.a" = "0"')
-def promoted_head_locks_rows_that_it_does_not_change(rig):
-    """The shard is asked for all rows, FOR UPDATE."""
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 1), (2, 2)")
-    promote(rig)
-    with contextlib.closing(session(rig.replica)) as writer, contextlib.closing(connect(rig.copies[0])) as shard:
-        ask(writer, "BEGIN; UPDATE a SET n = 0 WHERE n * 1.0 = 2")
-        got = attempt(shard, "SELECT id FROM public.a WHERE id = 1 FOR UPDATE NOWAIT")
-    assert got == [(1,)], f"another row gives {got}"

@@ -53,7 +53,7 @@ def users_operator_class_tells_numbers_apart(rig):
         time.sleep(0.1)
 
 
-@expected_to_fail("a-promoted-head-changes-rows-one-by-one", fails_with=r"source \[\(1,\)\], replica 42P22")
+@expected_to_fail("default-collation-conflicts-on-a-head", fails_with=r"source \[\(1,\)\], replica 42P22")
 @case(shards=2)
 def default_collation_conflicts_on_a_head(rig):
     """The head's copy of the default collation does not give way to another."""

@@ -117,8 +117,6 @@ class Judge:
         states, source, sensitive = {}, self.source, 0
         physical = sorted(status["end"] for status in self.record["status"] if status["decoder"] == "physical")
         lost_disks = self.struck(None, LOST_DISKS, 0, math.inf)
-        # A promoted head may lack inheritance, if the report says so.
-        disinherited = {note["site"] for note in self.record["promoted"] if "kinds.child inherits" in json.dumps(report_of(note).get("left_out"))}
         for read in self.record["read"]:
             lsn, counts, end = read["lsn"], read["counts"] or [], read["end"]
             also = [15] * (read["kind"] == "fan_out") + [17] * (bisect_left(physical, end) > bisect_left(physical, end - 2))
@@ -137,8 +135,6 @@ class Judge:
             if states.setdefault(lsn, counts) != counts or read.get("changed"):
                 self.check([2] + also, False, "two states at one LSN or in one snapshot", read, f"at {lsn:X}")
             for table, digest in read["digests"]:
-                if table == "kinds.parent" and end > self.sites[read["site"]].promoted_at and read["site"] in disinherited:
-                    continue
                 expected = source.digest(table, counts)
                 of_table = [9] * (table == "bank.batch" and bool(expected and expected[0] or digest[0])) + [16] * (table in ("bank.bulk", "bank.holds")) + \
                            [35] * (table not in NEVER_ALTERED and table not in FIXED) + [18] * (table in KINDS)
@@ -507,7 +503,7 @@ class Judge:
         for note in self.record["archive"]:
             self.check(57, note["rows"] == 1000, "lacks the rows of a table that was being resynced", note, f"{note['rows']}, and not 1000 rows")
         for note in self.record["writes_after_promotion"]:
-            expected = {"insert": "done", "key": "23505", "check": "23514", "foreign key": "done" if note["sharded"] else "23503"}
+            expected = {"insert": "done", "key": "23505", "check": "23514", "foreign key": "23503"}
             self.check(59, note["outcomes"] == expected, "does not behave as the source did", note, note["outcomes"])
         for note in self.record["revoked"]:
             self.check(59, not (note["covered"] and note["kept"]), "kept a right that was revoked below the final LSN, " +

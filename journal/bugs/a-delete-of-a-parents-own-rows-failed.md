@@ -13,4 +13,4 @@ And an update of 3,000 rows of a child through its parent took 259 ms, not 11.
 
 **Cost.** Every delete from such a table goes row by row. After you give a partition such a trigger yourself, run `SELECT tidemark.guard_changes('schema.table')` for the topmost table.
 
-**Test.** `PromotedHeadTest.rowsAreDeletedThoughOnlySomePartitionsHaveATrigger`
+**Test.** `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`. The writable head and its own tests are gone: a promotion now [gathers the shards](../gathering-shards.md).

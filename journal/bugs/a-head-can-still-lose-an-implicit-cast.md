@@ -18,4 +18,4 @@ A promotion moves that view and that domain to a schema `!tidemark_…`, so that
 
 **Cost.** A restore of a head's dump changes `pg_catalog` in its database, and takes a superuser, as its foreign servers did before. No index on a head can use those two functions.
 
-**Test.** `RestoredDatabaseTest.aRestoredHeadLosesNoCast`, `ForeignScansTest.aCidrColumnThatIsPassedAsInetGetsTheFunctionsOfInet`
+**Test.** `RestoredDatabaseTest.aRestoredHeadIsNotOpened` ([such a head is now refused](a-restored-promoted-head-can-answer-wrongly.md)), `ForeignScansTest.aCidrColumnThatIsPassedAsInetGetsTheFunctionsOfInet`

@@ -12,4 +12,4 @@ Fixed. Wrong answer.
 
 **Cost.** Up to 14 more updates of `pg_proc` in each of those steps. Not measured.
 
-**Test.** `ShardedPromotionTest.aHeadTakesKeysInATimeZoneAndStillFollowsTheReaders`
+**Test.** `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`. The writable head and its own tests are gone: a promotion now [gathers the shards](../gathering-shards.md).

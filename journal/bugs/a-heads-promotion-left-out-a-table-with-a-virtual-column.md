@@ -14,4 +14,4 @@ Fixed. Lost data.
 It updates such a table [row by row](a-promoted-head-changes-rows-one-by-one.md).
 Over older shards, a user's view [raises an error for that column](promotion-to-17-trips-over-a-parents-virtual-column.md).
 
-**Test.** `WhatIsLeftOutTest.aHeadKeepsATableWhoseVirtualColumnHasACast`
+**Test.** `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`. The writable head and its own tests are gone: a promotion now [gathers the shards](../gathering-shards.md).

@@ -12,4 +12,4 @@ Fixed. Lost data.
 
 **Cost.** Inserts through that head have to give the column a value, until you give it a default. Its sequence is left out, and so is any other default that uses it; the report lists them.
 
-**Test.** `ShardedPromotionTest.aParentsIdentityHidesNoNullOfItsChild`
+**Test.** `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`. The writable head and its own tests are gone: a promotion now [gathers the shards](../gathering-shards.md).

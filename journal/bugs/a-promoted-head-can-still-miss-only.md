@@ -1,6 +1,6 @@
-# A promoted head can still miss `ONLY`, and then finds no rows
+# A promoted head could still miss `ONLY`, and then found no rows
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** A developer, while fixing [the-search-for-only-slowed-a-promoted-head](the-search-for-only-slowed-a-promoted-head.md).
 
@@ -15,8 +15,8 @@ Open. Wrong answer.
 **What was tried.** The replica's wider search (`only.sql`) was run for each table of each plan, in commit `e7d61952`. It found most of these. But a read by key took 6 to 15 times as long,
 a message of 4,000 updates 44 s and not 0.7, and it refused statements for words in their comments and strings. That is worse for a database that has to take over, so it was taken out.
 
-**How to avoid it.** Leave `ONLY` out, or promote a single server. After you make a view, rule, policy or function, `SELECT tidemark.guard_definitions()` as Tidemark's role has it searched.
+**Fix.** A promotion [gathers the shards into one ordinary database](../gathering-shards.md), whose tables need no guard.
 
-**Cost.** None beyond the above.
+**Cost.** That of gathering.
 
-**Test.** `only_is_missed_in_a_later_view`, `only_is_missed_in_a_long_message` and `only_is_missed_before_the_name_of_the_database` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`

@@ -13,4 +13,4 @@ And deleting a child's row through the parent took the parent's equal value out 
 
 **Cost.** The head shows such a column as nullable, and [cannot have it as an identity column](a-parents-identity-hid-a-childs-null.md).
 
-**Test.** `ShardedPromotionTest.aParentsConstraintsAreNotTakenForItsChildrens`
+**Test.** `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`. The writable head and its own tests are gone: a promotion now [gathers the shards](../gathering-shards.md).

@@ -1,6 +1,6 @@
-# A head that is restored from a dump can still answer wrongly
+# A head that is restored from a dump could still answer wrongly
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** A tester of the fix for [a-head-can-still-lose-an-implicit-cast](a-head-can-still-lose-an-implicit-cast.md).
 
@@ -15,8 +15,10 @@ By the same cause, on a head that is not promoted, a function of your own that a
 **What was tried.** [A rule whose constant sets the labels](../experiments/attempts/a-restored-promoted-head-can-answer-wrongly.sql), since a dump has rules after indexes and before any refresh. A plain restore was then right.
 But `pg_restore -j3` made the rule first, in both of two runs, and so failed to make a unique index across shards with `AT TIME ZONE`. That is worse. No other object of a dump without data is known to run code after all indexes.
 
-**How to avoid it.** Restore a whole dump, with one job. Otherwise run `SELECT tidemark.label_functions()` afterwards, and refresh your materialized views. On a head that is not promoted, make such functions again.
+**Fix.** No head is promoted any more: [the shards are gathered](../gathering-shards.md). And no gate or apply node opens a head that was restored from a dump (`RestoredHead`); it asks for an empty database.
+A restore is told by the order of two functions' OIDs, which the installation and a restore make in opposite orders. A stored OID was the first idea, but a head of format 5 has none, and a restore into a new server can give the same one again.
+A clone made with `TEMPLATE` keeps its catalogs, and is still opened.
 
-**Cost.** None beyond the above.
+**Cost.** After a restore or `pg_upgrade` of a head, its users' objects and grants have to be made again.
 
-**Test.** `schema_only_restore_sends_age_to_the_shards` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `RestoredDatabaseTest.aRestoredHeadIsNotOpened`

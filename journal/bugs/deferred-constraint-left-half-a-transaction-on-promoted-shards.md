@@ -12,4 +12,4 @@ Fixed. Wrong answer.
 
 **Cost.** The head stores those columns, and the table takes writes only once that is built.
 
-**Test.** `ShardedPromotionTest.aDeferredConstraintFailsBeforeAnyShardCommits`
+**Test.** `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`. The writable head and its own tests are gone: a promotion now [gathers the shards](../gathering-shards.md).

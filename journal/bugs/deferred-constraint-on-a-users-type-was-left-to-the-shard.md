@@ -12,4 +12,4 @@ Fixed. Wrong answer.
 
 **Cost.** That refusal. Its hint names the trigger to drop, if the shard's own check is enough.
 
-**Test.** `ShardedPromotionTest.oneThatTheHeadCannotCheckIsListedAndItsTableRefusesInserts`
+**Test.** `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`. The writable head and its own tests are gone: a promotion now [gathers the shards](../gathering-shards.md).

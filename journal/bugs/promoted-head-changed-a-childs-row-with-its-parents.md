@@ -15,4 +15,4 @@ On the head, a parent has its descendants' tables on the shards as further parti
 **Cost.** A query of a parent has a foreign scan for each descendant and shard. On a shard itself, a parent shows only its own rows.
 [A change for which triggers would differ is refused](promoted-head-differs-from-a-table.md).
 
-**Test.** `ShardedPromotionTest.aParentReadsAndChangesJustTheRowsThatItDoesOnTheSource`
+**Test.** `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`. The writable head and its own tests are gone: a promotion now [gathers the shards](../gathering-shards.md).

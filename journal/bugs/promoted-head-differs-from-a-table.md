@@ -25,4 +25,4 @@ No other kind of relation makes the first two right. A plain table with foreign 
 Where a trigger or an index across shards may differ, a child's rows are changed through a parent one by one and with all their columns. So a deferrable key is checked after each, and an update fails if only the child generates one of the columns.
 A trigger that is made after the promotion has all such changes of the parent refused, until `SELECT tidemark.guard_changes('schema.parent')` narrows that to the child's rows.
 
-**Test.** `PromotedHeadTest`
+**Test.** `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`. The writable head and its own tests are gone: a promotion now [gathers the shards](../gathering-shards.md).

@@ -1,12 +1,12 @@
 # A transaction is not atomic across promoted shards
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** Known before this round.
 
 **How it showed.** After a promotion of shards, one shard fails as a transaction commits. The client gets an error, and the other shard has committed its part.
 
-**Cause.** The head writes through `postgres_fdw`, which commits on one server after the other, and takes a snapshot on each.
+**Cause.** The head wrote through `postgres_fdw`, which commits on one server after the other, and takes a snapshot on each.
 
 **What was tried** ([the script](../experiments/attempts/promoted-shards-are-not-one-database.sql)). [Unique indexes](promoted-shards-took-duplicates.md) hold across the shards, and
 [deferred constraints](deferred-constraint-left-half-a-transaction-on-promoted-shards.md) are checked before any shard commits, unless an ordinary role's table has one on a user's type or function. No check helps against a shard that fails after it.
@@ -18,8 +18,10 @@ So a head was built that writes through `dblink`, and prepares and commits on al
 - With reads through `dblink`, no condition reaches the shard: an update by key took 0.5 s for a million rows, and not 1 ms.
 - SQL on the head cannot learn of a `ROLLBACK`. The shard's transaction stays open with its locks, and the next commit made a deposit that had been rolled back.
 
-A transaction manager on the head needs the server's callbacks, and so an extension in C. What is left is to refuse every transaction that touches two shards, which is nearly every transfer, or to move all rows to one server, which a promotion does not do.
+A transaction manager on the head needs the server's callbacks, and so an extension in C.
 
-**How to avoid it.** Make the site that you would promote a single server.
+**Fix.** A promotion [gathers the shards into one ordinary database](../gathering-shards.md). No head takes writes any more.
 
-**Test.** `promoted_shards_commit_half_a_transaction` in [it/known-issues](../../it/known-issues), expected to fail.
+**Cost.** One server needs room for all rows, and no table is open while they are copied.
+
+**Test.** `ShardedPromotionTest`, and `PromotionTest.aPromotionThatIsCutOffBeforeEachOfItsStepsStillEndsRight`

@@ -13,4 +13,4 @@ Where the index would run an ordinary role's code with Tidemark's rights, the ta
 
 **Cost.** The head stores those columns, and reads them once before the table opens. Updates and deletes of such a table go to the shards row by row. `ON CONFLICT DO NOTHING` raises an error for a duplicate on another shard.
 
-**Test.** `ShardedPromotionTest.uniqueIndexesHoldAcrossTheShards`
+**Test.** `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`. The writable head and its own tests are gone: a promotion now [gathers the shards](../gathering-shards.md).

@@ -14,4 +14,4 @@ under `quote_all_identifiers`, went wrong in the same way.
 **Cost.** Such a condition is tested on the head. On a head, also a promoted one, no new index, generated column or partition key can use those functions, of which `AT TIME ZONE` is one.
 A dump of a promoted head does not have the labels. The layout changed.
 
-**Test.** `ForeignScansTest.aConditionFollowsTheReadersSettings`, `ShardedPromotionTest.aHeadTakesKeysInATimeZoneAndStillFollowsTheReaders`
+**Test.** `ForeignScansTest.aConditionFollowsTheReadersSettings`

@@ -20,4 +20,4 @@ The promotion finds the tables on which a view, rule, policy or set-returning fu
 On 15, a message of 4,000 updates takes 0.85 s of it, and 0.46 without: each plan still copies the message to learn its length.
 A rule or policy for one kind of write that has `ONLY` also refuses that table's use after another kind, in the same transaction.
 
-**Test.** `OnlyTest`, `PromotedHeadTest.onlyIsRefused`
+**Test.** `OnlyTest`, `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`. The writable head and its own tests are gone: a promotion now [gathers the shards](../gathering-shards.md).

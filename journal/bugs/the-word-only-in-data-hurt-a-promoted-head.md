@@ -12,4 +12,4 @@ Fixed. Stop.
 
 **Cost.** Data in which the word precedes the name of a table in use is still slow. If `lc_messages` is not English, the row may not be cut off.
 
-**Test.** `PromotedHeadTest.theWordOnlyInDataIsLeftAlone`
+**Test.** `ShardedPromotionTest.keysInheritanceAndTransactionsAreThoseOfOneDatabase`. The writable head and its own tests are gone: a promotion now [gathers the shards](../gathering-shards.md).

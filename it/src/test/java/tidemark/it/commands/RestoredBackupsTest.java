@@ -46,7 +46,7 @@ class RestoredBackupsTest {
               .cluster()
               .command("promote", "--yes", "--source-lost", "--replica=" + head.database().uri()),
           0);
-      assertThat(refusal(head.database(), "INSERT INTO t VALUES (3)")).isEmpty();
+      assertThat(refusal(site.copies().get(0).database(), "INSERT INTO t VALUES (3)")).isEmpty();
       replication.run().kill();
     }
   }

@@ -136,16 +136,19 @@ class FormerStateTest {
 
         assertThat(Lsn.parse(report.finalLsn())).isGreaterThanOrEqualTo(published);
         assertThat(report.text()).contains("its state from before that, at " + report.finalLsn());
-        assertThat(replica.rows("TABLE postings")).containsExactlyInAnyOrderElementsOf(postings);
-        assertThat(replica.rows("TABLE holds")).containsExactlyInAnyOrderElementsOf(holds);
-        assertThat(replica.value("SELECT v FROM counter")).isEqualTo("0");
-        assertThat(replica.rows("TABLE own")).hasSize(200);
-        assertThat(
-                replica.value(
-                    "SELECT has_table_privilege('pg_monitor', 'postings', 'SELECT'), to_regclass('added') IS NULL, to_regtype('fresh') IS NULL"))
-            .isEqualTo("t|t|t");
-        assertThat(
-                replica.value("INSERT INTO postings (s) VALUES ('debit'::side) RETURNING k > 200"))
+        assertThat(first.rows("TABLE postings")).containsExactlyInAnyOrderElementsOf(postings);
+        assertThat(first.rows("TABLE holds")).containsExactlyInAnyOrderElementsOf(holds);
+        assertThat(first.value("SELECT v FROM counter")).isEqualTo("0");
+        if (running.site().isEmpty()) {
+          assertThat(first.rows("TABLE own")).hasSize(200);
+          assertThat(first.value("SELECT has_table_privilege('pg_monitor', 'postings', 'SELECT')"))
+              .isEqualTo("t");
+        } else {
+          assertThat(report.text()).contains("view public.own; the grants to pg_monitor");
+        }
+        assertThat(first.value("SELECT to_regclass('added') IS NULL, to_regtype('fresh') IS NULL"))
+            .isEqualTo("t|t");
+        assertThat(first.value("INSERT INTO postings (s) VALUES ('debit'::side) RETURNING k > 200"))
             .isEqualTo("t");
         assertThat(report.leftOut()).isEmpty();
       }
@@ -216,9 +219,9 @@ class FormerStateTest {
         }
         server.halt();
 
-        promote(replication.cluster(), "--source-lost");
+        PromotionReport report = promote(replication.cluster(), "--source-lost");
 
-        assertThat(replication.replica().value("SELECT v FROM counter")).isEqualTo("1");
+        assertThat(running.promoted(report).value("SELECT v FROM counter")).isEqualTo("1");
       }
     }
   }
@@ -258,7 +261,7 @@ class FormerStateTest {
 
         promote(replication.cluster(), "--source-lost");
 
-        assertThat(replication.replica().value("SELECT sum(v) FROM holds")).isEqualTo("400");
+        assertThat(running.promoted().value("SELECT sum(v) FROM holds")).isEqualTo("400");
       }
     }
   }

@@ -2,7 +2,6 @@ package tidemark.it.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static tidemark.it.promotion.Promotions.promote;
 
 import java.sql.SQLException;
 import java.time.Duration;
@@ -29,7 +28,7 @@ class HeadOfAnotherPlanTest {
 
   @SideBySide
   @Test
-  void isNeitherOpenedNorPromotedUnlessItsTablesStayOnTheirShards() throws SQLException {
+  void isNotOpenedUnlessItsTablesStayOnTheirShards() throws SQLException {
     Database source = Servers.newDatabase();
     source.execute("CREATE TABLE journal AS SELECT 1 AS id");
     try (Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
@@ -49,11 +48,6 @@ class HeadOfAnotherPlanTest {
           .hasMessageContaining(REFUSAL);
       connect(replication, onChannel(own, 2));
       assertThat(head.value(PLAN)).isEqualTo(Json.write(onChannel(own, 2)));
-
-      head.execute(
-          "UPDATE tidemark_data.head SET plan = '%s'".formatted(Json.write(onChannel(own, 1))));
-      assertThatThrownBy(() -> promote(replication.cluster())).hasMessageContaining(REFUSAL);
-      assertThat(head.value("SELECT to_regclass('tidemark.promotion') IS NULL")).isEqualTo("t");
     }
   }
 

@@ -2,7 +2,6 @@ package tidemark.it.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
-import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.promotion.Promotions.assertSameSchema;
 import static tidemark.it.promotion.Promotions.awaitDefinitions;
@@ -21,7 +20,6 @@ import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.base.config.TableSelection;
-import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.PromotionReport;
 import tidemark.node.io.source.objects.DelegatedInstall;
 
@@ -48,9 +46,9 @@ class HostileOwnerTest {
         Site site = Site.start(new Site.Layout(shards, 1, shards - 1, false), Site::smallServer)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA[0], SCHEMA[1], "CREATE TABLE untouched (k int PRIMARY KEY)");
-      source.execute(shards == 1 ? FOREIGN_KEYS : "");
+      source.execute(FOREIGN_KEYS);
       try (Replication replication = Replication.between(source, site, same -> same)) {
-        Database replica = replication.replica();
+        Database replica = site.copies().get(0).database();
         replication.assertSame();
         source.execute("SET ROLE mallory; ALTER TABLE t ADD r float8 DEFAULT random()");
         replication.awaitOpen();
@@ -59,12 +57,6 @@ class HostileOwnerTest {
         assertThat(finish(replication.cluster().command("verify"), 0)).contains("No difference");
         assertThat(replication.run().log()).doesNotContain("sprung");
         source.execute(SCHEMA[2], "CREATE MATERIALIZED VIEW given.trusting_rows AS SELECT trap()");
-        if (shards > 1) {
-          admitHeadLogins(site, "reject");
-          assertThat(promote(replication.cluster()).text())
-              .contains("access to the tables of mallory on shard 0", "Admit +tidemark_heads");
-          admitHeadLogins(site, "scram-sha-256");
-        }
 
         PromotionReport report = promote(replication.cluster());
 
@@ -75,46 +67,13 @@ class HostileOwnerTest {
             .isEqualTo("f");
         assertThat(replica.value(MISUSED_LOANS)).isEqualTo("f|f");
         replica.execute("REFRESH MATERIALIZED VIEW given.trusting_rows");
-        if (shards == 1) {
-          assertThat(report.leftOut().stream().map(PromotionReport.LeftOut::what))
-              .as(report::text)
-              .containsExactly("validating constraint ours_k_fkey on public.ours", UNREFRESHED);
-          replica.execute("ALTER TABLE ours VALIDATE CONSTRAINT ours_k_fkey");
-          assertSameSchema(replica, source);
-        } else {
-          assertThat(report.leftOut().stream().map(PromotionReport.LeftOut::what))
-              .as(report::text)
-              .containsExactly(UNREFRESHED);
-          assertShardsRunHerCodeWithoutOurRights(replica, site);
-        }
+        assertThat(report.leftOut().stream().map(PromotionReport.LeftOut::what))
+            .as(report::text)
+            .containsExactly("validating constraint ours_k_fkey on public.ours", UNREFRESHED);
+        replica.execute("ALTER TABLE ours VALIDATE CONSTRAINT ours_k_fkey");
+        assertSameSchema(replica, source);
       }
     }
-  }
-
-  private static void admitHeadLogins(Site site, String method) {
-    Database shard = site.copiesOf(0).get(0).database();
-    String loaded = shard.value("SELECT pg_conf_load_time()");
-    shard.execute(
-        """
-        COPY (VALUES ('local all all trust'), ('host all postgres all trust'), ('host all +tidemark_heads all %s')) TO %s;
-        SELECT pg_reload_conf()
-        """
-            .formatted(method, Sql.literal(shard.value("SHOW hba_file"))));
-    eventually(() -> assertThat(shard.value("SELECT pg_conf_load_time()")).isNotEqualTo(loaded));
-  }
-
-  private static void assertShardsRunHerCodeWithoutOurRights(Database head, Site site) {
-    head.execute(
-        "INSERT INTO t SELECT k, 'b', true FROM generate_series(60, 70) k; UPDATE t SET c = 'c'",
-        "INSERT INTO keyed VALUES (2), (12); INSERT INTO given.trusting VALUES (2), (3), (4)");
-    assertThat(refusal(head, "UPDATE t SET b = false")).isEqualTo("23514");
-    assertThat(
-            site.copiesOf(0)
-                .get(0)
-                .database()
-                .value(
-                    "SELECT count(*), bool_or(has_table_privilege(oid, 'untouched', 'SELECT')) FROM pg_roles WHERE rolname ~ '^tidemark_head_'"))
-        .isEqualTo("1|f");
   }
 
   @SideBySide

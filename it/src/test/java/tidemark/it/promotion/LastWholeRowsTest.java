@@ -130,10 +130,10 @@ class LastWholeRowsTest {
 
         assertThat(exposed(report, "reservations", copies, closed, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(holds);
-        assertThat(refusal(replication.replica(), "TABLE reservations")).isEqualTo("42P01");
-        assertThat(replication.replica().rows("TABLE ledger"))
+        assertThat(refusal(running.promoted(report), "TABLE reservations")).isEqualTo("42P01");
+        assertThat(running.promoted(report).rows("TABLE ledger"))
             .containsExactlyInAnyOrderElementsOf(ledger);
-        assertThat(replication.replica().rows("TABLE later")).hasSize(101);
+        assertThat(running.promoted(report).rows("TABLE later")).hasSize(101);
         assertThat(report.leftOut().toString()).doesNotContain("removing", "last whole rows");
       }
     }
@@ -185,9 +185,8 @@ class LastWholeRowsTest {
 
         PromotionReport report = promote(replication.cluster(), "--source-lost");
 
-        assertThat(queries.stream().map(replication.replica()::rows)).isEqualTo(rows);
-        assertThat(refusal(replication.replica(), "INSERT INTO holds VALUES (5)"))
-            .isEqualTo("23505");
+        assertThat(queries.stream().map(running.promoted()::rows)).isEqualTo(rows);
+        assertThat(refusal(running.promoted(), "INSERT INTO holds VALUES (5)")).isEqualTo("23505");
         assertThat(Promotions.whatIsLeftOut(report)).isEmpty();
       }
     }
@@ -242,7 +241,7 @@ class LastWholeRowsTest {
 
         PromotionReport report = promote(cluster, "--source-lost");
 
-        assertThat(replication.replica().rows(rows)).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(running.promoted().rows(rows)).containsExactlyInAnyOrderElementsOf(expected);
         assertThat(Promotions.whatIsLeftOut(report)).contains("table public.holds");
       }
     }
@@ -446,7 +445,7 @@ class LastWholeRowsTest {
       String table, String columns, PromotionReport report, List<Database> copies) {
     String name = "SELECT relname FROM pg_class WHERE relkind = 'r' AND relname ~ '^missed_%s_'";
     return copies.stream()
-        .filter(copy -> !report.retired().toString().contains(copy.uri()))
+        .filter(copy -> copy.uri().equals(report.writeTo()) || report.shards().contains(copy.uri()))
         .flatMap(
             copy ->
                 copy
@@ -717,9 +716,7 @@ class LastWholeRowsTest {
     }
   }
 
-  /**
-   * The rows that the report names for a table, from all shards. Their LSN must be in the range.
-   */
+  /** The rows that the report names for a table, in the primary. Their LSN must be in the range. */
   static List<String> exposed(
       PromotionReport report, String table, List<Database> copies, Lsn lowest, Lsn above) {
     Matcher note =
@@ -731,7 +728,7 @@ class LastWholeRowsTest {
     assertThat(Lsn.parse(note.group(1))).isGreaterThanOrEqualTo(lowest).isLessThan(above);
     List<String> rows = new ArrayList<>();
     for (Database copy : copies) {
-      if (!report.retired().toString().contains(copy.uri())) {
+      if (copy.uri().equals(report.writeTo())) {
         rows.addAll(copy.rows("TABLE " + note.group(2)));
       }
     }

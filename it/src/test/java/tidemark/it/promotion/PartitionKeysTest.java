@@ -85,7 +85,7 @@ class PartitionKeysTest {
     source.execute(AWKWARD, BY_ENUM, "INSERT INTO balances SELECT unnest(enum_range(NULL::code))");
     try (Pairing.Running running = pairing.start(source)) {
       Replication replication = running.replication();
-      Database replica = replication.replica();
+      Database replica = running.promoted();
       replication.catchUp();
       awaitDefinitions(replication, running.copies().get(0));
       replication.catchUp();
@@ -103,12 +103,10 @@ class PartitionKeysTest {
           "INSERT INTO audit VALUES (1, 'x'); INSERT INTO nothing DEFAULT VALUES");
       assertThat(replica.value("SELECT count(*) FROM nothing")).isEqualTo("2");
 
-      if (running.site().isEmpty()) {
-        replica.execute(OWN_CLASS);
-        promote(replication.cluster(), "--source-lost");
-        replica.execute("INSERT INTO classy VALUES (3)");
-        assertThat(replica.rows("TABLE classy")).hasSize(3);
-      }
+      replica.execute(OWN_CLASS);
+      promote(replication.cluster(), "--source-lost");
+      replica.execute("INSERT INTO classy VALUES (3)");
+      assertThat(replica.rows("TABLE classy")).hasSize(3);
     }
   }
 

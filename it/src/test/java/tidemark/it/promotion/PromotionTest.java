@@ -112,17 +112,17 @@ class PromotionTest {
             .noneMatch(step -> step.startsWith("constraint public.customers_email_key"))) {
           assertThat(refusal(readerEndpoint, "UPDATE customers SET email = email WHERE id = 10"))
               .as("a write before the unique index is there")
-              .matches("40001|55000");
+              .matches("40001|55000|25006");
+          assertThat(refusal(first, "UPDATE customers SET email = email WHERE id = 10"))
+              .isNotEmpty();
         }
       }
 
       assertThat(reached).hasSizeGreaterThan(100);
       assertThat(report.get().undone()).isNotEmpty();
-      trading.assertStateAt(Lsn.parse(report.get().finalLsn()), readerEndpoint);
-      if (running.site().isEmpty()) {
-        assertSameSchema(readerEndpoint, source);
-      }
-      assertWritable(readerEndpoint);
+      trading.assertStateAt(Lsn.parse(report.get().finalLsn()), first);
+      assertSameSchema(first, source);
+      assertWritable(first);
     }
   }
 

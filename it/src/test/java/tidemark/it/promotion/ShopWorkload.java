@@ -45,14 +45,16 @@ final class ShopWorkload implements AutoCloseable {
   private volatile boolean auditing = true;
   private volatile int acknowledged;
   private volatile int seen;
+  private volatile List<Database> readerEndpoints;
 
   ShopWorkload(Database source, List<Database> readerEndpoints) {
     version =
         source.value("SHOW server_version").startsWith("15")
             ? Postgres.Version.V15
             : Postgres.Version.DEFAULT;
+    this.readerEndpoints = readerEndpoints;
     writer = CompletableFuture.runAsync(() -> write(source), OWN_THREAD);
-    auditor = CompletableFuture.runAsync(() -> audit(readerEndpoints), OWN_THREAD);
+    auditor = CompletableFuture.runAsync(this::audit, OWN_THREAD);
   }
 
   static Database shop(Database empty) {
@@ -87,6 +89,7 @@ final class ShopWorkload implements AutoCloseable {
    */
   int assertStateAt(Lsn lsn, Database promoted) {
     stopWriting();
+    readerEndpoints = List.of(promoted);
     int days = Integer.parseInt(promoted.value("SELECT days FROM counter"));
     eventually(() -> assertThat(check().seen).isEqualTo(days));
     close();
@@ -132,9 +135,10 @@ final class ShopWorkload implements AutoCloseable {
     }
   }
 
-  private void audit(List<Database> readerEndpoints) {
+  private void audit() {
     for (int turn = 0; auditing; turn++) {
-      try (Connection connection = readerEndpoints.get(turn % readerEndpoints.size()).connect();
+      List<Database> endpoints = readerEndpoints;
+      try (Connection connection = endpoints.get(turn % endpoints.size()).connect();
           Statement statement = connection.createStatement();
           ResultSet books = statement.executeQuery(AUDIT)) {
         assertThat(books.next() && books.getBoolean(2)).as("the books balance").isTrue();

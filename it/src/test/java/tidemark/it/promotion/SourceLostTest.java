@@ -206,11 +206,9 @@ class SourceLostTest {
         assertThat(report.text()).doesNotContain("OUT OF DATE");
         assertThat(report.notes()).anyMatch(note -> note.contains("widened_low.v keeps the type"));
       }
-      assertTakenBack(readerEndpoint, expected);
-      if (running.site().isEmpty()) {
-        expected.execute("ALTER TABLE widened ALTER v TYPE varchar(20)");
-        assertSameSchema(readerEndpoint, expected);
-      }
+      assertTakenBack(first, expected);
+      expected.execute("ALTER TABLE widened ALTER v TYPE varchar(20)");
+      assertSameSchema(first, expected);
     }
   }
 

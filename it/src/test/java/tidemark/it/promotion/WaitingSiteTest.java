@@ -57,7 +57,7 @@ class WaitingSiteTest {
       eventually(() -> assertThat(copy.value(QUEUES)).isNotEqualTo(queues));
       replication.awaitRows(readers(site), STATE, WHOLE);
       promote(replication.cluster(), "--source-lost");
-      assertThat(readers(site).value(STATE)).isEqualTo(WHOLE);
+      assertThat(site.copies().get(0).database().value(STATE)).isEqualTo(WHOLE);
     }
   }
 
@@ -92,7 +92,7 @@ class WaitingSiteTest {
       assertThat(finish(replication.cluster().command("promote", "--source-lost", "--yes"), 1))
           .contains("being filled anew", "--replica");
       promote(replication.cluster(), "--source-lost", "--replica=" + readers(site).uri());
-      assertThat(readers(site).value(STATE)).isEqualTo(WHOLE);
+      assertThat(site.copies().get(0).database().value(STATE)).isEqualTo(WHOLE);
     }
   }
 
@@ -197,7 +197,7 @@ class WaitingSiteTest {
         Replication replication = withNewQueuesWhileTheOtherWaits(site, other)) {
       replication.run().kill();
       promote(replication.cluster(), "--source-lost", "--replica=" + readers(other).uri());
-      assertThat(readers(other).value(STATE)).isEqualTo(WHOLE);
+      assertThat(other.copies().get(0).database().value(STATE)).isEqualTo(WHOLE);
     }
   }
 

@@ -10,8 +10,6 @@ import static tidemark.it.promotion.Promotions.whatIsLeftOut;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
-import java.util.function.UnaryOperator;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +21,6 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Site;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.command.promote.PromotionReport;
@@ -107,42 +104,6 @@ class WhatIsLeftOutTest {
     }
   }
 
-  @SideBySide
-  @ParameterizedTest
-  @EnumSource(names = {"V18", "V17"})
-  void aHeadKeepsATableWhoseVirtualColumnHasACast(Postgres.Version shards) {
-    Database source = Servers.newDatabase(Postgres.Version.V18);
-    source.execute(
-        """
-        CREATE TABLE loan (id int PRIMARY KEY, amount numeric(12, 2), fee numeric(12, 2) GENERATED ALWAYS AS (amount / 3) NOT NULL);
-        CREATE TABLE part (LIKE loan INCLUDING ALL) PARTITION BY RANGE (id); CREATE TABLE rest PARTITION OF part DEFAULT;
-        INSERT INTO loan VALUES (1, 5); INSERT INTO part VALUES (1, 5)
-        """);
-    try (Site site =
-            Site.startEach(
-                "main",
-                new Site.Layout(2, 1, 1, false),
-                i -> Servers.small(i == 0 ? Postgres.Version.V18 : shards));
-        Replication replication = Replication.between(source, site, UnaryOperator.identity())) {
-      replication.catchUp();
-
-      PromotionReport report = promote(replication.cluster());
-
-      boolean kept = shards == Postgres.Version.V18;
-      assertThat(whatIsLeftOut(report)).allMatch(what -> !kept && what.contains("fee"));
-      assertThat(report.leftOut().isEmpty()).isEqualTo(kept);
-      Database head = replication.replica();
-      for (String table : List.of("loan", "part")) {
-        head.execute(
-            "INSERT INTO %1$s VALUES (2, 7); UPDATE %1$s SET amount = 10 WHERE id = 1"
-                .formatted(table));
-        assertThat(head.rows("TABLE " + table + " ORDER BY id"))
-            .isEqualTo(
-                kept ? List.of("1|10.00|3.33", "2|7.00|2.33") : List.of("1|10.00", "2|7.00"));
-      }
-    }
-  }
-
   /** Users' views read the tables, and two of the partitioned tables have no partitions. */
   @SideBySide
   @ParameterizedTest
@@ -159,22 +120,26 @@ class WhatIsLeftOutTest {
         INSERT INTO past VALUES (1); INSERT INTO loans VALUES (1)
         """);
     try (Pairing.Running running = pairing.start(source)) {
-      Database replica = running.replication().replica();
+      Database replica = running.promoted();
       running.replication().catchUp();
-      replica.execute(
-          "CREATE VIEW own AS SELECT id, fee FROM ledger UNION ALL SELECT id, fee FROM loans UNION ALL SELECT id, fee FROM bare");
+      running
+          .replication()
+          .replica()
+          .execute(
+              "CREATE VIEW own AS SELECT id, fee FROM ledger UNION ALL SELECT id, fee FROM loans UNION ALL SELECT id, fee FROM bare");
 
       PromotionReport report = promote(running.replication().cluster());
 
       assertThat(whatIsLeftOut(report))
           .as(report::text)
-          .allMatch(what -> what.matches("column .*\\.(fee|tag).*|that .* inherits from .*"));
+          .allMatch(what -> what.matches("column .*\\.(fee|tag).*"));
       replica.execute("INSERT INTO past VALUES (2); INSERT INTO loans VALUES (3)");
-      assertThat(replica.rows("SELECT id FROM own")).containsExactlyInAnyOrder("1", "1", "2", "3");
       assertThat(replica.rows("SELECT kept FROM loans")).containsExactlyInAnyOrder("2", "4");
-      assertThat(refusal(replica, "SELECT fee FROM own")).isEqualTo("42703");
+      assertThat(whatIsLeftOut(report)).contains("column public.bare.fee");
       if (running.site().isEmpty()) {
-        assertThat(whatIsLeftOut(report)).contains("column public.bare.fee");
+        assertThat(replica.rows("SELECT id FROM own"))
+            .containsExactlyInAnyOrder("1", "1", "2", "3");
+        assertThat(refusal(replica, "SELECT fee FROM own")).isEqualTo("42703");
       }
     }
   }

@@ -208,54 +208,26 @@ class RestoredDatabaseTest {
   }
 
   @SideBySide
-  @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void aRestoredHeadLosesNoCast(boolean promoted, @TempDir Path folder)
-      throws IOException, InterruptedException {
-    Database source = Servers.newDatabase(Postgres.Version.V15);
-    source.execute(
-        """
-        CREATE TABLE loans (id int PRIMARY KEY, total numeric, branch varchar(8), placed timestamptz, due timestamptz);
-        CREATE UNIQUE INDEX ON loans ((placed AT TIME ZONE 'UTC'));
-        INSERT INTO loans VALUES (1, 1, 'B1', '2026-03-10 00:00Z', '2026-04-09 00:00Z')
-        """);
+  @Test
+  void aRestoredHeadIsNotOpened(@TempDir Path folder) throws IOException, InterruptedException {
     try (Site site = Site.start(TWO_SHARDS, () -> Servers.small(Postgres.Version.V15));
-        Replication replication = Replication.between(source, site, cluster -> cluster)) {
-      Database head = replication.replica();
-      replication.assertSame();
-      head.execute(
-          """
-          CREATE DOMAIN cents AS numeric(12, 2);
-          CREATE VIEW thirds AS SELECT id FROM loans WHERE (total / 3)::cents = 0.33;
-          CREATE FUNCTION is_a_third(x numeric) RETURNS bool IMMUTABLE RETURN (x / 3)::cents = 0.33;
-          CREATE FUNCTION in_berlin() RETURNS SETOF int LANGUAGE sql SET TimeZone = 'Europe/Berlin'
-            AS 'SELECT id FROM public.loans WHERE age(due, placed) > ''30 days'' '
-          """);
-      if (promoted) {
-        finish(replication.cluster().command("promote", "--yes"), 0);
-        head.execute(
-            "CREATE DOMAIN third AS numeric CHECK (is_a_third(VALUE))",
-            "CREATE MATERIALIZED VIEW late AS SELECT * FROM public.in_berlin()");
-      }
-      replication.run().kill();
-      replaceByItsDump(site.heads().get(0), folder);
-      if (!promoted) {
-        replication.run().restart();
-        replication.awaitOpen();
-      }
+        Replication replication = stopped(site)) {
+      Site.Server head = site.heads().get(0);
+      replaceByItsDump(head, folder);
 
-      assertThat(
-              head.rows(
-                  """
-                  SELECT 'view' FROM thirds
-                  UNION ALL SELECT 'function' FROM loans WHERE is_a_third(total)
-                  UNION ALL SELECT 'query' FROM loans WHERE branch = 'B1'::char(8)
-                  UNION ALL SELECT 'time zone' FROM in_berlin()
-                  """))
-          .containsExactlyInAnyOrder("view", "function", "query", "time zone");
-      if (promoted) {
-        assertThat(head.rows("TABLE late")).containsExactly("1");
-      }
+      replication.run().restart();
+
+      eventually(
+          () ->
+              assertThat(
+                      replication.run().log().contains("has been restored from a dump")
+                          || refusal(head.database(), "TABLE items").isEmpty())
+                  .isTrue());
+      assertThat(refusal(head.database(), "TABLE items")).isEqualTo("40001");
+      head.postgres().database("postgres").execute("DROP DATABASE bank WITH (FORCE)");
+      head.postgres().createDatabase("bank");
+      replication.awaitOpen();
+      replication.assertSame();
     }
   }
 

@@ -45,8 +45,9 @@ class RestoredShardedSiteTest {
       sites.assertShardIsLeft("since other/0/0 holds WAL that the source has lost");
 
       sites.promote(0);
-      assertThat(sites.head.rows("TABLE t ORDER BY k")).containsExactly("1", "2");
-      assertThat(sites.head.rows("TABLE u")).containsExactly("1");
+      assertThat(sites.other.copies().get(0).database().rows("TABLE t ORDER BY k"))
+          .containsExactly("1", "2");
+      assertThat(sites.other.copies().get(0).database().rows("TABLE u")).containsExactly("1");
     }
   }
 

@@ -22,30 +22,35 @@ import tidemark.node.command.promote.convert.ConversionPhase;
 /**
  * A decision, with the servers that it names.
  *
- * @param copies one of each shard, in order
+ * @param copies one of each shard, in order. Once their rows are gathered, all but the primary may
+ *     be missing
+ * @param primary the copy that becomes the promoted database
+ * @param retired the heads and the spare copies
  */
 record ChosenServers(
     PromotionDecision decision,
     List<SiteServer> copies,
-    Optional<SiteServer> head,
+    SiteServer primary,
     List<SiteServer> retired) {
   static ChosenServers among(ReachableServers reachable, PromotionDecision decision)
       throws SQLException {
+    if (decision.roles().containsValue(PromotedRole.HEAD)) {
+      throw new ProblemException(
+          "this site was promoted by a release that kept its shards apart",
+          "Nothing was changed.",
+          "If that promotion has not finished, finish it with that release. Then copy the rows through the head into one database.");
+    }
     List<SiteServer> copies = new ArrayList<>();
     List<SiteServer> retired = new ArrayList<>();
-    Optional<SiteServer> head = Optional.empty();
+    Optional<SiteServer> primary = Optional.empty();
     for (SiteServer server : reachable.servers()) {
-      if (!decision.roles().containsKey(server.token())) {
-        retired.add(server);
-      } else if (server.isHead()) {
-        head = Optional.of(server);
-      } else {
-        copies.add(server);
-      }
+      PromotedRole role = decision.roles().get(server.token());
+      (role == null ? retired : copies).add(server);
+      primary = role == PromotedRole.WHOLE ? Optional.of(server) : primary;
     }
     copies.sort(Comparator.comparing(copy -> copy.shard().number()));
-    ChosenServers chosen = new ChosenServers(decision, copies, head, retired);
-    if (chosen.all().size() < decision.roles().size()) {
+    if (primary.isEmpty()
+        || (copies.size() < decision.roles().size() && !Gathering.isDone(primary.get()))) {
       List<Problem> problems = new ArrayList<>(reachable.absent());
       problems.add(
           new Problem(
@@ -55,17 +60,22 @@ record ChosenServers(
               "Run it again as it was first run, when all those servers are back."));
       throw new ProblemException(problems);
     }
-    return chosen;
+    return new ChosenServers(decision, copies, primary.get(), retired);
   }
 
-  /** Where clients connect. */
-  SiteServer readerEndpoint() {
-    return head.orElse(copies.get(0));
+  /** The shards whose rows are copied to the primary. */
+  List<SiteServer> donors() {
+    return copies.stream().filter(copy -> !copy.equals(primary)).toList();
   }
 
-  /** The head comes last, since it depends on the others. */
+  /** The primary comes last, so that its steps are stored only when all others' are. */
   List<SiteServer> all() {
-    return Stream.concat(copies.stream(), head.stream()).toList();
+    return Stream.concat(donors().stream(), Stream.of(primary)).toList();
+  }
+
+  /** The servers that no client can use any more. */
+  List<SiteServer> unused() {
+    return Stream.concat(retired.stream(), donors().stream()).toList();
   }
 
   PromotionReport report(PromotionInputs inputs, double conversionSeconds) throws SQLException {
@@ -86,6 +96,12 @@ record ChosenServers(
                   "SELECT subject, failure FROM tidemark.promotion_step WHERE NOT done ORDER BY number",
                   row -> new PromotionReport.LeftOut(row.getString(1), row.getString(2))));
     }
+    leftOut.addAll(Gathering.failures(primary));
+    for (SiteServer server : retired) {
+      if (server.isHead()) {
+        RetiredServers.ownObjects(server).ifPresent(notes::add);
+      }
+    }
     return new PromotionReport(
         decision.finalLsn().toString(),
         decision.micros() == 0
@@ -93,12 +109,10 @@ record ChosenServers(
             : Instant.EPOCH.plus(decision.micros(), ChronoUnit.MICROS).toString(),
         inputs.gate().equals(Lsn.ZERO) ? null : inputs.gate().toString(),
         inputs.sourceLost(),
-        readerEndpoint()
-            .session()
-            .queryBoolean("SELECT definitions_proven FROM tidemark.promotion"),
-        readerEndpoint().uri().toString(),
-        head.isEmpty() ? List.of() : uris(copies),
-        uris(retired),
+        primary.session().queryBoolean("SELECT definitions_proven FROM tidemark.promotion"),
+        primary.uri().toString(),
+        uris(donors()),
+        uris(unused()),
         List.copyOf(undone.values()),
         List.copyOf(leftOut),
         List.copyOf(notes),

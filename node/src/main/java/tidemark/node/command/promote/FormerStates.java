@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
@@ -105,6 +106,14 @@ final class FormerStates {
 
   private boolean hasState(Shard shard) {
     return present.keySet().stream().anyMatch(copy -> copy.shard().equals(shard));
+  }
+
+  /** One copy of each shard, in order. */
+  List<SiteServer> shards() {
+    Map<Integer, SiteServer> shards = new TreeMap<>();
+    present.keySet().forEach(copy -> shards.put(copy.shard().number(), copy));
+    former.keySet().forEach(copy -> shards.put(copy.shard().number(), copy));
+    return List.copyOf(shards.values());
   }
 
   /** If so, the queues that these states followed are gone. */

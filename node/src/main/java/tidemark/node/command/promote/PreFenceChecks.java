@@ -15,7 +15,6 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
-import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.command.promote.convert.ConversionCheck;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedTables;
@@ -23,16 +22,14 @@ import tidemark.node.command.promote.convert.ReservedWords;
 import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.definitions.StoredDefinitions;
-import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.CatalogVersions;
-import tidemark.node.io.replica.head.HeadPlan;
 import tidemark.node.io.sequence.SequenceReader;
 
 /** Refuses a promotion whose conversion would go wrong, while nothing has been changed. */
 record PreFenceChecks(ReachableServers.Best best) {
   /** For a planned promotion, while the source still takes writes. It can afford to be strict. */
   void beforeStopping(DatabaseUri uri) throws SQLException {
-    requireHeadFitsPlan();
+    requireRoom();
     Set<Problem> problems = new LinkedHashSet<>();
     PromotedTables tables;
     try (Scope scope = new Scope()) {
@@ -57,7 +54,7 @@ record PreFenceChecks(ReachableServers.Best best) {
 
   /** For every promotion. After a disaster, what can be left out is no reason to refuse. */
   void beforeFencing(PromotionInputs inputs) throws SQLException {
-    requireHeadFitsPlan();
+    requireRoom();
     refuseFor(takenNames(inputs.planned() ? tablesOf(inputs.definitions()) : storedTables()));
   }
 
@@ -74,22 +71,14 @@ record PreFenceChecks(ReachableServers.Best best) {
     return lines;
   }
 
-  private void requireHeadFitsPlan() throws SQLException {
-    if (best.head().isPresent()) {
-      SiteServer head = best.head().get();
-      new HeadPlan(head.session(), head.uri(), best.shards().size())
-          .requireFits(Setup.on(new Installation(firstCopy())).orElseThrow().plan());
+  private void requireRoom() throws SQLException {
+    if (best.shards().size() > 1) {
+      GatheringRoom.on(best.primary(), best.shards()).require();
     }
   }
 
   private Set<Problem> takenNames(PromotedTables tables) throws SQLException {
-    List<SiteServer> servers = new ArrayList<>(best.shards());
-    best.head().ifPresent(servers::add);
-    Set<Problem> problems = new LinkedHashSet<>();
-    for (SiteServer server : servers) {
-      problems.addAll(new ConversionCheck(server.session(), tables).takenNames());
-    }
-    return problems;
+    return new LinkedHashSet<>(new ConversionCheck(best.primary().session(), tables).takenNames());
   }
 
   private PromotedTables tablesOf(String definitions) throws SQLException {

@@ -21,7 +21,6 @@ import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.FullResyncRequest;
 import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.command.promote.convert.ConversionSteps;
-import tidemark.node.command.promote.convert.ShardLogins;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.ddl.MissedListing;
 import tidemark.node.io.replica.head.ForeignServer;
@@ -155,18 +154,22 @@ public final class Promotion {
     ReachableServers.Best best = reachable.best();
     List<String> lines = new ArrayList<>();
     lines.add(
-        "To be promoted: %s, now at %s."
-            .formatted(best.head().orElse(best.shards().get(0)).uri(), best.resolved().lsn()));
+        "To be promoted: %s, now at %s.".formatted(best.primary().uri(), best.resolved().lsn()));
+    if (best.shards().size() > 1) {
+      GatheringRoom room = GatheringRoom.on(best.primary(), best.shards());
+      room.require();
+      lines.add(room.describe());
+    }
+    for (SiteServer server : reachable.servers()) {
+      if (server.isHead()) {
+        RetiredServers.ownObjects(server).ifPresent(lines::add);
+      }
+    }
     reachable.absent().forEach(problem -> lines.add("Left as it is: " + problem.message() + "."));
-    OwnerCheck.warning(best.shards().get(0).session()).ifPresent(lines::add);
+    OwnerCheck.warning(best.primary().session()).ifPresent(lines::add);
     lines.addAll(new PreFenceChecks(best).preview());
     for (SiteServer shard : best.shards()) {
       shard.warningOfRestore().ifPresent(lines::add);
-    }
-    if (best.shards().size() > 1) {
-      lines.add(
-          "The head will reach ordinary users' tables as new roles, with passwords. Each shard's pg_hba.conf has to admit +%s from the head."
-              .formatted(ShardLogins.GROUP));
     }
     if (!withQueues) {
       reachable.check(best, Lsn.ZERO);
@@ -245,8 +248,7 @@ public final class Promotion {
       if (server
           .session()
           .queryBoolean(
-              "SELECT bool_and(done) FROM tidemark.promotion_step WHERE phase IN (?, ?) AND on_failure = 'STOP'",
-              ConversionPhase.CONVERT.name(),
+              "SELECT bool_and(done) FROM tidemark.promotion_step WHERE phase = ? AND on_failure = 'STOP'",
               ConversionPhase.OPEN.name())) {
         return true;
       }
@@ -303,6 +305,7 @@ public final class Promotion {
           "Nothing was changed.",
           "Run \"tidemark promote\" again, to promote its new state.");
     } else if (goesBack) {
+      GatheringRoom.require(new FormerStates(reachable).shards());
       checkOtherSites(
           Optional.of(new FormerStates(reachable).lsn()), reachable.servers().get(0).uri());
     } else if (begun().isEmpty()) {
@@ -318,8 +321,7 @@ public final class Promotion {
         last = last.max(shard.lastCommit());
       }
       checkOtherSites(
-          inputs.sourceLost() ? Optional.of(last) : Optional.empty(),
-          best.head().orElse(best.shards().get(0)).uri());
+          inputs.sourceLost() ? Optional.of(last) : Optional.empty(), best.primary().uri());
     }
     return convert(fence(inputs.withNotes(doubts)), started);
   }
@@ -341,15 +343,14 @@ public final class Promotion {
 
   private PromotionReport convert(PromotionInputs inputs, long started) throws Exception {
     ChosenServers chosen = ChosenServers.among(reachable, decide(inputs));
-    for (SiteServer server : chosen.retired()) {
-      if (server.isHead()) {
-        HeadSteps.retire(server);
-      }
+    for (SiteServer server : chosen.unused()) {
+      RetiredServers.retire(server, chosen.primary());
     }
     for (SiteServer server : chosen.all()) {
       server.session().withNetworkTimeout(Duration.ZERO);
     }
     new PromotionPlanner(chosen, inputs).run();
+    new Gathering(chosen, listener).run();
     Map<SiteServer, StepRunner> runners = new LinkedHashMap<>();
     for (SiteServer server : chosen.all()) {
       runners.put(server, new StepRunner(server));
@@ -357,11 +358,10 @@ public final class Promotion {
         ConversionSteps.acceptOldGrants(server.session());
       }
     }
-    run(ConversionPhase.CONVERT, chosen, runners);
-    run(ConversionPhase.OPEN, chosen, runners);
+    run(ConversionPhase.CONVERT, runners);
+    run(ConversionPhase.OPEN, runners);
     double conversion = (System.nanoTime() - started) / 1e9;
-    listener.say(
-        "%s takes writes, from LSN %s on".formatted(chosen.readerEndpoint().uri(), lsn(chosen)));
+    listener.say("%s takes writes, from LSN %s on".formatted(chosen.primary().uri(), lsn(chosen)));
     finish(chosen, runners);
     boolean putOff = false;
     for (StepRunner runner : runners.values()) {
@@ -369,8 +369,8 @@ public final class Promotion {
     }
     if (putOff) {
       listener.say("running the steps that were put off; their tables refuse writes until then");
-      run(ConversionPhase.CONVERT, chosen, runners);
-      run(ConversionPhase.OPEN, chosen, runners);
+      run(ConversionPhase.CONVERT, runners);
+      run(ConversionPhase.OPEN, runners);
       finish(chosen, runners);
     }
     return chosen.report(inputs, conversion);
@@ -386,12 +386,12 @@ public final class Promotion {
             ConversionPhase.VALIDATION,
             ConversionPhase.FOREIGN_KEYS,
             ConversionPhase.REFRESH)) {
-      run(phase, chosen, runners);
+      run(phase, runners);
     }
     for (SiteServer copy : chosen.copies()) {
       new MissedListing(copy.session(), lsn(chosen)).fillAll();
     }
-    run(ConversionPhase.TIDY, chosen, runners);
+    run(ConversionPhase.TIDY, runners);
   }
 
   private static Lsn lsn(ChosenServers chosen) {
@@ -421,31 +421,26 @@ public final class Promotion {
     return decision;
   }
 
-  /** Runs a phase on the copies in parallel, and then on the head. */
-  private void run(ConversionPhase phase, ChosenServers chosen, Map<SiteServer, StepRunner> runners)
-      throws Exception {
+  /** Runs a phase on the copies in parallel. */
+  private void run(ConversionPhase phase, Map<SiteServer, StepRunner> runners) throws Exception {
     boolean announced = false;
-    for (List<SiteServer> servers : List.of(chosen.copies(), chosen.head().stream().toList())) {
-      List<Task> tasks = new ArrayList<>();
-      for (SiteServer server : servers) {
-        StepRunner runner = runners.get(server);
-        boolean untried = runner.hasUntried(phase);
-        if (untried && !announced) {
-          announced = true;
-          listener.say(phase.activity());
-        }
-        tasks.add(
-            () -> {
-              if (untried && phase == ConversionPhase.CONVERT) {
-                server.awaitOrEndReaders();
-              }
-              runner.run(phase, untried && phase.isUrgent());
-            });
+    List<Task> tasks = new ArrayList<>();
+    for (SiteServer server : runners.keySet()) {
+      StepRunner runner = runners.get(server);
+      boolean untried = runner.hasUntried(phase);
+      if (untried && !announced) {
+        announced = true;
+        listener.say(phase.activity());
       }
-      if (!tasks.isEmpty()) {
-        scope.runAll("promote", tasks.size(), tasks);
-      }
+      tasks.add(
+          () -> {
+            if (untried && phase == ConversionPhase.CONVERT) {
+              server.awaitOrEndReaders();
+            }
+            runner.run(phase, untried && phase.isUrgent());
+          });
     }
+    scope.runAll("promote", tasks.size(), tasks);
   }
 
   private <T> List<T> storedAnywhere(String column, Class<T> type) throws SQLException {

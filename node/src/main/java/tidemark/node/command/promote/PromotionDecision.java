@@ -3,7 +3,6 @@ package tidemark.node.command.promote;
 import java.util.List;
 import java.util.Map;
 import tidemark.core.log.Lsn;
-import tidemark.node.command.promote.convert.PromotedRole;
 
 /**
  * What a promotion decides once, after fencing. It is stored in all servers before any is changed.

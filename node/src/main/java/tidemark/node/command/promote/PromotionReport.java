@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
  * @param finalTime the source's time at the final LSN, or shortly before
  * @param definitionsProven whether constraints, grants, policies and the like are proven to be
  *     those of the final LSN. If not, a note says how old they are.
+ * @param writeTo the database that is now the primary
+ * @param shards the other shards, whose rows were copied into it
  * @param undone the changes above the final LSN that had been applied, and were taken back
  * @param leftOut the source's definitions that the promoted database does not have
  * @param seconds how long each part took; the conversion, from the fence until tables were
@@ -49,7 +51,7 @@ public record PromotionReport(
           "WARNING: the constraints, grants and policies may not be those of that LSN; see below.");
     }
     lines.add("Write to " + writeTo + ".");
-    shards.forEach(shard -> lines.add("Shard: " + shard));
+    shards.forEach(shard -> lines.add("It has been given the rows of " + shard + "."));
     retired.forEach(server -> lines.add("No longer in use: " + server));
     for (RewindToLsn.Undone table : undone) {
       lines.add(

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -23,7 +24,6 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.command.promote.SiteServer.CopyContents;
-import tidemark.node.command.promote.convert.PromotedRole;
 import tidemark.node.io.replica.Installation;
 
 /** The servers of a site that answer, and the best state that they can give together. */
@@ -38,18 +38,22 @@ final class ReachableServers {
    * The best state that the servers can give.
    *
    * @param shards the copy to use for each shard
+   * @param primary the one of those that becomes the promoted database
    * @param work changes as long as apply makes progress
    * @param caveats reasons why a higher LSN may have been published
    */
   record Best(
       TimedLsn resolved,
       List<SiteServer> shards,
-      Optional<SiteServer> head,
+      SiteServer primary,
       long work,
       List<String> caveats) {}
 
   private final List<SiteServer> servers = new ArrayList<>();
   private final List<Problem> absent = new ArrayList<>();
+
+  /** The number of the shard that gathers the others. It stays the one that was first announced. */
+  private OptionalInt gatherer = OptionalInt.empty();
 
   ReachableServers(Scope scope, List<DatabaseUri> uris, ProgressListener listener)
       throws Exception {
@@ -106,7 +110,7 @@ final class ReachableServers {
   }
 
   /**
-   * Fails if some shard has no complete copy left, or if there are several shards and no head.
+   * Fails if some shard has no complete copy left.
    *
    * @param floor like what has been published, it is not given up for a table that is whole
    */
@@ -139,11 +143,6 @@ final class ReachableServers {
                                 ? heads.get(each).epoch()
                                 : -1)
                     .thenComparing(each -> heads.get(each).lsn()));
-    if (count > 1 && head.isEmpty()) {
-      throw lacking(
-          "no head of the site answers",
-          "Name one of its heads. If none is left, let Tidemark make one of an empty database.");
-    }
 
     List<String> caveats = new ArrayList<>();
     if (!shards.get(0).isBehindHead()) {
@@ -154,7 +153,11 @@ final class ReachableServers {
       caveats.add("The last active head did not answer, so what it had published is not known.");
     }
     long work = copies.values().stream().mapToLong(CopyContents::work).sum();
-    return new Best(resolved, shards, count > 1 ? head : Optional.empty(), work, caveats);
+    if (gatherer.isEmpty()) {
+      gatherer =
+          OptionalInt.of(count == 1 ? 0 : shards.indexOf(GatheringRoom.best(shards).server()));
+    }
+    return new Best(resolved, shards, shards.get(gatherer.getAsInt()), work, caveats);
   }
 
   /**
@@ -274,10 +277,8 @@ final class ReachableServers {
     check(best, inputs.gate());
     Map<String, PromotedRole> roles = new HashMap<>();
     for (SiteServer copy : best.shards()) {
-      roles.put(copy.token(), best.head().isEmpty() ? PromotedRole.WHOLE : PromotedRole.SHARD);
-    }
-    if (best.head().isPresent()) {
-      roles.put(best.head().get().token(), PromotedRole.HEAD);
+      roles.put(
+          copy.token(), copy.equals(best.primary()) ? PromotedRole.WHOLE : PromotedRole.SHARD);
     }
     // Reaching the gate proves that nothing published is missing.
     List<String> notes =

@@ -14,7 +14,6 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.command.promote.convert.ConversionStep;
 import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
-import tidemark.node.io.replica.head.HeadLayout;
 
 /**
  * Runs the steps that are stored in one server, each in the transaction that marks it as done.
@@ -200,12 +199,11 @@ final class StepRunner {
 
   private void attempt(Script script, boolean urgent) throws SQLException {
     if (script.clear().isEmpty()) {
-      String sql = server.isHead() ? HeadLayout.withUsualLabels(script.sql()) : script.sql();
       // Other sessions that want the table queue behind our lock request, so a timeout lets them
       // pass from time to time. The guard comes again for a name that was taken meanwhile.
       session.execute(
           "BEGIN; SET LOCAL lock_timeout = '%1$s'; %2$s;\n%3$s;\n%2$s"
-              .formatted(urgent ? "0" : "500ms", script.guard(), sql));
+              .formatted(urgent ? "0" : "500ms", script.guard(), script.sql()));
       return;
     }
     session.execute(script.guard());

@@ -118,15 +118,10 @@ BEGIN
           ''),
       '')
   INTO lend, take_back FROM unnest(tables) name JOIN pg_class ON oid = to_regclass(name) WHERE relowner <> id;
-  -- A head's foreign tables never change owner: their owner could point them at any table of a shard.
   SELECT concat(lend, string_agg(format('GRANT %s ON %s TO %I;', privilege, target, role), '')),
          concat(take_back, string_agg(format('REVOKE %s ON %s FROM %I;', privilege, target, role), ''))
   INTO lend, take_back
-  FROM (SELECT 'REFERENCES', to_regclass(referenced) WHERE referenced <> ALL (tables)
-        UNION ALL SELECT 'TRIGGER', part.relid
-        FROM unnest(tables) name JOIN pg_inherits ON inhparent = to_regclass(name)
-          JOIN pg_class c ON c.oid = inhrelid AND c.relnamespace = 'tidemark'::regnamespace,
-          pg_partition_tree(inhrelid) part) needed(privilege, target)
+  FROM (SELECT 'REFERENCES', to_regclass(referenced) WHERE referenced <> ALL (tables)) needed(privilege, target)
   WHERE NOT has_table_privilege(id, target, privilege);
   IF statement ~ '^CREATE (CONSTRAINT )?TRIGGER ' THEN
     SELECT concat(lend, string_agg(format('GRANT EXECUTE ON FUNCTION %s TO %I;', oid::regprocedure, role), '')),

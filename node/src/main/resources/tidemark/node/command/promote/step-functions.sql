@@ -55,28 +55,6 @@ BEGIN
     child, fact);
 END $$;
 
--- Fails if a partition has a row outside its bound, which attaching does not find out for foreign tables.
-CREATE FUNCTION tidemark.verify_bound(child regclass) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  trial text := tidemark.unused_name(child);
-  fact text;
-  strays int;
-BEGIN
-  -- Both may evaluate the partition key: see check_bound().
-  EXECUTE format('CREATE TABLE %s AS SELECT pg_get_partition_constraintdef(%s)', trial, child::oid);
-  EXECUTE 'TABLE ' || trial INTO fact;
-  EXECUTE format(
-    'CREATE TABLE %s_stray AS SELECT FROM (TABLE %s OFFSET 0) own WHERE NOT (%s) LIMIT 1', trial, child,
-    coalesce(fact, 'true'));
-  GET DIAGNOSTICS strays = ROW_COUNT;
-  IF strays > 0 THEN
-    RAISE 'partition constraint of relation % is violated by some row', child USING ERRCODE = '23514';
-  END IF;
-  EXECUTE format('DROP TABLE %1$s, %1$s_stray', trial);
-EXCEPTION WHEN connection_exception THEN
-  RAISE 'the rows of % cannot be checked against their bound: %', child, sqlerrm USING ERRCODE = '28000';
-END $$;
-
 -- Runs another step in this one's transaction. If that fails, it is left for later, and the fallback is run.
 CREATE FUNCTION tidemark.try_step(step int, fallback text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -304,87 +282,6 @@ BEGIN
   END LOOP;
   PERFORM tidemark.expose_storage(current, schema, called);
   PERFORM tidemark.move_storage(versions, 'tidemark_retired_0_0_' || (random() * 1e15)::int8); -- To be tidied up.
-END $$;
-
--- On a shard: a role as which the head reads and writes these tables (see ShardLogins). If all their code has one
--- owner, the login also gets that owner's rights, which that code may need.
-CREATE FUNCTION tidemark.create_head_login(login name, password text, heads name, author name, tables regclass[])
-    RETURNS void
-  LANGUAGE plpgsql AS $$
-DECLARE
-  target regclass;
-BEGIN
-  BEGIN
-    IF to_regrole(heads) IS NULL THEN
-      EXECUTE format('CREATE ROLE %I NOLOGIN', heads);
-    END IF;
-  EXCEPTION WHEN duplicate_object OR unique_violation THEN
-    NULL; -- Another shard is in the same server.
-  END;
-  EXECUTE format(
-    'CREATE ROLE %I LOGIN PASSWORD %L IN ROLE %I; GRANT CONNECT ON DATABASE %I TO %1$I', login, password, heads,
-    current_database());
-  FOREACH target IN ARRAY tables LOOP
-    EXECUTE format('GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON %s TO %I; GRANT USAGE ON SCHEMA %s TO %2$I',
-                   target, login, (SELECT relnamespace::regnamespace FROM pg_class WHERE oid = target));
-  END LOOP;
-  IF author IS NOT NULL THEN
-    EXECUTE format('GRANT %I TO %I', author, login);
-  END IF;
-END $$;
-
-CREATE FUNCTION tidemark.try_head_login(remote regclass, heads name) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  detail text;
-BEGIN
-  EXECUTE format('SELECT FROM %s LIMIT 0', remote);
-EXCEPTION WHEN connection_exception THEN
-  GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL;
-  RAISE 'the head cannot log in. Admit +% in the shard''s pg_hba.conf, and promote again. %', heads, detail
-    USING ERRCODE = '28000';
-END $$;
-
--- Runs a statement that reads the shards. A login that is refused says nothing about the head's own connection.
-CREATE FUNCTION tidemark.read_shards(statement text) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  EXECUTE statement;
-EXCEPTION WHEN connection_exception THEN
-  RAISE 'the shards cannot be read: %', sqlerrm USING ERRCODE = '28000';
-END $$;
-
-CREATE FUNCTION tidemark.digest_of(columns record) RETURNS bytea LANGUAGE plpgsql STABLE
-  SET search_path = pg_catalog, pg_temp SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'postgres'
-  SET extra_float_digits = 3 SET bytea_output = 'hex' SET lc_monetary = 'C' AS $$
-BEGIN
-  RETURN sha256(convert_to(columns::text, current_setting('server_encoding')));
-END $$;
-GRANT EXECUTE ON FUNCTION tidemark.digest_of TO PUBLIC;
-
--- On a head: has triggers on the table keep its indexed columns in the table of that name. They run as the table's
--- owner, who can change what a column's value calls.
-CREATE FUNCTION tidemark.keep_across_shards(target regclass, name name, body text) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  owner regrole := (SELECT relowner FROM pg_class WHERE oid = target);
-BEGIN
-  EXECUTE format(
-    'CREATE INDEX ON tidemark.%1$s (_tm_digest); SELECT tidemark.make_private(''tidemark.%1$s'');
-     CREATE FUNCTION tidemark.%1$s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
-       SET search_path = pg_catalog, pg_temp AS %3$L;
-     REVOKE ALL ON FUNCTION tidemark.%1$s FROM PUBLIC;
-     CREATE TRIGGER _tm_%1$s AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW EXECUTE FUNCTION tidemark.%1$s();
-     CREATE TRIGGER _tm_%1$s_truncate AFTER TRUNCATE ON %2$s EXECUTE FUNCTION tidemark.%1$s()', name, target, body);
-  IF NOT pg_has_role(owner, current_user, 'USAGE') THEN
-    EXECUTE format(
-      'GRANT CREATE ON SCHEMA tidemark TO %2$s; ALTER TABLE tidemark.%1$s OWNER TO %2$s;
-       ALTER FUNCTION tidemark.%1$s OWNER TO %2$s; REVOKE CREATE ON SCHEMA tidemark FROM %2$s', name, owner);
-  END IF;
-END $$;
-
-CREATE FUNCTION tidemark.refuse_unchecked() RETURNS trigger LANGUAGE plpgsql AS $$
-BEGIN
-  RAISE 'index % cannot be enforced across the shards', tg_argv[0] USING ERRCODE = '0A000',
-    HINT = pg_catalog.format(
-      'Copy the rows into one server. Or drop trigger %I, and have each shard enforce it among its own rows.', tg_name);
 END $$;
 
 -- The name of the role that holds a role's objects while the owners may be out of date (see StandIns).

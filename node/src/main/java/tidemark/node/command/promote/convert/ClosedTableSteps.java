@@ -30,10 +30,12 @@ final class ClosedTableSteps {
   private final ConversionSteps steps;
   private final Lsn finalLsn;
   private final String schema;
+  private final ClosedTableParts parts;
   private final String where;
 
   /** For a copy that has been rewound to the final LSN. */
-  ClosedTableSteps(Session session, PromotedRole role, ConversionSteps steps) throws SQLException {
+  ClosedTableSteps(Session session, ClosedTableParts parts, ConversionSteps steps)
+      throws SQLException {
     this.session = session;
     this.steps = steps;
     finalLsn = new Installation(session).consistent().orElseThrow();
@@ -42,18 +44,16 @@ final class ClosedTableSteps {
             "SELECT name || CASE WHEN to_regnamespace(name) IS NULL THEN '' ELSE '_' || (random() * 1e15)::int8 END"
                 + " FROM CAST(? AS text) name",
             USUAL_SCHEMA);
-    where =
-        role == PromotedRole.SHARD
-            ? " on " + session.text("SELECT place FROM tidemark_data.setup")
-            : "";
+    this.parts = parts;
+    where = parts.where();
   }
 
-  void add(List<Table> tables, Map<Integer, Lsn> lastWhole) throws SQLException {
+  void add(List<Table> tables) throws SQLException {
     if (!tables.isEmpty()) {
       session.execute(PrivateObjects.createSchema(schema)); // Before another role can.
     }
     for (Table table : tables) {
-      add(table, lastWhole.getOrDefault(table.id(), finalLsn));
+      add(table, parts.lastWhole().getOrDefault(table.id(), finalLsn));
     }
   }
 
@@ -119,11 +119,15 @@ final class ClosedTableSteps {
             Long.toString(rows.lsn().bits()),
             schema,
             layout.name(kind)));
+    boolean gathered = parts.gathered().contains(layout.table().id());
+    if (gathered && !parts.isPrimary()) {
+      return;
+    }
     steps.note(
         "The last whole rows of %s%s, as of LSN %s, are in %s.%s.%s"
             .formatted(
                 table,
-                where,
+                gathered ? "" : where,
                 rows.lsn(),
                 schema,
                 layout.name(kind),

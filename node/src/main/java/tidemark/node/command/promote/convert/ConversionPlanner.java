@@ -1,15 +1,12 @@
 package tidemark.node.command.promote.convert;
 
-import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -18,15 +15,11 @@ import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
 import tidemark.node.command.promote.convert.Definitions.Constraint;
 import tidemark.node.command.promote.convert.Definitions.Index;
 import tidemark.node.command.promote.convert.Definitions.Relation;
-import tidemark.node.command.promote.convert.Definitions.Sequence;
 import tidemark.node.command.promote.convert.Definitions.Stage;
 import tidemark.node.command.promote.convert.Definitions.Statement;
 import tidemark.node.io.replica.layout.SafeDrop;
 
-/**
- * Plans the steps that give one server the source's definitions. A single server gets them all.
- * With shards, each shard gets those that concern its own rows, and the head gets what clients see.
- */
+/** Plans the steps that give the promoted database the source's definitions. */
 public final class ConversionPlanner {
   private static final int VIRTUAL_COLUMNS_SINCE = 18;
   private static final Set<Stage> NAME_NO_COLUMN =
@@ -40,9 +33,7 @@ public final class ConversionPlanner {
           Stage.REFRESH);
 
   private final Session session;
-  private final PromotedRole role;
   private final PromotedTables promotedTables;
-  private final TableShards tableShards;
   private final ConversionSteps steps;
   private final OwnerRights rights;
   private final TableSteps tables;
@@ -55,25 +46,12 @@ public final class ConversionPlanner {
   private final StandIns standIns;
   private final FormerColumnNames formerNames;
 
-  public ConversionPlanner(
-      Session session,
-      PromotedRole role,
-      PromotedTables promotedTables,
-      TableShards tableShards,
-      boolean allHaveVirtualColumns,
-      ShardLogins logins,
-      ConversionSteps steps)
+  public ConversionPlanner(Session session, PromotedTables promotedTables, ConversionSteps steps)
       throws SQLException {
     this.session = session;
-    this.role = role;
     this.promotedTables = promotedTables;
-    this.tableShards = tableShards;
     this.steps = steps;
     rights = new OwnerRights(promotedTables, OwnerRights.trustedRoles(session));
-    TableConversion tableConversion =
-        role == PromotedRole.HEAD
-            ? new ForeignTables(promotedTables, tableShards, allHaveVirtualColumns, rights, logins)
-            : new LocalTables(session, tableShards);
     sharedSchemas = new SharedSchemas(session, promotedTables);
     ownFunctions = new OwnFunctions(session, promotedTables);
     standIns = new StandIns(session, promotedTables, steps);
@@ -81,36 +59,34 @@ public final class ConversionPlanner {
     reach = new GrantReach(promotedTables);
     queries = new QueryReach(promotedTables);
     proofs = RowProofs.on(session, promotedTables);
-    tables = new TableSteps(role, promotedTables, tableConversion, rights, proofs, steps);
-    List<Index> wanted =
-        promotedTables.all(Index.class).stream().filter(i -> holds(i.owner())).toList();
-    indexes = new IndexSteps(session, promotedTables, wanted, ownFunctions, rights, steps);
+    tables = new TableSteps(promotedTables, new LocalTables(session), rights, proofs, steps);
+    indexes =
+        new IndexSteps(
+            session, promotedTables, promotedTables.all(Index.class), ownFunctions, rights, steps);
   }
 
   public static boolean hasVirtualColumns(Session session) throws SQLException {
     return session.connection().getMetaData().getDatabaseMajorVersion() >= VIRTUAL_COLUMNS_SINCE;
   }
 
-  /** {@code lastWhole} has, for the closed tables, the LSN at which all shards had them whole. */
-  public void plan(Map<Integer, Lsn> lastWhole) throws SQLException {
+  /** The steps for the tables that are closed, which each shard needs for its own part of them. */
+  public static void planClosedTables(
+      Session session, PromotedTables promotedTables, ClosedTableParts parts, ConversionSteps steps)
+      throws SQLException {
+    new ClosedTableSteps(session, parts, steps).add(promotedTables.incomplete());
+  }
+
+  public void plan(ClosedTableParts closed) throws SQLException {
     steps.require(
         ConversionPhase.OPEN,
         "the end of skipping validation",
         "UPDATE tidemark.promotion SET trusted = false");
-    if (role == PromotedRole.HEAD) {
-      steps.add(
-          ConversionPhase.OPEN,
-          "refusing ONLY in views, rules, policies and functions",
-          "SELECT tidemark.guard_definitions()");
-    }
     steps.require(ConversionPhase.CONVERT, "the list of owners", rights.register());
     sharedSchemas.protectOwnObjects(steps);
     add(Stage.FOUNDATION);
     add(Stage.FUNCTION);
     tables.setAsideIncomplete();
-    if (role != PromotedRole.HEAD) {
-      new ClosedTableSteps(session, role, steps).add(promotedTables.incomplete(), lastWhole);
-    }
+    planClosedTables(session, promotedTables, closed, steps);
     List<List<Relation>> families = promotedTables.families();
     for (List<Relation> family : families) {
       tables.convert(family);
@@ -136,7 +112,7 @@ public final class ConversionPlanner {
           .forEach(key -> step.needs(Fact.SETTLED, key.referenced()));
     }
     for (Relation relation : families.stream().map(family -> family.get(0)).toList()) {
-      if (relation.isPartitioned() && role != PromotedRole.HEAD) {
+      if (relation.isPartitioned()) {
         steps
             .add(
                 ConversionPhase.REFRESH,
@@ -158,9 +134,7 @@ public final class ConversionPlanner {
             "removing Tidemark's other objects",
             Sql.load(getClass(), "remove-objects.sql"))
         .needs(Fact.MADE, TableSteps.ALL_ROWS);
-    if (role != PromotedRole.SHARD) {
-      reportWhatCannotBe();
-    }
+    reportWhatCannotBe();
   }
 
   /**
@@ -172,10 +146,7 @@ public final class ConversionPlanner {
     Set<Integer> awaitingKeys = indexes.endsOfLateKeys(foreignKeys());
     List<List<Relation>> openLast = new ArrayList<>();
     for (List<Relation> family : families) {
-      boolean late = holds(family.get(0).owner()) && indexes.addFor(family);
-      if (role == PromotedRole.HEAD) {
-        late |= new CrossShardIndexes(promotedTables, tableShards, rights, steps).addFor(family);
-      }
+      boolean late = indexes.addFor(family);
       if (family.stream().anyMatch(relation -> awaitingKeys.contains(relation.owner()))) {
         openLast.add(family);
       } else {
@@ -187,47 +158,19 @@ public final class ConversionPlanner {
 
   private List<Constraint> foreignKeys() {
     return promotedTables.all(Constraint.class).stream()
-        .filter(
-            constraint ->
-                role == PromotedRole.WHOLE && constraint.kind() == Constraint.Kind.FOREIGN_KEY)
+        .filter(constraint -> constraint.kind() == Constraint.Kind.FOREIGN_KEY)
         .toList();
   }
 
-  /** Whether the rows of this table or materialized view are on this server. */
-  private boolean holds(int owner) {
-    return role == PromotedRole.WHOLE
-        || (role == PromotedRole.HEAD) == promotedTables.rowsOf(owner).isEmpty();
-  }
-
   private void add(Stage stage) {
-    Set<Integer> sequences =
-        promotedTables.all(Sequence.class).stream()
-            .map(Sequence::owner)
-            .collect(Collectors.toSet());
-    Set<Integer> onShard = Sets.difference(foundationsAndRows(), sequences);
     for (Statement statement : promotedTables.all(Statement.class)) {
-      boolean here =
-          switch (stage) {
-            case FOUNDATION, FUNCTION ->
-                role != PromotedRole.SHARD || !sequences.contains(statement.owner());
-            case OWNER, LATE_OWNER, REVOCATION, GRANT, SECURITY_DEFINER ->
-                role != PromotedRole.SHARD || onShard.contains(statement.owner());
-            case TUNING -> holds(statement.owner());
-            default -> role != PromotedRole.SHARD;
-          };
-      if (statement.stage() != stage || !here || sharedSchemas.replace(statement, steps)) {
+      if (statement.stage() != stage || sharedSchemas.replace(statement, steps)) {
         continue;
       }
       if (stage == Stage.REFRESH && refreshRunsOthersCode(statement.owner())) {
         steps.leaveOut(
             statement.subject(),
             "refreshing it would run another role's code with Tidemark's rights; refresh it yourself if you trust that role");
-      } else if (stage == Stage.IDENTITY
-          && role == PromotedRole.HEAD
-          && tables.forbidsChildrensNulls(statement)) {
-        steps.leaveOut(
-            statement.subject(),
-            "a head cannot have an identity column in which a child allows nulls");
       } else {
         ConversionPhase phase =
             stage == Stage.REFRESH ? ConversionPhase.REFRESH : ConversionPhase.CONVERT;
@@ -241,17 +184,11 @@ public final class ConversionPlanner {
     }
   }
 
-  /** On a head no table inherits, and a parent reads its children as foreign tables. */
   private boolean refreshRunsOthersCode(int view) {
     return rights.usesOthersCode(view)
         || rights.plansOthersCode(
             view,
-            queries.from(view).stream()
-                .map(
-                    role == PromotedRole.HEAD
-                        ? promotedTables::withPartitions
-                        : promotedTables::withDescendants)
-                .flatMap(List::stream));
+            queries.from(view).stream().map(promotedTables::withDescendants).flatMap(List::stream));
   }
 
   /** Says what the statement's step needs, and what it provides to others. */
@@ -296,10 +233,9 @@ public final class ConversionPlanner {
     return switch (statement.stage()) {
       case FUNCTION, CODE -> rights.defineNew(object, sql);
       case RULE -> rights.define(object, sql);
-      case DEFAULT, PROTECTION, POLICY, TUNING -> rights.alter(object, sql);
-      case OWNED_BY -> tables.alterColumns(object, sql);
+      case DEFAULT, OWNED_BY, PROTECTION, POLICY, TUNING -> rights.alter(object, sql);
       case IDENTITY ->
-          tables.alterColumns(
+          rights.alter(
               object,
               tables.forbidsChildrensNulls(statement)
                   ? sql.replaceFirst("^ALTER TABLE ", "ALTER TABLE ONLY ")
@@ -313,48 +249,20 @@ public final class ConversionPlanner {
     };
   }
 
-  /**
-   * The objects that a shard has. They get their owner there too, since indexes are built as the
-   * owner.
-   */
-  private Set<Integer> foundationsAndRows() {
-    return promotedTables.all(Statement.class).stream()
-        .filter(
-            each ->
-                each.stage() == Stage.FOUNDATION
-                    || each.stage() == Stage.FUNCTION
-                    || !promotedTables.rowsOf(each.owner()).isEmpty())
-        .map(Statement::owner)
-        .collect(Collectors.toSet());
-  }
-
   private void add(Constraint constraint) {
-    if (constraint.kind() != Constraint.Kind.FOREIGN_KEY) {
-      if (constraint.kind() == Constraint.Kind.DOMAIN || holds(constraint.owner())) {
-        addCheck(constraint, constraint.owner());
-        heirsOf(constraint).forEach(heir -> addCheck(constraint.on(heir), constraint.owner()));
-      }
-    } else if (role == PromotedRole.HEAD) {
-      steps.leaveOut(constraint.subject(), "foreign keys cannot be enforced across shards");
-    } else if (role == PromotedRole.WHOLE) {
+    if (constraint.kind() == Constraint.Kind.FOREIGN_KEY) {
       addForeignKey(constraint);
+    } else {
+      addCheck(constraint);
     }
   }
 
-  /** On a shard no table inherits, so each descendant needs a check of its own. */
-  private Stream<Relation> heirsOf(Constraint check) {
-    return role == PromotedRole.SHARD
-            && check.isInheritedCheck()
-            && promotedTables.relation(check.owner()).filter(Relation::isPartitioned).isEmpty()
-        ? promotedTables.withDescendants(check.owner()).stream().skip(1)
-        : Stream.empty();
-  }
-
-  /** The check is the code of whoever has the table or domain that it was declared on. */
-  private void addCheck(Constraint check, int declaredOn) {
+  private void addCheck(Constraint check) {
     UnaryOperator<String> asOwner =
         sql ->
-            check.callsVolatile() ? rights.define(declaredOn, sql) : rights.alter(declaredOn, sql);
+            check.callsVolatile()
+                ? rights.define(check.owner(), sql)
+                : rights.alter(check.owner(), sql);
     String add = asOwner.apply(check.addUnchecked());
     String validate = asOwner.apply(check.validate());
     if (check.valid() && steps.constraintsAreProven() && proofs.carryOver(check.portability())) {
@@ -370,7 +278,7 @@ public final class ConversionPlanner {
           .of(check.owner());
     }
     ConversionStep step = addConstraint(ConversionPhase.CONVERT, check, add);
-    if (check.callsVolatile() && rights.hasOtherOwner(declaredOn)) {
+    if (check.callsVolatile() && rights.hasOtherOwner(check.owner())) {
       standIns.followCode(step);
     }
   }

@@ -24,8 +24,6 @@ public final class ConversionStep {
     PROTECTED,
     /** None of its steps has been put off. One that has failed does not count. */
     SETTLED,
-    /** A head enforces its unique indexes across the shards. */
-    ENFORCED,
     /** Of the definitions as a whole: the operator takes them although they lack some DDL. */
     ACCEPTED;
 

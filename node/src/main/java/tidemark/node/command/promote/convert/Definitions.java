@@ -110,10 +110,6 @@ public record Definitions(List<Item> items) {
       return new Column(number, name, type, true, generated, virtual);
     }
 
-    Column asStored() {
-      return new Column(number, name, type, notNull, generated, false);
-    }
-
     String declaration() {
       return generated.isEmpty()
           ? plain()

@@ -14,12 +14,12 @@ import tidemark.node.command.promote.convert.Definitions.Column;
 import tidemark.node.command.promote.convert.Definitions.Relation;
 import tidemark.node.io.replica.layout.TableLayout;
 
-/** On a copy, the table of current rows becomes the table. */
-record LocalTables(Session session, TableShards spread) implements TableConversion {
+/** Makes the storage of a table's current rows the table itself. */
+record LocalTables(Session session) {
   private record Stored(String type, boolean generated) {}
 
-  @Override
-  public String make(Relation relation, Table table, ConversionSteps steps) throws SQLException {
+  /** The SQL that puts it under its own name, once that is free. */
+  String make(Relation relation, Table table, ConversionSteps steps) throws SQLException {
     List<String> sql = new ArrayList<>();
     sql.add(
         "CREATE SCHEMA IF NOT EXISTS %s; SELECT tidemark.expose_storage(%s, %s, %s)"
@@ -51,7 +51,6 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
     if (!imitated.isEmpty()) {
       sql.add(generatedColumnTrigger(relation, table, imitated));
     }
-    spread.keepRowsOnShard(table).ifPresent(sql::add);
     return String.join(";\n", sql);
   }
 
@@ -69,8 +68,8 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
     }
   }
 
-  @Override
-  public List<String> declare(Column column, Table member) throws SQLException {
+  /** How a parent must declare a column to match its member; empty if the member cannot have it. */
+  List<String> declare(Column column, Table member) throws SQLException {
     Optional<Stored> stored = Optional.ofNullable(stored(member).get(column.unquoted()));
     if (stored.isEmpty()) {
       return ConversionPlanner.hasVirtualColumns(session) ? declare(column) : List.of();
@@ -82,15 +81,15 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
         new Column(column.number(), column.name(), type, false, generated, false).declaration());
   }
 
-  @Override
-  public List<String> declare(Column column) throws SQLException {
+  /** The same for a table whose family has no rows. */
+  List<String> declare(Column column) throws SQLException {
     return column.virtual() && !ConversionPlanner.hasVirtualColumns(session)
         ? List.of()
         : List.of(column.declaration());
   }
 
-  @Override
-  public String clear(Table table) {
+  /** The SQL that removes what Tidemark kept beside it. */
+  String clear(Table table) {
     return new TableLayout(table).drop();
   }
 

@@ -64,16 +64,6 @@ final class OwnerRights {
             .anyMatch(author -> !author.owns());
   }
 
-  /** All the less privileged roles whose code a query or a write of the table may run, sorted. */
-  List<String> rolesWithCodeIn(int table) {
-    return Stream.concat(Stream.of(table), above(table))
-        .flatMap(id -> authors.getOrDefault(id, List.of()).stream())
-        .map(Author::role)
-        .distinct()
-        .sorted()
-        .toList();
-  }
-
   /** The statement that records the roles which the steps will have to act as. */
   String register() {
     return "UPDATE tidemark.promotion SET authors = "

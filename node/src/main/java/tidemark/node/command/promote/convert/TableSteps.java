@@ -19,9 +19,8 @@ import tidemark.node.command.promote.convert.Definitions.Relation;
 
 /** The steps that put tables in the place of Tidemark's views, and later let writers in. */
 record TableSteps(
-    PromotedRole role,
     PromotedTables outline,
-    TableConversion home,
+    LocalTables home,
     OwnerRights rights,
     RowProofs proofs,
     ConversionSteps steps) {
@@ -109,7 +108,7 @@ record TableSteps(
         sql.add(rights.create(relation, empty(relation)));
       }
       for (Relation parent : outline.parents(relation)) {
-        join(relation, parent).ifPresent(sql::add);
+        sql.add(join(relation, parent));
       }
       if (!hasRows(relation) && !withRows.isEmpty()) {
         // A later attempt finds the family open.
@@ -165,20 +164,15 @@ record TableSteps(
         steps.add(
             phase,
             "opening " + family.get(0).name(),
-            Stream.concat(
-                    family.stream()
-                        .filter(relation -> role == PromotedRole.HEAD)
-                        .map(relation -> call("guard_changes", relation.name())),
-                    family.stream()
-                        .map(relation -> "DROP TRIGGER IF EXISTS _tm_closed ON " + relation.name()))
+            family.stream()
+                .map(relation -> "DROP TRIGGER IF EXISTS _tm_closed ON " + relation.name())
                 .collect(Collectors.joining("; ")));
     family.stream().filter(this::hasRows).forEach(each -> step.needs(Fact.MADE, each.owner()));
-    family.forEach(
-        each -> step.needs(Fact.SETTLED, each.owner()).needs(Fact.ENFORCED, each.owner()));
+    family.forEach(each -> step.needs(Fact.SETTLED, each.owner()));
     return step;
   }
 
-  private Optional<String> join(Relation child, Relation parent) {
+  private String join(Relation child, Relation parent) {
     UnaryOperator<String> asOwner = sql -> rights.link(parent.owner(), child.owner(), sql);
     if (parent.isPartitioned()) {
       String attach =
@@ -186,24 +180,11 @@ record TableSteps(
               .formatted(parent.name(), child.name(), child.bound());
       if (proofs.boundsHold(child)) {
         String addCheck = call("check_bound", parent.name(), child.name(), child.bound());
-        return Optional.of(withoutScan(child, addCheck, attach, asOwner));
+        return withoutScan(child, addCheck, attach, asOwner);
       }
-      // Attaching scans a table, but takes a foreign one on trust.
-      return Optional.of(
-          asOwner.apply(
-              home instanceof ForeignTables && hasRows(child)
-                  ? attach + "; " + call("verify_bound", child.name())
-                  : attach));
-    } else if (home instanceof ForeignTables) {
-      steps.leaveOut(
-          "that %s inherits from %s".formatted(child.name(), parent.name()),
-          "a table that is spread over shards cannot inherit. The parent shows the child's rows, but refuses a change of them for which either table has a trigger");
-      return Optional.empty();
-    } else if (role == PromotedRole.SHARD) {
-      return Optional.empty(); // See ForeignTables.
+      return asOwner.apply(attach);
     }
-    return Optional.of(
-        asOwner.apply("ALTER TABLE %s INHERIT %s".formatted(child.name(), parent.name())));
+    return asOwner.apply("ALTER TABLE %s INHERIT %s".formatted(child.name(), parent.name()));
   }
 
   /**
@@ -212,7 +193,7 @@ record TableSteps(
    */
   private String withoutScan(
       Relation relation, String addCheck, String statement, UnaryOperator<String> asOwner) {
-    if (!storesRows(relation)) {
+    if (!hasRows(relation)) {
       return asOwner.apply(statement);
     }
     return String.join(
@@ -223,34 +204,27 @@ record TableSteps(
             "%s; ALTER TABLE %s DROP CONSTRAINT _tm_given".formatted(statement, relation.name())));
   }
 
-  private boolean storesRows(Relation relation) {
-    return home instanceof LocalTables && outline.table(relation.owner()).isPresent();
-  }
-
   /** Children first: a parent passes NOT NULL on, and would scan those that lack it. */
   void forbidNulls(List<Relation> family) throws SQLException {
     for (Relation relation : Lists.reverse(family)) {
       Set<String> nullable = nullableBelow(relation.owner(), family);
       forbidNulls(relation, column -> !nullable.contains(column), "", "_tm_not_null");
-      if (home instanceof LocalTables) {
-        for (Column column : relation.columns()) {
-          if (nullable.contains(column.name())) {
-            String only = mustPassOn(relation, column, family) ? "" : "ONLY ";
-            forbidNulls(relation, column.name()::equals, only, "_tm_not_null_" + column.number());
-          }
+      for (Column column : relation.columns()) {
+        if (nullable.contains(column.name())) {
+          String only = mustPassOn(relation, column, family) ? "" : "ONLY ";
+          forbidNulls(relation, column.name()::equals, only, "_tm_not_null_" + column.number());
         }
       }
       // Each has a step of its own, since this server may lack the column.
       relation.columns().stream()
           .filter(column -> column.notNull() && column.virtual())
-          .filter(column -> home instanceof LocalTables || !nullable.contains(column.name()))
           .forEach(
               column ->
                   steps
                       .add(
                           ConversionPhase.CONVERT,
                           "NOT NULL on %s.%s".formatted(relation.name(), column.unquoted()),
-                          alterColumns(
+                          rights.alter(
                               relation.owner(),
                               setNotNull(
                                   relation,
@@ -268,8 +242,7 @@ record TableSteps(
             .map(Relation::owner)
             .filter(id -> outline.withDescendants(id).contains(table))
             .toList();
-    return home instanceof LocalTables local
-        && local.hasNotNullConstraints()
+    return home.hasNotNullConstraints()
         && outline.all(Definitions.Index.class).stream()
             .filter(index -> above.contains(index.owner()))
             .filter(index -> index.constraint().startsWith("PRIMARY KEY"))
@@ -293,21 +266,12 @@ record TableSteps(
         .anyMatch(then -> statement.sql().contains(" ALTER " + then.name() + " SET NOT NULL;"));
   }
 
-  /**
-   * A head's planner would take a parent's NOT NULL for its descendants' too. So where one of them
-   * allows nulls, only the shards enforce it. On a single server, the parent keeps it to itself. A
-   * partition cannot do without it there.
-   */
+  /** A parent keeps such a column's NOT NULL to itself. A partition cannot do without it. */
   private Set<String> nullableBelow(int parent, List<Relation> family) {
     List<Integer> members =
         outline.rowsOf(parent).stream()
             .map(Table::id)
-            .filter(
-                id ->
-                    role == PromotedRole.HEAD
-                        || (role == PromotedRole.WHOLE
-                            && id != parent
-                            && outline.table(parent).isPresent()))
+            .filter(id -> id != parent && outline.table(parent).isPresent())
             .toList();
     return family.stream()
         .filter(member -> members.contains(member.owner()))
@@ -315,14 +279,6 @@ record TableSteps(
         .filter(column -> !column.notNull())
         .map(Column::name)
         .collect(Collectors.toSet());
-  }
-
-  /**
-   * For a statement that has no expression, and passes on to partitions. A head's are foreign
-   * tables that only Tidemark may alter, and have no checks that PostgreSQL could evaluate.
-   */
-  String alterColumns(int table, String sql) {
-    return home instanceof ForeignTables ? sql : rights.alter(table, sql);
   }
 
   /** A level without partitions has to match those beside it. */
@@ -336,7 +292,7 @@ record TableSteps(
 
   /** The columns of the other tables are listed with their members'. */
   private void listMissingColumns(Relation relation) throws SQLException {
-    if (role != PromotedRole.SHARD && memberOf(relation).isEmpty()) {
+    if (memberOf(relation).isEmpty()) {
       for (Column column : relation.columns()) {
         if (home.declare(column).isEmpty()) {
           leaveOutVirtual(relation, column, steps);
@@ -383,7 +339,7 @@ record TableSteps(
                     column -> steps.constraintsAreProven() || isInEveryKey(keyed, column),
                     Collectors.mapping(Column::name, Collectors.toList())));
     String subject = "NOT NULL on " + relation.name();
-    UnaryOperator<String> asOwner = sql -> alterColumns(relation.owner(), sql);
+    UnaryOperator<String> asOwner = sql -> rights.alter(relation.owner(), sql);
     List<String> now = proven.get(true);
     if (!now.isEmpty()) {
       String check = checkNotNull(relation, "_tm_given", now);
@@ -398,7 +354,7 @@ record TableSteps(
     if (later.isEmpty()) {
       return;
     }
-    if (!storesRows(relation)) {
+    if (!hasRows(relation)) {
       steps
           .add(
               ConversionPhase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later, only)))
@@ -434,7 +390,7 @@ record TableSteps(
    * cannot wait for its children's to be validated, so those are scanned.
    */
   private List<Table> keyedTables(Relation relation) throws SQLException {
-    return home instanceof LocalTables local && hasRows(relation) && local.hasNotNullConstraints()
+    return hasRows(relation) && home.hasNotNullConstraints()
         ? outline.table(relation.owner()).stream().toList()
         : outline.rowsOf(relation.owner());
   }

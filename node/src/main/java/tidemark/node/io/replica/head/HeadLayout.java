@@ -73,23 +73,6 @@ public record HeadLayout(
     return String.join(";\n", script);
   }
 
-  /** For a transaction whose index or partition key may call them. No other sees those labels. */
-  public static String withUsualLabels(String sql) {
-    return String.join(
-        ";\n",
-        labelFunctionsThatFollowSettings("IMMUTABLE"),
-        sql,
-        labelFunctionsThatFollowSettings("STABLE"));
-  }
-
-  /** For a promotion, after which no gate connects. A restore refreshes the view at its end. */
-  public static String keepLabelsInDumps() {
-    return Sql.template(
-        HeadLayout.class,
-        "labels-in-dumps.sql",
-        Map.of("labels", Sql.literal(labelFunctionsThatFollowSettings("STABLE"))));
-  }
-
   static String labelFunctionsThatFollowSettings(String volatility) {
     return Sql.template(HeadLayout.class, "label-functions.sql", Map.of("volatility", volatility));
   }
@@ -106,11 +89,6 @@ public record HeadLayout(
             HeadLayout.class,
             "observed.sql",
             Map.of("shard", Integer.toString(shard), "server", ForeignServer.nameOf(shard)));
-  }
-
-  /** For a promotion: the head may have got further than the LSN, or not yet as far. */
-  public void revertTo(Session session, Catalog catalog, Lsn lsn) throws SQLException {
-    new HeadMigrator(session, this).revertTo(catalog, lsn);
   }
 
   /**

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import tidemark.core.ProblemException;
 import tidemark.core.ddl.CatalogSteps;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.QuarantinedRelation;
@@ -189,22 +188,6 @@ final class HeadMigrator {
     if (!tables.isEmpty()) {
       int most = LockBudget.tablesOnHead(session, layout.site().shards());
       new PlaceholderViews(session).createOnHead(tables.subList(0, Math.min(most, tables.size())));
-    }
-  }
-
-  /** For a promotion, which goes ahead only if the head can have every table that is open. */
-  void revertTo(Catalog catalog, Lsn lsn) throws SQLException {
-    Catalog held = storedUpTo(Lsn.MAX).orElseThrow().held();
-    ReducedCatalog made = make(held, ReducedCatalog.of(catalog), lsn);
-    session.execute("UPDATE tidemark.consistent SET mismatched = '{}'");
-    new PlaceholderViews(session).stopRefusingGrants();
-    for (var each : made.reductions().entrySet()) {
-      if (!catalog.isClosed(each.getKey())) {
-        throw new ProblemException(
-            "the head cannot create " + catalog.nameOf(each.getKey()),
-            each.getValue().error(),
-            "Fix this error on the head, and run \"tidemark promote\" again.");
-      }
     }
   }
 

@@ -131,6 +131,7 @@ public final class HeadSession {
           "Give it a new database.");
     }
     Installation.requireReadable(session, "head");
+    RestoredHead.refuse(session, uri);
     new HeadPlan(session, uri, layout.site().shards()).adopt(layout.plan());
     // At each connection, since a dump has none of these.
     session.execute("SELECT tidemark_data.set_isolation_level()");

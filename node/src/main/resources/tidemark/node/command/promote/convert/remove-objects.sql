@@ -6,15 +6,12 @@ DECLARE
 BEGIN
   FOR kind, target IN
     SELECT 'SCHEMA', quote_ident(nspname) FROM pg_namespace
-    WHERE nspname ~ '^tidemark_(retired_|portions$)'
+    WHERE nspname ~ '^tidemark_retired_'
       AND pg_has_role(nspowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')
     UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent}'::text[])
-    UNION ALL SELECT 'SEQUENCE', 'tidemark.' || unnest('{lease, lease_end}'::text[])
-    UNION ALL SELECT 'FOREIGN TABLE', 'tidemark.fence'
     UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest(
-      '{guard, guard_planning, lsn, floor, is_long_transaction, refuse_newer_plan, readable, readable_planning,
-        matches_lsn, matches_lsn_planning, uptime, not_quarantined, permitted,
-        permitted_planning, scan_in_turn, disable_async_append, refuse_feeding, holds_here, incarnation}'::text[])
+      '{guard, lsn, floor, is_long_transaction, refuse_newer_plan, readable, not_quarantined, refuse_feeding, holds_here,
+        incarnation}'::text[])
   LOOP
     IF tidemark.users_dependent(kind, target) IS NULL THEN
       PERFORM tidemark.safe_drop(kind, target);

@@ -1,0 +1,30 @@
+# Gathering the shards in a promotion
+
+## The problem
+A promoted sharded site used to be a writable head over its shards. Through `postgres_fdw` that could be neither atomic nor isolated, had no foreign keys, and
+needed guards for `ONLY`, unique indexes, inheritance and dumps. Seventeen entries in [the bugs](bugs/README.md) came from it, and three were wrong answers that no guard could end:
+[half a transaction](bugs/promoted-shards-are-not-one-database.md), [a missed `ONLY`](bugs/a-promoted-head-can-still-miss-only.md) and [a restored head](bugs/a-restored-promoted-head-can-answer-wrongly.md).
+
+## The options
+| Option | Outcome |
+|---|---|
+| More guards on the head | The widest search for `ONLY` made a read by key 6 to 15 times as slow, and still missed some |
+| Two-phase commit through `dblink` | Built, and worse: a transaction did not see its own writes |
+| Gather into the head | Not built. Clients would keep their address, and users' objects on the head would pass over. But all rows move and not all but one shard's, a head's machine is sized for no rows, and its catalogs are edited (casts, the default collation, the volatility of built-in functions), so it would not be an ordinary database |
+| **Gather into a shard** | A copy behind a head was already converted like a single server if it was the only shard. So the conversion has one path, and needs no head |
+
+## How
+All shards are rewound, and the steps are planned. The list of what to copy is stored in the same transaction as the primary's steps, and each shard's part of a table is copied in the
+transaction that marks it. A first trial copied before planning. But planning is repeated after a kill, and may rebuild a table that was in its resync from its earlier rows, which the marks know nothing of.
+
+The rows travel as text through the command, since binary `COPY` has the OIDs of users' types in arrays and composites. Shards keep their rows, and tables get their names only after the last row has come.
+
+A closed table's last whole rows are gathered too. Its lists of later changes are not: each has its own order, and its own line for a `TRUNCATE`.
+
+## Room
+PostgreSQL has no function for free disk space. Writing a ballast table would prove it, but takes as long as the copy and can fill the disk under a running replica's WAL.
+So the server runs `df` through `COPY FROM PROGRAM`. A role that may not do that gets the size and a warning, and no refusal: a full disk only delays, since the command resumes.
+`pg_database_size` is tried first, as it takes no lock. It counts old row versions too, so the tables are measured before anything is refused.
+
+## Measured
+A million rows on three shards, in a first trial with one connection, on two cores: 4.9 s from the fence until the tables took writes.

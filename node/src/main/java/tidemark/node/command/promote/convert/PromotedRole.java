@@ -1,8 +1,0 @@
-package tidemark.node.command.promote.convert;
-
-/** What a server becomes. */
-public enum PromotedRole {
-  WHOLE,
-  SHARD,
-  HEAD
-}
