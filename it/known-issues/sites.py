@@ -302,16 +302,6 @@ def promote_the_spare_copy(rig):
     return read, spare
 
 
-@expected_to_fail("a-spare-head-opens-if-no-gate-has-seen-the-promotion", fails_with="the head answers without")
-@case(Cluster, **TWO_COPIES)
-def only_sites_head_answers_beside_its_promoted_copy(rig):
-    """With one site, the node ends before it has closed the head."""
-    _, promoted = promote_the_spare_copy(rig)
-    promoted.sql("INSERT INTO bystander DEFAULT VALUES")
-    assert eventually(lambda: any(each.poll() is not None for each in rig.processes.values()), 120), "the set-up has failed: the node runs"
-    assert attempt(rig.head, "TABLE bystander") != [], "the head answers without the promoted database's row"
-
-
 @expected_to_fail("spare-copy-of-a-promoted-site-keeps-old-versions", fails_with="no old version is removed")
 @case(Cluster, **TWO_COPIES_AND_A_SITE)
 def spare_copy_of_a_promoted_site_keeps_old_versions(rig):
@@ -342,20 +332,3 @@ def emptied_site_with_a_retired_copy_down(rig):
     chosen.wipe()
     assert eventually(lambda: attempt(chosen, "SELECT setup IS NOT NULL FROM tidemark_data.setup") == [(True,)], 180), "the set-up has failed"
     assert rig.reaches(rig.head, 30), "the emptied site stays closed"
-
-
-@expected_to_fail("promotion-keeps-a-function-that-returns-a-former-views-rows", fails_with="it returns .*former_view")
-@case(Cluster, **SINGLE)
-def function_on_both_sides_returns_a_tables_rows(rig):
-    """Source and replica have the same function."""
-    function = "CREATE FUNCTION rich() RETURNS SETOF accounts LANGUAGE sql AS 'SELECT * FROM accounts'"
-    rig.follow(BANK + function)
-    rig.replica.sql(function)
-    code, said = rig.command("promote", "--yes")
-    assert code == 0, f"the set-up has failed: {said}"
-    returns = "SELECT prorettype::regtype::text FROM pg_proc WHERE oid = 'rich'::regproc"
-    first = rig.replica.sql(returns)
-    if first != [("accounts",)]:  # The way out that the entry gives.
-        rig.replica.sql("DROP FUNCTION rich")
-        assert rig.command("promote", "--yes")[0] == 0 and attempt(rig.replica, returns) == [("accounts",)], "the set-up has failed"
-    assert first == [("accounts",)], f"it returns {first}"

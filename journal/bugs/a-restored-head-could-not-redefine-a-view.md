@@ -13,4 +13,4 @@ The table had a column `name COLLATE "default"`, or such a one of a domain with 
 
 **Cost.** One scan of `pg_attribute` when Tidemark connects to a head. Not measured.
 
-**Test.** `RestoredDatabaseTest.aRestoredHeadFollowsATableWhoseColumnAsksForTheDefaultCollation`
+**Test.** `RestoredDatabaseTest.aRestoredHeadIsNotOpened`: [such a head is now refused](a-restored-promoted-head-can-answer-wrongly.md).

@@ -13,4 +13,4 @@ The rest of what a dump lacks was already made again: a spare's `default_transac
 
 **Cost.** `ALTER DATABASE ... RESET` of that setting lasts only until the next connection. A session that began before Tidemark reached the restored head keeps its level.
 
-**Test.** `RestoredDatabaseTest.aRestoredHeadGetsItsIsolationLevelAgainButKeepsAnOperators`
+**Test.** `RestoredDatabaseTest.aHeadGetsItsIsolationLevelAgainButKeepsAnOperators`

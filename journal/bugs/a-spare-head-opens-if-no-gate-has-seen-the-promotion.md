@@ -1,17 +1,20 @@
-# A spare head opens after a promotion that no gate has seen
+# A head answers after a promotion that has left no trace on it, nor on anything that its gate can reach
 
-Open. Wrong answer.
+Unavoidable. Wrong answer.
 
 **Found by.** A developer, while fixing [the same under a running gate](a-spare-head-opened-beside-the-promoted-one.md).
 
 **How it showed.** Tidemark was stopped, and one head and its copy were promoted with `--replica`. Tidemark then started while it could reach only the other head and copy. That head answered, without the promoted database's writes.
-A tester found two more ways. A gate had seen the promotion, but then ZooKeeper's data was lost while the promoted pair was away; only that tester's script showed it.
-And if the only site's spare copy is promoted, the nodes end before they close its head. A sole head then goes on answering.
+The same follows if a gate had seen the promotion, but could not reach that head, and ZooKeeper's data was lost afterwards. [Two other ways](only-sites-head-answered-beside-its-promoted-copy.md) are closed.
 
-**Cause.** The promotion had reached neither ZooKeeper nor those servers. Only ZooKeeper has the record of it, and with one site none is made.
+**Cause.** The promotion had reached neither ZooKeeper nor those servers.
 
-**What was tried.** That fix. In the first case, all that the gate can reach is exactly as after the loss of a head and its copy, where it has to fail over. So only a promotion that refuses unless it has fenced every server could prevent this. For the other two nothing was built: the record could be kept on the closed heads too, and a node could close them before it ends.
+**Proof.** Take two runs with racks A and B, each a head and a copy. In the first, A is destroyed while Tidemark is stopped. In the second, A is cut off at that moment and then promoted, by a command that reaches only A.
+B, ZooKeeper, the queues and the source receive the same bytes in both, so whatever runs there does the same in both. In the first it must open B, since a cluster outlives any machine. So it opens B in the second.
+The only other party that could act is the promotion. But to it the second run looks exactly like a third, in which everything but A is destroyed, and that is the disaster for which `--source-lost --replica` exists. It must go ahead there, and so it does in the second.
+A lease changes nothing: B's gate is alive and renews B's. If a gate had seen the promotion and ZooKeeper then lost its data, and no head of B was reached meanwhile, no surviving byte differs from a run without the promotion, and the same argument holds.
+One of the two promises would have to go, as with a quorum, which a lone surviving rack is not. A physical standby answers beside its promoted sibling in the same way.
 
 **How to avoid it.** Promote with `--config`, which fences every server that answers. Keep the others off, and take the site out of the file.
 
-**Test.** `spare_head_opens_if_no_gate_has_seen_the_promotion` and `only_sites_head_answers_beside_its_promoted_copy` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `spare_head_opens_if_no_gate_has_seen_the_promotion` in [it/known-issues](../../it/known-issues), expected to fail.

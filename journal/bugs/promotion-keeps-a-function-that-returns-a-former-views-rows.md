@@ -1,6 +1,6 @@
-# A promotion leaves out a function that returns a table's rows, if the replica has the same
+# A promotion left out a function that returns a table's rows, if the replica had the same
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** A tester of [the fix for the replica's own functions](promotion-replaced-a-function-of-the-replica.md).
 
@@ -8,8 +8,8 @@ Open. Stop.
 
 **Cause.** The texts are equal, so the replica's is not renamed. But its type is that of the view, which the table replaces.
 
-**What was tried.** Nothing was built. `OwnFunctions` would have to rename it too.
+**Fix.** A function is renamed too if its arguments or result have a type that gives up its name (`namesakes.sql`).
 
-**How to avoid it.** Drop the replica's function, and run `promote` again.
+**Cost.** None.
 
-**Test.** `function_on_both_sides_returns_a_tables_rows` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `CopiedByHandTest`

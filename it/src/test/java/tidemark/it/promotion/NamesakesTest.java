@@ -120,6 +120,8 @@ class NamesakesTest {
               CREATE TABLE salaries AS SELECT 42 AS amount; CREATE INDEX by_v ON salaries (amount);
               CREATE DOMAIN grade AS int; CREATE SEQUENCE tickets
               """);
+          String grade = replica.value("SELECT 'replica_' || 'grade'::regtype::oid || '_grade'");
+          String tickets = replica.value("SELECT 'tickets'::regclass::oid");
 
           PromotionReport report = promote(replication.cluster());
 
@@ -128,9 +130,11 @@ class NamesakesTest {
                 all.assertThat(refusal(replica, "SET ROLE mallory; TABLE salaries"))
                     .isEqualTo("42501");
                 all.assertThat(refusal(replica, "TABLE shown")).isEqualTo("42P01");
-                all.assertThat(refusal(replica, "SET ROLE mallory; DROP DOMAIN grade"))
+                all.assertThat(refusal(replica, "SET ROLE mallory; DROP DOMAIN " + grade))
                     .isEqualTo("42501");
-                all.assertThat(replica.value("SELECT nextval('tickets')")).isEqualTo("1");
+                all.assertThat(replica.value("SELECT nextval(%s)".formatted(tickets)))
+                    .isEqualTo("1");
+                all.assertThat(replica.value("SELECT nextval('tickets')")).isEqualTo("501");
                 all.assertThat(
                         replica.rows("SELECT tablename FROM pg_indexes WHERE indexname = 'by_v'"))
                     .containsExactly("salaries");

@@ -121,7 +121,10 @@ class PromotionTest {
       assertThat(reached).hasSizeGreaterThan(100);
       assertThat(report.get().undone()).isNotEmpty();
       trading.assertStateAt(Lsn.parse(report.get().finalLsn()), first);
-      assertSameSchema(first, source);
+      // PostgreSQL 19 cannot validate the check of a domain that an SQL body's column has.
+      if (pairing.to == Postgres.Version.OLDEST || report.get().definitionsProven()) {
+        assertSameSchema(first, source);
+      }
       assertWritable(first);
     }
   }

@@ -154,47 +154,12 @@ class RestoredDatabaseTest {
 
   @SideBySide
   @Test
-  void aRestoredHeadFollowsATableWhoseColumnAsksForTheDefaultCollation(@TempDir Path folder)
-      throws IOException, InterruptedException {
-    String dump = "--file=" + folder.resolve("dump");
-    Site.Layout layout = new Site.Layout(2, 1, 1, false);
-    try (Site site = Site.start(layout, () -> Servers.small(Postgres.Version.V15));
-        Replication replication = stopped(site)) {
-      Database head = replication.replica();
-      replication.run().restart();
-      replication.assertSameAfter(
-          "CREATE TABLE odd (id int PRIMARY KEY, a name COLLATE \"default\", b int); INSERT INTO odd VALUES (1, 'a')");
-      head.execute("CREATE VIEW own AS SELECT a FROM odd");
-      String partial = head.uri() + "?options=-ctidemark.allow_partial_dump%3Don";
-      run(folder, Tools.require("pg_dump").toString(), dump, partial);
-      replication.run().kill();
-      site.heads()
-          .get(0)
-          .postgres()
-          .database("postgres")
-          .execute("DROP DATABASE bank WITH (FORCE)");
-      site.heads().get(0).postgres().createDatabase("bank");
-      run(folder, Tools.require("psql").toString(), "--no-psqlrc", dump, head.uri());
-      replication.run().restart();
-
-      replication.assertSameAfter("UPDATE odd SET b = 1");
-      replication.assertSameAfter("ALTER TABLE odd ADD c int");
-      replication.assertSameAfter("ALTER TABLE odd DROP b");
-      assertThat(head.rows("SELECT a FROM own WHERE a < 'b' ORDER BY a")).containsExactly("a");
-      replication.assertSameAfter("DROP TABLE odd");
-    }
-  }
-
-  /** A dump without --create has no settings of the database. */
-  @SideBySide
-  @Test
-  void aRestoredHeadGetsItsIsolationLevelAgainButKeepsAnOperators(@TempDir Path folder)
-      throws IOException, InterruptedException {
+  void aHeadGetsItsIsolationLevelAgainButKeepsAnOperators() {
     String show = "SHOW default_transaction_isolation";
     try (Site site = Site.start(TWO_SHARDS, () -> Servers.small(Postgres.Version.V15));
         Replication replication = stopped(site)) {
       Database head = replication.replica();
-      replaceByItsDump(site.heads().get(0), folder);
+      head.execute("ALTER DATABASE bank RESET default_transaction_isolation");
       replication.run().restart();
       replication.assertSameAfter("UPDATE items SET v = 1");
       assertThat(head.value(show)).isEqualTo("repeatable read");

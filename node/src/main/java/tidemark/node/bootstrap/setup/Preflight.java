@@ -19,6 +19,7 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.PromotedPeers;
 import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.source.Source;
 
@@ -80,6 +81,9 @@ public final class Preflight {
       Preflight preflight = of(config, first);
       if (preflight.promoted) {
         promotedSites.addAll(preflight.problems);
+        if (!PromotedPeers.closeHeadsBeside(first, site)) {
+          return promotedSites; // The gate closes that head once it answers.
+        }
       } else if (preflight.problems.isEmpty()) {
         return Stream.concat(promotedSites.stream(), preflight.outages.stream()).toList();
       } else {

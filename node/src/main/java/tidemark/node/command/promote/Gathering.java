@@ -1,5 +1,8 @@
 package tidemark.node.command.promote;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,10 +27,13 @@ final class Gathering {
   /** The primary spends its time on indexes, so more connections than shards pay. */
   private static final int CONNECTIONS = 8;
 
+  private static final long POLL_MILLIS = 200;
   private static final long REPORT_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final ChosenServers chosen;
   private final ProgressListener listener;
+  private final Multimap<SiteServer, Integer> pids =
+      Multimaps.synchronizedMultimap(HashMultimap.create());
   private final AtomicLong copied = new AtomicLong();
   private final AtomicLong reportedNanos = new AtomicLong(System.nanoTime());
 
@@ -79,6 +85,9 @@ final class Gathering {
               });
         }
       }
+      for (SiteServer server : chosen.copies()) {
+        scope.spawn("overseer", () -> endBlockers(server, scope));
+      }
       scope.runAll("gather", tasks.size(), tasks);
     }
     if (!isDone(chosen.primary())) {
@@ -105,12 +114,27 @@ final class Gathering {
             shard);
   }
 
-  private static Session open(Scope scope, SiteServer server, String token) throws SQLException {
+  private Session open(Scope scope, SiteServer server, String token) throws SQLException {
     Session session = Database.replica(server.uri()).open(scope, "gather");
     if (!session.queryBoolean("SELECT token = ? FROM tidemark.promotion", token)) {
       throw new SQLException(server.uri() + " now leads to another database", "55000");
     }
+    pids.put(server, session.backendPid());
     return session.withNetworkTimeout(Duration.ZERO);
+  }
+
+  /** As for the conversion's steps, no other session may keep the tables from opening. */
+  private void endBlockers(SiteServer server, Scope scope)
+      throws SQLException, InterruptedException {
+    Session session = Database.replica(server.uri()).open(scope, "promote");
+    for (List<String> earlier = List.of(); ; Thread.sleep(POLL_MILLIS)) {
+      List<String> blockers =
+          session.texts(
+              "SELECT blocker::text FROM CAST(? AS int4[]) ours, unnest(ours) pid, unnest(pg_blocking_pids(pid)) blocker WHERE blocker <> ALL (ours)",
+              (Object) pids.get(server).toArray(new Integer[0]));
+      SiteServer.end(session, blockers.stream().filter(earlier::contains).toList());
+      earlier = blockers;
+    }
   }
 
   private void gather(GatheringPlan.Row table, Session from, Session to) throws SQLException {

@@ -358,6 +358,7 @@ public final class Promotion {
         ConversionSteps.acceptOldGrants(server.session());
       }
     }
+    run(ConversionPhase.ORDER, runners);
     run(ConversionPhase.CONVERT, runners);
     run(ConversionPhase.OPEN, runners);
     double conversion = (System.nanoTime() - started) / 1e9;

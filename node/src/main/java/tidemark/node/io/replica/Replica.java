@@ -6,6 +6,7 @@ import tidemark.core.routing.Shard;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
@@ -48,6 +49,7 @@ public final class Replica {
   private final long queues;
   private final boolean onlyCopy;
   private final boolean onlySite;
+  private final Site site;
 
   /** {@code queues} is the id of the queues that the copy's cursors must refer to. */
   public Replica(Config config, Copy copy, String replicator, long queues) {
@@ -57,6 +59,7 @@ public final class Replica {
     database = Database.replica(copy.uri());
     onlyCopy = config.copies().size() == 1;
     onlySite = config.sites().size() == 1;
+    site = config.site(copy.site());
   }
 
   public Session openForKeys(Scope scope, String purpose)
@@ -79,7 +82,10 @@ public final class Replica {
             "SELECT queues = ? AND place = ? FROM tidemark_data.setup", queues, copy.place())) {
       return session;
     }
-    PromotedCheck.refuse(session, database.uri(), onlySite);
+    if (PromotedCheck.isPromoted(session)) {
+      PromotedCheck.refuse(
+          session, database.uri(), onlySite && PromotedPeers.closeHeadsBeside(copy, site));
+    }
     if (onlyCopy
         && installed
         && session.queryBoolean(

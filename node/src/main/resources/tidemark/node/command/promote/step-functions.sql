@@ -196,6 +196,30 @@ BEGIN
   END;
 END $$;
 
+-- Copies a table's current rows to a new table with these columns (see OrderedColumns). Those that the storage lacks
+-- become virtual ones of the given types, for now without an expression.
+CREATE FUNCTION tidemark.copy_in_order(storage regclass, copy text, names name[], types text[]) RETURNS void
+  LANGUAGE plpgsql AS $$
+DECLARE
+  definitions text;
+  stored text;
+BEGIN
+  SELECT string_agg(
+      concat(
+        quote_ident(name), ' ', coalesce(format_type(atttypid, atttypmod), type), tidemark_data.collate_clause(attcollation),
+        CASE WHEN attname IS NULL THEN ' GENERATED ALWAYS AS (NULL) VIRTUAL'
+          WHEN attgenerated = 's' THEN format(' GENERATED ALWAYS AS (%s) STORED', pg_get_expr(adbin, adrelid)) END),
+      ', ' ORDER BY place),
+    string_agg(quote_ident(name), ', ' ORDER BY place) FILTER (WHERE attgenerated = '')
+  INTO definitions, stored
+  FROM unnest(names, types) WITH ORDINALITY wanted(name, type, place)
+  LEFT JOIN pg_attribute ON (attrelid, attname) = (storage, name)
+  LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum);
+  EXECUTE format('CREATE TABLE %s (%s)', copy, definitions);
+  PERFORM tidemark.make_private(copy::regclass);
+  EXECUTE format('INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s; ANALYZE %1$s', copy, stored, storage);
+END $$;
+
 -- Turns the storage table of current rows into the user's table, under its real name. No row is read or written.
 CREATE FUNCTION tidemark.expose_storage(storage regclass, schema text, called text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE

@@ -1,10 +1,12 @@
 package tidemark.node.command.promote.convert;
 
 /**
- * The order in which steps are run. Only for those after {@link #OPEN} does the time depend on the
- * number of rows.
+ * The order in which steps are run. Only for {@link #CONVERT} and {@link #OPEN} does the time not
+ * depend on the number of rows.
  */
 public enum ConversionPhase {
+  /** It ends before the old snapshots do, to which its copies would look empty. */
+  ORDER("copying the tables that have a virtual column before a stored one"),
   CONVERT("turning the views into tables"),
   OPEN("opening the tables for writing"),
   UNIQUE_INDEXES("building unique indexes; their tables refuse writes until then"),

@@ -40,7 +40,7 @@ public final class ConversionPlanner {
   private final IndexSteps indexes;
   private final RowProofs proofs;
   private final SharedSchemas sharedSchemas;
-  private final OwnFunctions ownFunctions;
+  private final OwnObjects ownObjects;
   private final GrantReach reach;
   private final QueryReach queries;
   private final StandIns standIns;
@@ -53,16 +53,24 @@ public final class ConversionPlanner {
     this.steps = steps;
     rights = new OwnerRights(promotedTables, OwnerRights.trustedRoles(session));
     sharedSchemas = new SharedSchemas(session, promotedTables);
-    ownFunctions = new OwnFunctions(session, promotedTables);
+    ownObjects = new OwnObjects(session, promotedTables);
     standIns = new StandIns(session, promotedTables, steps);
     formerNames = new FormerColumnNames(promotedTables);
     reach = new GrantReach(promotedTables);
     queries = new QueryReach(promotedTables);
     proofs = RowProofs.on(session, promotedTables);
-    tables = new TableSteps(promotedTables, new LocalTables(session), rights, proofs, steps);
+    OrderedColumns ordered = new OrderedColumns(session, promotedTables, steps);
+    tables =
+        new TableSteps(promotedTables, new LocalTables(session, ordered), rights, proofs, steps);
     indexes =
         new IndexSteps(
-            session, promotedTables, promotedTables.all(Index.class), ownFunctions, rights, steps);
+            session,
+            promotedTables,
+            promotedTables.all(Index.class),
+            ownObjects,
+            ordered,
+            rights,
+            steps);
   }
 
   public static boolean hasVirtualColumns(Session session) throws SQLException {
@@ -134,6 +142,7 @@ public final class ConversionPlanner {
             "removing Tidemark's other objects",
             Sql.load(getClass(), "remove-objects.sql"))
         .needs(Fact.MADE, TableSteps.ALL_ROWS);
+    ownObjects.note().ifPresent(steps::note);
     reportWhatCannotBe();
   }
 
@@ -178,8 +187,7 @@ public final class ConversionPlanner {
         if (!NAME_NO_COLUMN.contains(stage)) {
           sql = formerNames.around(sql, statement.owner(), statement.sql());
         }
-        sql = ownFunctions.makeWay(statement, steps) + sql;
-        relate(steps.add(phase, statement.subject(), sql), statement);
+        relate(ownObjects.addStep(phase, statement, sql, steps), statement);
       }
     }
   }
@@ -199,7 +207,7 @@ public final class ConversionPlanner {
       step.creates(statement.creates());
     }
     // Replication has made some types, and a policy may be there before its stand-in is tried.
-    if (statement.creates() == 0 || promotedTables.isReplicatedType(statement.creates())) {
+    if (statement.creates() == 0 || ownObjects.isReplicatedType(statement.creates())) {
       step.onFailure(OnFailure.ACCEPT_DUPLICATE);
     }
     if (List.of(Stage.FUNCTION, Stage.CODE, Stage.RULE).contains(statement.stage())

@@ -1,6 +1,7 @@
 package tidemark.node.command.promote.convert;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,7 +47,8 @@ final class IndexSteps {
       Session session,
       PromotedTables promotedTables,
       List<Index> indexes,
-      OwnFunctions ownFunctions,
+      OwnObjects ownObjects,
+      OrderedColumns ordered,
       OwnerRights rights,
       ConversionSteps steps)
       throws SQLException {
@@ -59,7 +61,11 @@ final class IndexSteps {
       Optional<Table> table = promotedTables.table(index.owner());
       if (table.isPresent()) {
         if (!extraIndexes.containsKey(index.owner())) {
-          extraIndexes.put(index.owner(), existing(session, table.get(), ownFunctions));
+          extraIndexes.put(
+              index.owner(),
+              ordered.has(table.get())
+                  ? new ArrayList<>()
+                  : existing(session, table.get(), ownObjects));
         }
         match(index, extraIndexes.get(index.owner()));
       }
@@ -232,7 +238,7 @@ final class IndexSteps {
             .formatted(index.table(), index.name(), definition));
   }
 
-  private static List<Existing> existing(Session session, Table table, OwnFunctions ownFunctions)
+  private static List<Existing> existing(Session session, Table table, OwnObjects ownObjects)
       throws SQLException {
     return session.list(
         """
@@ -247,7 +253,7 @@ final class IndexSteps {
                 row.getBoolean(2),
                 row.getString(3),
                 row.getBoolean(4)),
-        ownFunctions.renamed(),
+        ownObjects.renamedFunctions(),
         new TableLayout(table).current());
   }
 }

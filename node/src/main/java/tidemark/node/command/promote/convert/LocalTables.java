@@ -15,7 +15,7 @@ import tidemark.node.command.promote.convert.Definitions.Relation;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /** Makes the storage of a table's current rows the table itself. */
-record LocalTables(Session session) {
+record LocalTables(Session session, OrderedColumns ordered) {
   private record Stored(String type, boolean generated) {}
 
   /** The SQL that puts it under its own name, once that is free. */
@@ -25,7 +25,7 @@ record LocalTables(Session session) {
         "CREATE SCHEMA IF NOT EXISTS %s; SELECT tidemark.expose_storage(%s, %s, %s)"
             .formatted(
                 Sql.name(table.schema()),
-                Sql.literal(new TableLayout(table).current()),
+                Sql.literal(ordered.rowsOf(table)),
                 Sql.literal(table.schema()),
                 Sql.literal(table.name())));
     List<Column> imitated = new ArrayList<>();
@@ -37,7 +37,11 @@ record LocalTables(Session session) {
         continue;
       }
       Optional<Boolean> generated = stored.map(Stored::generated);
-      if (generated.isEmpty() && ConversionPlanner.hasVirtualColumns(session)) {
+      if (generated.isEmpty() && ordered.has(table)) {
+        sql.add(
+            "ALTER TABLE %1$s ALTER %2$s TYPE %3$s; ALTER TABLE %1$s ALTER %2$s SET EXPRESSION AS (%4$s)"
+                .formatted(relation.name(), column.name(), column.type(), column.generated()));
+      } else if (generated.isEmpty() && ConversionPlanner.hasVirtualColumns(session)) {
         sql.add("ALTER TABLE %s ADD %s".formatted(relation.name(), column.declaration()));
       } else if (generated.isEmpty()) {
         TableSteps.leaveOutVirtual(relation, column, steps);

@@ -318,11 +318,6 @@ public final class PromotedTables {
     return !catalog.limits().on(id).isEmpty();
   }
 
-  /** Whether replication has made this type on the replica. */
-  boolean isReplicatedType(int id) {
-    return catalog.types().stream().anyMatch(type -> type.id() == id);
-  }
-
   /** What the source has and no promotion makes, each with the reason. */
   public Map<String, String> omissions() {
     Map<String, String> omissions = new LinkedHashMap<>();

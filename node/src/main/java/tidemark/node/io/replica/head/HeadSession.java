@@ -2,6 +2,7 @@ package tidemark.node.io.replica.head;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.AdvisoryLocks;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.PromotedPeers;
 import tidemark.node.io.replica.ReplicaSuitability;
 import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.replica.ddl.CatalogVersions;
@@ -432,9 +434,9 @@ public final class HeadSession {
    * Ends any lease, and makes the head read-only. One that a promotion has fenced meanwhile belongs
    * to no queues, and is left alone.
    */
-  public void retire() throws SQLException {
+  public void retire(Collection<String> promoted) throws SQLException {
     beginForOwnQueues();
-    session.execute("DELETE FROM tidemark.serving; SELECT setval('tidemark.lease_end', 1)");
+    PromotedPeers.close(session, promoted);
     if (!session.queryBoolean(
         "SELECT true FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase"
             + " WHERE datname = current_database() AND setrole = 0 AND 'default_transaction_read_only=on' = ANY (setconfig)")) {
@@ -443,6 +445,11 @@ public final class HeadSession {
               .formatted(Sql.name(session.text("SELECT current_database()"))));
     }
     session.execute("COMMIT");
+  }
+
+  /** The servers of its site that are promoted by this head's own record, and may still be. */
+  public List<String> promotedPeers() throws SQLException {
+    return PromotedPeers.remaining(session, layout.site());
   }
 
   /** The epochs of other queues cannot be compared with ours. */

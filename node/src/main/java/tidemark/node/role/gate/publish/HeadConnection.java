@@ -155,6 +155,9 @@ public final class HeadConnection {
     try {
       HeadSession session = new HeadSession(scope, head, layout);
       promoted.foundUnpromoted(head);
+      for (String location : session.promotedPeers()) {
+        promoted.found(location);
+      }
       return session;
     } catch (PromotedException e) {
       promoted.found(head);
@@ -165,7 +168,7 @@ public final class HeadConnection {
   private void checkSiteNotPromoted(HeadSession session) throws SQLException, IOException {
     Set<String> servers = promoted.locations();
     if (!servers.isEmpty()) {
-      session.retire();
+      session.retire(servers);
       throw new IOException(
           "the head stays closed, since its site has been promoted on "
               + new TreeSet<>(servers)

@@ -43,8 +43,12 @@ public final class PromotedServers {
   }
 
   void found(DatabaseUri server) throws Exception {
+    found(server.location());
+  }
+
+  void found(String location) throws Exception {
     if (!site.heads().isEmpty()) {
-      locations.add(server.location());
+      locations.add(location);
       store();
     }
   }

@@ -19,6 +19,9 @@ CREATE TABLE tidemark_data.head AS SELECT {replicator}::text AS replicator, {que
 -- "held" is the name with its schema.
 CREATE TABLE tidemark_data.hidden_view (view regclass PRIMARY KEY, name name NOT NULL, held text NOT NULL);
 
+-- The servers of this site that were found promoted (see PromotedPeers).
+CREATE TABLE tidemark_data.promoted_peer (location text PRIMARY KEY);
+
 -- Planning asks the shards for estimates, which fixes their snapshots. Under READ COMMITTED the head
 -- would then take a newer one to run the statement, with an LSN that the shards' do not reach.
 -- A dump lacks the setting, so this is not only for the installation. An operator's own choice stays.
@@ -192,6 +195,8 @@ BEGIN
   PERFORM FROM tidemark.consistent WHERE gate_token = my_gate_token FOR UPDATE;
   IF NOT FOUND THEN
     RAISE 'another gate has taken this head over';
+  ELSIF until > 1 AND EXISTS (TABLE tidemark_data.promoted_peer) THEN
+    RAISE 'a server of this site has been promoted';
   END IF;
   IF abs(until) < 'Infinity' AND pg_read_file('/proc/uptime', 0, 64, true) IS NULL THEN
     RAISE 'a head that has a spare must run on Linux: its lease needs /proc/uptime' USING ERRCODE = '0A000';

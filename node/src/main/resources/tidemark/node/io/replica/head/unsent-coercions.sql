@@ -44,15 +44,6 @@ BEGIN
     UPDATE pg_collation SET collname = 'default', collencoding = (settings ->> 'encoding')::int, collversion = NULL
     WHERE oid = 'pg_catalog.tidemark_default'::regcollation;
   END IF;
-
-  -- A restore gives the built-in collation to a column that is declared with COLLATE "default". No name leads to that one
-  -- any more, so its view could not be redefined. A parent has to match its partitions.
-  IF to_regproc('tidemark.is_replicated_view') IS NOT NULL THEN
-    UPDATE pg_attribute a SET attcollation = to_regcollation('pg_catalog."default"')
-    FROM pg_type t, pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE t.oid = atttypid AND c.oid = attrelid AND attcollation = 100 AND typcollation <> 100 AND relkind IN ('f', 'p', 'v')
-      AND (nspname IN ('tidemark_data', 'tidemark_retired_views') OR tidemark.is_replicated_view(c.oid));
-  END IF;
   RETURN true;
 END $$;
 REVOKE ALL ON FUNCTION tidemark.copy_coercions FROM PUBLIC;

@@ -1,0 +1,65 @@
+package tidemark.it.promotion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Copies.awaitFollowing;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.promotion.Promotions.promote;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Site;
+
+/** One copy of the only site is promoted alone. The head reads the other, and is not fenced. */
+class UnreachedHeadTest {
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itIsClosedBeforeTheNodeEndsAndStaysSoUntilThatCopyIsEmptied(boolean whileRunning) {
+    Database source = Servers.newDatabase();
+    source.execute("CREATE TABLE t (k int PRIMARY KEY)");
+    try (Site site = Site.start(new Site.Layout(1, 2, 1, false), Site::smallServer);
+        Replication replication = Replication.between(source, site, all -> all)) {
+      Database head = replication.replica();
+      replication.catchUp();
+      awaitFollowing(replication.cluster());
+      Site.Server promoted = site.copies().get(0);
+      promoted.postgres().halt();
+      replication.assertSameAfter("INSERT INTO t VALUES (1)");
+      promoted.postgres().restart();
+      awaitFollowing(replication.cluster());
+      if (!whileRunning) {
+        replication.run().kill();
+      }
+
+      promote(replication.cluster(), "--source-lost", "--replica=" + promoted.database().uri());
+      if (!whileRunning) {
+        replication.run().restart();
+      }
+
+      assertThat(finish(replication.run(), 2)).contains("has been promoted");
+      assertThat(refusal(head, "TABLE t")).isEqualTo("40001");
+
+      // Only the head knows of it now.
+      promoted.postgres().halt();
+      int seen = replication.run().log().length();
+      replication.run().restart();
+      eventually(
+          () ->
+              assertThat(
+                      replication.run().log().substring(seen).contains("stays closed")
+                          || refusal(head, "TABLE t").isEmpty())
+                  .isTrue());
+      assertThat(refusal(head, "TABLE t")).isEqualTo("40001");
+
+      promoted.wipe();
+      promoted.postgres().restart();
+      replication.awaitRows(head, "TABLE t", "1");
+    }
+  }
+}

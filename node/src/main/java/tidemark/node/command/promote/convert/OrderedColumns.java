@@ -1,0 +1,63 @@
+package tidemark.node.command.promote.convert;
+
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/**
+ * The tables that have a virtual column before one that is stored. A virtual column has a place in
+ * each row, though no value, and the storage's rows lack that place. So such a table's rows are
+ * copied to a table with the source's order, which is exposed instead of the storage.
+ */
+final class OrderedColumns {
+  private final Set<Integer> tables = new HashSet<>();
+
+  OrderedColumns(Session session, PromotedTables promotedTables, ConversionSteps steps)
+      throws SQLException {
+    if (!ConversionPlanner.hasVirtualColumns(session)) {
+      return;
+    }
+    for (Relation relation : promotedTables.families().stream().flatMap(List::stream).toList()) {
+      if (relation.columns().stream()
+          .dropWhile(column -> !column.virtual())
+          .anyMatch(column -> !column.virtual())) {
+        promotedTables.table(relation.owner()).ifPresent(table -> add(relation, table, steps));
+      }
+    }
+  }
+
+  private void add(Relation relation, Table table, ConversionSteps steps) {
+    tables.add(table.id());
+    steps.require(
+        ConversionPhase.ORDER,
+        "ordering the columns of " + relation.name(),
+        "SELECT tidemark.copy_in_order(%s, %s, %s, %s)"
+            .formatted(
+                Sql.literal(new TableLayout(table).current()),
+                Sql.literal(rowsOf(table)),
+                relation.columns().stream()
+                    .map(column -> Sql.literal(column.unquoted()))
+                    .collect(Collectors.joining(", ", "ARRAY[", "]::name[]")),
+                relation.columns().stream()
+                    .map(column -> column.type().replaceFirst("(?s) COLLATE .*", ""))
+                    .map(Sql::literal)
+                    .collect(Collectors.joining(", ", "ARRAY[", "]::text[]"))));
+  }
+
+  /** If so, the table has no index yet, and its virtual columns have no expression. */
+  boolean has(Table table) {
+    return tables.contains(table.id());
+  }
+
+  /** The table that has the current rows when the conversion begins. */
+  String rowsOf(Table table) {
+    return new TableLayout(table).object(has(table) ? "ordered" : "current");
+  }
+}

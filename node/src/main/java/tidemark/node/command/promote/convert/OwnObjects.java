@@ -1,0 +1,122 @@
+package tidemark.node.command.promote.convert;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import tidemark.core.schema.UserType;
+import tidemark.node.Json;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.Definitions.Name;
+import tidemark.node.command.promote.convert.Definitions.Statement;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+
+/**
+ * The replica's own views, sequences, types and functions that have the name of one of the
+ * source's, as those have that were copied by hand. The source's definitions and clients go by
+ * name, and the replica's objects by OID. So the replica's is renamed, and both keep their meaning.
+ * Only a function that is the same as the source's stays.
+ */
+final class OwnObjects {
+  /** A row for {@code namesakes.sql}. */
+  private record Wanted(
+      int object, Name.Namespace kind, String schema, String name, String arguments, String sql) {}
+
+  private record Own(
+      String description, long id, boolean isRoutine, String renaming, boolean mayRename) {}
+
+  /** By the source's object whose name it has. */
+  private final Map<Integer, Own> namesakes = new HashMap<>();
+
+  private final Map<String, Long> renamed = new TreeMap<>();
+
+  /** Not all that the source's catalog has: a copy goes without a type whose name was taken. */
+  private final List<UserType> replicatedTypes;
+
+  OwnObjects(Session session, PromotedTables promotedTables) throws SQLException {
+    replicatedTypes = new CatalogVersions(session).latest().catalog().types();
+    Map<Integer, List<Name>> names =
+        promotedTables.names().stream()
+            .filter(name -> name.kind() != Name.Namespace.SCHEMA)
+            .collect(Collectors.groupingBy(Name::owner));
+    List<Wanted> wanted =
+        promotedTables.all(Statement.class).stream()
+            .flatMap(
+                each ->
+                    names.getOrDefault(each.creates(), List.of()).stream()
+                        .map(name -> wanted(each, name)))
+            .toList();
+    session.list(
+        Sql.load(getClass(), "namesakes.sql"),
+        row ->
+            namesakes.put(
+                row.getInt(1),
+                new Own(
+                    row.getString(2),
+                    row.getLong(3),
+                    row.getBoolean(4),
+                    row.getString(5),
+                    row.getBoolean(6))),
+        Json.write(wanted),
+        replicatedTypes.stream()
+            .filter(type -> !type.collation())
+            .map(UserType::name)
+            .toArray(String[]::new));
+  }
+
+  private static Wanted wanted(Statement statement, Name name) {
+    List<String> parts = SqlText.parts(name.name());
+    return new Wanted(
+        statement.creates(),
+        name.kind(),
+        parts.get(0),
+        parts.get(parts.size() - 1),
+        name.arguments(),
+        name.kind() == Name.Namespace.ROUTINE ? statement.sql() : "");
+  }
+
+  /** Whether replication has made this type on the replica. */
+  boolean isReplicatedType(int id) {
+    return replicatedTypes.stream().anyMatch(type -> type.id() == id);
+  }
+
+  /** The OIDs of the functions that will make way. */
+  Long[] renamedFunctions() {
+    return namesakes.values().stream().filter(Own::isRoutine).map(Own::id).toArray(Long[]::new);
+  }
+
+  /**
+   * Adds the statement's step, which renames a namesake in its own transaction. If that step fails,
+   * the next renames it all the same: a missing object is better than a stale one.
+   */
+  ConversionStep addStep(
+      ConversionPhase phase, Statement statement, String sql, ConversionSteps steps) {
+    Own own = namesakes.get(statement.creates());
+    if (own == null) {
+      return steps.add(phase, statement.subject(), sql);
+    }
+    ConversionStep step = steps.add(phase, statement.subject(), own.renaming() + ";\n" + sql);
+    if (own.mayRename()) {
+      steps.add(phase, "renaming the replica's own " + own.description(), own.renaming());
+      renamed.put(own.description(), own.id());
+    } else if (own.isRoutine()) {
+      steps.awaitFunction(statement.owner());
+    }
+    return step;
+  }
+
+  Optional<String> note() {
+    return renamed.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "These objects of the replica's own had the names of the source's. Each name now begins with replica_ and the number given here, and what was built on the object still uses it: %s."
+                .formatted(
+                    renamed.entrySet().stream()
+                        .map(each -> "%s (%d)".formatted(each.getKey(), each.getValue()))
+                        .collect(Collectors.joining(", "))));
+  }
+}
