@@ -1,5 +1,6 @@
 package tidemark.node.bootstrap.upgrade;
 
+import tidemark.node.RateLimitedLog;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +39,7 @@ import tidemark.node.io.replica.view.DemotedRole;
  */
 public final class ServerUpgrade {
   private static final Logger LOG = LoggerFactory.getLogger(ServerUpgrade.class);
+  private static final RateLimitedLog BUSY = new RateLimitedLog(LOG);
   private static final int WRITTEN = VersionedFormat.LAYOUT.written();
 
   private static final String OWN_RELATIONS =
@@ -101,7 +103,7 @@ public final class ServerUpgrade {
     }
     if (!layout.isHead()) {
       while (!new DemotedRole(session).takeViewsBack()) {
-        LOG.debug("waiting for a reader, to take a view back");
+        BUSY.warn("a reader on " + uri + " holds a view that its upgrade needs");
       }
     }
     ReaderEviction eviction = new ReaderEviction(Database.replica(uri), evictAfter);
@@ -151,11 +153,13 @@ public final class ServerUpgrade {
         session.execute(ReaderEviction.SHORT_LOCK_TIMEOUT);
         again = isStillOutdated() && stage.advance();
         session.execute("COMMIT");
+        eviction.succeeded();
       } catch (SQLException e) {
         if (!Database.isLockWait(e)) {
           throw e;
         }
         session.execute("ROLLBACK");
+        BUSY.warn("a session on " + uri + " holds a lock that its upgrade needs");
         eviction.blocked(session, new CatalogDiff(Catalog.EMPTY, Catalog.EMPTY, Set.of()));
       }
     }

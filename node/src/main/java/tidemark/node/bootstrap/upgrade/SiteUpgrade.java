@@ -1,5 +1,7 @@
 package tidemark.node.bootstrap.upgrade;
 
+import tidemark.node.base.postgres.Database;
+import java.util.function.Consumer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -48,8 +50,11 @@ public record SiteUpgrade(List<DatabaseUri> promoted, List<DatabaseUri> outdated
     }
   }
 
-  /** For a promotion, which ends the sessions of readers anyway. */
-  public void runAtOnce() throws Exception {
+  /**
+   * For a promotion, which ends the sessions of readers anyway. It may be able to do without a
+   * server that fails, so that is only reported.
+   */
+  public void runAtOnce(Consumer<String> onFailure) {
     requireNoPromotion();
     for (DatabaseUri uri : outdated) {
       try (Scope scope = new Scope()) {
@@ -57,6 +62,8 @@ public record SiteUpgrade(List<DatabaseUri> promoted, List<DatabaseUri> outdated
         if (due.isPresent()) {
           due.get().run(Duration.ZERO);
         }
+      } catch (SQLException e) {
+        onFailure.accept("cannot upgrade %s: %s".formatted(uri, Database.firstLine(e)));
       }
     }
   }

@@ -28,6 +28,6 @@ final class UpgradeForPromotion {
     System.err.println(
         "The replica is from an older release, and is upgraded first. Stop any node of that release: it can then no longer apply what its queues hold.");
     confirmation.ask("Upgrade the replica?", "nothing was changed");
-    site.runAtOnce();
+    site.runAtOnce(System.err::println);
   }
 }

@@ -6,7 +6,11 @@ BEGIN
     RETURN;
   END IF;
   PERFORM set_config('lock_timeout', '1s', true);
-  LOCK {name}.note_lock IN SHARE UPDATE EXCLUSIVE MODE; -- Keeps another upgrade out, and the schema from being dropped.
+  -- These keep the schema from being dropped, and another upgrade out.
+  PERFORM pg_get_object_address('domain constraint', '{{name}.anchor}', '{"anchor"}');
+  IF to_regclass('{name}.note_lock') IS NOT NULL THEN
+    LOCK {name}.note_lock IN SHARE UPDATE EXCLUSIVE MODE;
+  END IF;
   stored := ({format});
   IF stored < {written} THEN
     PERFORM set_config('tidemark.upgrading_from', stored::text, true),
