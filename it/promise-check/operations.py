@@ -143,7 +143,7 @@ class Operations:
         self.notes.add("reselected", start=start, server=server, done=bool(done), answers=answers, identity_restored=bool(restored))
 
     def roll(self):
-        """Restarts the nodes one at a time, as docs/upgrading.md says."""
+        """Restarts the nodes one at a time, as docs/cluster.md says."""
         for name in [name for name in self.layout.having("node") if name not in self.unstarted]:
             machine = self.machines[name]
             machine.stop()

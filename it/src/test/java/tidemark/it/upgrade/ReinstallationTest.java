@@ -53,7 +53,9 @@ class ReinstallationTest {
 
   private static final String UPGRADE =
       "BEGIN; SET LOCAL lock_timeout = '10s'; %s %s COMMIT"
-          .formatted(Reinstallation.of(NEWER, Set.of("tidemark.selection")), Reinstallation.DROP_SUPERSEDED);
+          .formatted(
+              Reinstallation.of(NEWER, Set.of("tidemark.selection")),
+              Reinstallation.DROP_SUPERSEDED);
 
   @Test
   void itGivesWhatAFreshInstallationHasHoweverOftenItRuns() {
@@ -62,9 +64,13 @@ class ReinstallationTest {
     upgraded.execute(OLDER, UPGRADE, UPGRADE);
     fresh.execute(NEWER);
 
-    assertThat(InstalledSchema.ofReplica(upgraded).differencesFrom(InstalledSchema.ofReplica(fresh))).isEmpty();
-    assertThat(upgraded.rows("TABLE tidemark.state UNION ALL TABLE tidemark.added")).containsExactly("1", "2");
-    assertThat(upgraded.value("SELECT count(*) FROM pg_indexes WHERE schemaname = 'tidemark'")).isEqualTo("2");
+    assertThat(
+            InstalledSchema.ofReplica(upgraded).differencesFrom(InstalledSchema.ofReplica(fresh)))
+        .isEmpty();
+    assertThat(upgraded.rows("TABLE tidemark.state UNION ALL TABLE tidemark.added"))
+        .containsExactly("1", "2");
+    assertThat(upgraded.value("SELECT count(*) FROM pg_indexes WHERE schemaname = 'tidemark'"))
+        .isEqualTo("2");
   }
 
   @Test
@@ -75,13 +81,15 @@ class ReinstallationTest {
         "CREATE OR REPLACE FUNCTION tidemark.selection() RETURNS int RETURN 7",
         "ALTER EVENT TRIGGER same DISABLE",
         "CREATE VIEW users_own AS SELECT tidemark.body(), tidemark.result(), a FROM tidemark.changed");
-    OpenTransaction reader = OpenTransaction.on(database, "BEGIN; LOCK tidemark.same IN ACCESS SHARE MODE");
+    OpenTransaction reader =
+        OpenTransaction.on(database, "BEGIN; LOCK tidemark.same IN ACCESS SHARE MODE");
     try (reader) {
       database.execute(UPGRADE);
     }
 
     assertThat(database.value("SELECT tidemark.selection()")).isEqualTo("7");
-    assertThat(database.value("SELECT evtenabled FROM pg_event_trigger WHERE evtname = 'same'")).isEqualTo("D");
+    assertThat(database.value("SELECT evtenabled FROM pg_event_trigger WHERE evtname = 'same'"))
+        .isEqualTo("D");
     assertThat(database.value("SELECT users_own::text FROM users_own")).isEqualTo("(2,1,2)");
   }
 }

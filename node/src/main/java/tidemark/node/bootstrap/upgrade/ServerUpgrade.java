@@ -1,6 +1,5 @@
 package tidemark.node.bootstrap.upgrade;
 
-import tidemark.node.RateLimitedLog;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.VersionedFormat;
 import tidemark.core.schema.Catalog;
+import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.migration.Reinstallation;
 import tidemark.node.base.migration.SqlStatements;

@@ -1,14 +1,14 @@
 package tidemark.node.bootstrap.upgrade;
 
-import tidemark.node.base.postgres.Database;
-import java.util.function.Consumer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import tidemark.core.ProblemException;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 

@@ -1,0 +1,89 @@
+# Upgrades in place
+
+## The problem
+
+Until `c980b8b9` each of the five formats accepted exactly version 5, and there was no code to convert anything. The documents promised that
+neighbouring releases could run together, which had never been tried. The number did not even name one format: five tables on a copy had
+gained columns since it was set. Only messages and the envelope of a frame had their bytes on record.
+
+The fixes that followed change the source's functions, the views, the catalogs' JSON and several tables, and the planned work on speed
+will rewrite the apply functions. Without an upgrade each would have cost every installation a full sync.
+
+## How a database gets the new definitions
+
+Most of what Tidemark stores in a database is code: some 2,000 lines on a copy and 3,000 on the source, and more for each table.
+
+| Option | For | Against |
+|---|---|---|
+| A numbered SQL file for every change, as is usual | No machinery | Each function would exist twice, and the generated ones once for each table. Every change of SQL needs a step |
+| Drop the code and install it again | Simple | Users' views depend on Tidemark's, and those on its functions. On the source it takes the event triggers and the secret with it |
+| Write the installation scripts so that they can run twice | No parser | Every statement needs its guard, for ever. Running the source's script again makes a new secret and deselects all tables |
+| Record a digest of each statement that has run, and run the others | Exact, also for grants | Format 5 has no such record, so a list for it would have to be shipped. A function that someone has altered is not repaired |
+| Install into a scratch schema, and compare the catalogs | Sees changed columns too | Bodies name their schemas. It needs a program between the statements, which the administrator's function on a hosted source cannot have |
+| **Derive a second script from the first, statement by statement** | One definition. The result is plain SQL | A small splitter, and rules that an author has to know |
+
+Only the last was built (`Reinstallation`); the others were ruled out by reading. What it cannot derive is a file under `migrations/`, found by
+its folder, so that two changes never touch one list. `UpgradeTest` compares the result with a fresh installation, and names each missing step.
+
+Details that were not obvious:
+
+- **The last definition of a function counts.** `secret.sql` defines `secret_digits` twice, first to draw the secret and then to keep it.
+- **Two functions are state.** The bodies of `is_selected` and `selects_everything` are the selection of tables.
+- **`CREATE OR REPLACE VIEW` waits for every reader,** and every reader uses `tidemark.quarantined`. So a shared view is first made under
+  another name and compared.
+- **A new signature makes a second function,** and a `GRANT` by name then fails. The old one is renamed, and dropped at the end unless a view still calls it.
+- **An upgrade must not repair the source.** An installation that has lost an event trigger may have missed DDL, so it is not upgraded, and counts as lost as before.
+  A trigger that was disabled stays so.
+- **A view's first LSN is only in its text.** Taking the catalog's LSN instead would close the tables of a site that is behind it, and zero would answer old
+  snapshots from the wrong storage. `view-floor.sql` reads it back.
+- **A view can be behind its storage,** amid a large schema change or on a site that waits. It is left alone, since showing that change makes it again.
+
+## When it runs
+
+| Option | Against |
+|---|---|
+| A command, `tidemark upgrade` | One more step to forget, and it would have to wait for every server |
+| Everything before the roles start | One copy that is down, or the source, strands the rest. A copy from an old backup needs a restart |
+| Each role upgrades what it opens | Some forty places open a copy, under timeouts of a few seconds |
+| **An older format counts as a server that is away, and wakes a thread that upgrades it** | A signal that is global to the process |
+
+The last needs no change in the roles, which already wait for a server that is away, and opens no further connection on an ordinary start.
+The source is the exception: capture asks for its format on the two connections that rely on it, one query each, since a failover can bring the old functions back.
+
+Rolling upgrades were given up. They need every release to write two formats, and the old workers to run against the new functions. A
+restart of all nodes costs seconds, in which a single server goes on answering.
+
+The first transaction on a copy only raises its format and ends the old release's sessions, so no old worker writes under new functions. A table
+`tidemark_data.upgrade` then keeps the new workers out and records the progress, and the last transaction drops it.
+A data directory gets its number last, after ZooKeeper: a queue node cannot know whether the capture node will refuse, and must not lock the old release out first.
+
+JSON is not converted. It is in ZooKeeper, on every copy, in queued barriers and in the source's WAL, and the last two cannot be rewritten. So old readers are needed
+anyway, and with them a conversion gains nothing. A `StateStep` exists for the day that a znode moves.
+
+## The records
+
+Samples of each JSON value were the first idea. A sample shows only the fields that it happens to have, and has to be built by hand from private records. So
+`json-5.txt` has the *shape* of every stored record, 495 lines, made by reflection in a build of `c980b8b9`. A line that disappears fails the test until it is
+listed, with the reason, in `json-dropped-6.txt`. That shows nothing about a field whose meaning changes, or about an absent one that is read as null. `UpgradeTest` reads
+real values for that, but only of the features that it uses.
+
+## What it costs
+
+One run on four cores of a busy machine, PostgreSQL 18, `tidemark run` with 1,000 tables of one row, and a reader that joins two random tables every 5 ms:
+
+| | |
+|---|---|
+| The first sync | 50 s |
+| A restart of the old release, until a new commit is visible | 11.9 s |
+| The same with the upgrade | 14.0 s |
+| The copy's upgrade, which runs beside capture's start | 7.7 s |
+| Reads meanwhile | 1,591, none refused, the slowest 411 ms |
+
+Each table's view is made again whether or not it has changed, so a long report is ended. Comparing first, as for the shared views, would spare it in a
+release that leaves the views alone; that is not built.
+
+## Wrong guesses
+
+- A site that waits was expected to have deferred views whenever a table is closed. It stops *before* that commit, and applies it only once resynced rows arrive.
+  The test needs two closed tables, of which one is resynced.
+- `check` at first said "All is in order" of a hosted source whose administrator had not yet run the new grants. It now reports what the start would refuse.
