@@ -59,20 +59,3 @@ def renamed_table_refuses_while_another_shard_is_stalled(rig):
         staged(lambda: rig.a.sql("SELECT 1 FROM pg_class WHERE relname ~ '^current_former_holds'"), "the rename has not arrived")
         answer = attempt(rig.head, "SELECT count(*) FROM holds")
     assert answer == [(50000,)], f"a reader gets: {answer}"
-
-
-@expected_to_fail("status-without-a-gate-misses-a-table-that-refuses", fails_with="names no closed table")
-@case(Cluster, **TWO_SHARDS, config=ON_SHARD_0)
-def status_without_a_gate_misses_a_table_that_refuses(rig):
-    """A table refuses behind a stalled shard. A lock keeps the gate from posting that before it is killed."""
-    rig.follow(LEDGER)
-    with contextlib.closing(rig.stall(rig.b)):
-        with contextlib.closing(session(rig.head)) as holder:
-            ask(holder, "BEGIN; LOCK tidemark_data.posted_status IN SHARE MODE")
-            rig.source.sql("UPDATE accounts SET balance = balance + 1")
-            rig.source.sql("ALTER TABLE holds RENAME TO former_holds")
-            staged(lambda: "public.holds" in json.dumps(rig.status().get("closed")), "the table is not named")
-            rig.kill()
-            staged(lambda: not rig.head.sql("SELECT 1 FROM pg_stat_activity WHERE application_name = 'tidemark report'"), "a post is pending")
-        assert refused(attempt(rig.head, "SELECT count(*) FROM holds")), "the set-up has failed: the table answers"
-        assert rig.head.sql("TABLE tidemark.closed_tables"), "the table refuses, and the status names no closed table"

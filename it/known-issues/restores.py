@@ -35,22 +35,6 @@ def note_is_reset_before_the_source_restarts(rig):
     assert "has noted no reading" not in rig.log(), "the source is taken for a restored one"
 
 
-@expected_to_fail("pause-without-the-source-is-lost-with-the-data-directory", fails_with="has moved on without a resume")
-@case()
-def pause_without_the_source_is_lost_with_the_data_directory(rig):
-    """The source cannot note the pause. A limit on the sequence stands for a source that is down, and leaves capture alone."""
-    rig.follow()
-    (note,), = rig.source.sql("SELECT oid::regclass FROM pg_class WHERE relname = 'paused_at'")
-    rig.source.sql(f"ALTER SEQUENCE {note} MAXVALUE 2")
-    assert rig.caught_up(120) and eventually(lambda: rig.command("pause")[0] == 0, 120), "the set-up has failed"
-    rig.kill()
-    shutil.rmtree(rig.folder / "one")
-    rig.source.sql(f"ALTER SEQUENCE {note} NO MAXVALUE; INSERT INTO bystander DEFAULT VALUES")
-    rig.start()
-    assert eventually(lambda: attempt(rig.replica, "TABLE bystander") == [(1,)] or "stays in force" in rig.log(), 120), "the set-up has failed"
-    assert "stays in force" in rig.log(), "the replica has moved on without a resume"
-
-
 @expected_to_fail("a-reader-of-a-note-holds-up-destroy", fails_with="waits for the reader")
 @case()
 def reader_of_a_note_holds_up_destroy(rig):
@@ -181,10 +165,10 @@ def second_site_waits_beside_an_always_trigger(rig):
     assert not is_kept(), "the second site waits for an operator"
 
 
-@expected_to_fail("a-clone-can-still-pass-for-the-original", fails_with="the original's slot is gone")
+@expected_to_fail("a-clone-with-its-data-directory-passes-for-the-original", fails_with="the original's slot is gone")
 @case(Cluster, **dict(SINGLE, servers="replica clone"))
-def a_clone_can_still_pass_for_the_original(rig):
-    """While Tidemark is stopped, a second one is told to resync a restored backup of the replica."""
+def a_clone_with_its_data_directory_passes_for_the_original(rig):
+    """While Tidemark is stopped, a second one starts on its data directory and a backup of its replica, and is told to resync."""
     slots = "SELECT slot_name FROM pg_replication_slots WHERE NOT temporary"
     rig.follow()
     rig.clone.restore(rig.replica.backup())
@@ -192,13 +176,11 @@ def a_clone_can_still_pass_for_the_original(rig):
     (original,) = rig.source.sql(slots)
     if not eventually(lambda: not rig.source.sql(f"{slots} AND active"), 120):
         raise TimeoutError("the slot is still being read")
-    shutil.move(rig.folder / "tidemark-data", rig.folder / "data-of-the-original")
     rig.configure("replica={clone}")
-    code, said = rig.command("resync", "--all", "--yes", "--no-wait")
-    if code == 0:
-        rig.start()
-        if not rig.settled(150):
-            raise TimeoutError(rig.log())
+    rig.start()
+    replicate(rig, 1, rig.clone)
+    code, said = rig.command("resync", "--all", "--yes", timeout=300)
+    assert code == 0, f"the set-up has failed: {said}"
     assert original in rig.source.sql(slots), "the original's slot is gone"
 
 

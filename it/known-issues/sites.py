@@ -189,24 +189,6 @@ def apply_node_is_cut_off_from_the_copy(rig):
     cut_one_node_from(rig, lambda leader: {"n1": "n2", "n2": "n1"}.get(leader("gate")), rig.a)
 
 
-@expected_to_fail("a-commit-from-the-future-suspends-a-skew-in-time", fails_with="a channel is 3 s ahead")
-@case(Cluster, **SINGLE, config='channels = 2\napply.skew = "1s"\nplan."public.accounts" = 0\nplan."public.bystander" = 1')
-def commit_from_the_future_suspends_a_skew_in_time(rig):
-    """A replication origin dates one commit a day ahead. Then one channel is blocked."""
-    rig.follow()
-    rig.source.sql("SELECT pg_replication_origin_create('clock')")
-    with contextlib.closing(session(rig.source)) as timed:
-        ask(timed, "SELECT pg_replication_origin_session_setup('clock')")
-        ask(timed, "SELECT pg_replication_origin_xact_setup('0/1', now() + '1 day'); INSERT INTO bystander VALUES (1)")
-    assert rig.reaches(rig.replica, 120), "the set-up has failed"
-    with contextlib.closing(rig.stall(rig.replica)):
-        rig.source.sql("UPDATE accounts SET balance = 0 WHERE id = 1")
-        time.sleep(3)
-        rig.source.sql("INSERT INTO bystander VALUES (2)")
-        applied = f"SELECT 1 FROM {rig.storage(rig.replica, 'bystander')} WHERE id = 2"
-        assert not eventually(lambda: rig.replica.sql(applied), 120), "a channel is 3 s ahead of the blocked one"
-
-
 @expected_to_fail("waiting-site-refuses-if-only-its-spare-copy-is-whole", fails_with="the head refuses the whole state: 40001")
 @case(Cluster, servers="head a b", sites=TWO_COPIES["sites"] + '\nsites.main.on-closed-table = "wait"', nodes={})
 def waiting_site_refuses_if_only_its_spare_is_whole(rig):

@@ -1,17 +1,17 @@
-# A clone can still pass for the original
+# A clone took the idle slot of the original
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** A tester of the operator's tools.
 
-**How it shows.** A second Tidemark on a restored replica takes the original's slot, or drops it with `resync --all`, if the first Tidemark is not reading it just then, if both call their replica by the same address (`localhost`), or if the data directory was cloned too. The original then needs `resync --all`. While Tidemark is stopped, `promote --replica` on a restored head promotes the original's shards, which it lists before it asks.
+**How it showed.** While the original Tidemark was stopped, a second one on a restored backup of the replica took its slot, or dropped it with `resync --all`. It did so at any time if both called their replica `localhost`. The original then needed `resync --all`.
 
-**Cause.** A clone has all that identifies the original.
+**Cause.** The [first check](a-restored-replica-took-the-slot-of-the-original.md) went by the original's live session, and by the address for which the slot was made. That address goes stale when a replica moves, so it could not refuse an idle slot.
 
-**What was tried.** The [two](a-restored-replica-took-the-slot-of-the-original.md) [fixes](a-drill-on-a-restored-head-promoted-the-original-shards.md) go by the original's live sessions and its address. Without those, a clone looks like a replica or a head that was lost and restored, which has to work. A clone of the data directory ends the slot's reader as any new capture must.
+**Fix.** The gate records on each copy where it found it, with the machine's name if the address is local. A backup carries its original's record. A node without queues, `resync --all` and `check` refuse a first copy whose record differs, until `accept` has `moved-replica:` with the new address.
 
-**How to avoid it.** Keep test machines from reaching the source and the original's shards.
+**What it does not cover.** [A clone of the data directory as well](a-clone-with-its-data-directory-passes-for-the-original.md).
 
-**Cost.** None.
+**Cost.** A replica that moves while the data directory is lost needs that entry once. So does a replica at a local address whose machine gets another name at the same time. One statement for each connection of the gate.
 
-**Test.** `a_clone_can_still_pass_for_the_original` in `it/known-issues`.
+**Test.** `RestoredBackupsTest.norDoesItTakeAnIdleSlotUnlessItIsToldTo`.

@@ -1,16 +1,16 @@
-# A pause that the source has not noted is lost with the data directory
+# A pause that the source had not noted was lost with the data directory
 
-Open. Status.
+Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Reading the code of the pause.
 
-**How it showed.** `pause` exited with 0 while the source was down. The data directory was lost before the source was back, and the replica moved on without a `resume`.
-By reading, the same holds for a second pause at the very LSN of one that has ended.
+**How it showed.** `pause` exited with 0 while the source was down. The data directory was lost before the source was back, and the replica moved on without a `resume`. The state that the operator held was gone.
+The same held for a second pause at the very LSN of one that had ended.
 
-**Cause.** Only its [note on the source](../../docs/source.md#notes-on-the-source) carries a pause over to new queues. If that cannot be written, the gate logs a warning and tries again later.
+**Cause.** Only its [note on the source](../../docs/source.md#notes-on-the-source) carried a pause over to new queues.
 
-**What was tried.** Nothing was built. To refuse would leave no way to pause without the source.
+**Fix.** A pause that the source cannot note is stored on the copies (`PauseOnCopies`), and `pause` fails if none takes it. New queues take it over, and so does a gate whose data directory is from before it; capture reads nothing until then. `resume` erases it. A record that any copy has passed does not count.
 
-**How to avoid it.** If the log says "cannot note the pause on the source", keep the data directory until the source is back.
+**Cost.** Where the queues can go back, each start of capture asks the copies, for 3 s at most. If a copy misses the `resume` and the data directory is lost before any copy has moved on, the pause comes back and needs another `resume`.
 
-**Test.** `pause_without_the_source_is_lost_with_the_data_directory` in `it/known-issues/restores.py`.
+**Test.** `UnnotedPauseTest`.

@@ -1,16 +1,15 @@
-# While no gate answers, the status can miss a table that refuses
+# While no gate answered, the status could miss a table that refused
 
-Open. Status.
+Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** A test of [the gate's own status](new-gate-does-not-yet-name-a-table-that-refuses.md).
 
-**How it showed.** A table refused behind a stalled shard, and `run` was killed. The status said `down`, gave the server's LSN, and named no closed table.
+**How it showed.** A table refused behind a stalled shard, and `run` was killed. The status said `down`, gave the server's LSN, and named no closed table. The metrics counted none.
 
-**Cause.** Without a gate, the closed tables are those of the last post. That can be a second old, or come from a gate that was still starting.
+**Cause.** Without a gate, the closed tables are those of the last post. That can be a second old, or come from a gate that was still starting. To know more, the command would have to ask every shard through the head, and any of them may hang.
 
-**What was tried.** [A gate's own status](new-gate-does-not-yet-name-a-table-that-refuses.md) now has no LSN before it has looked. Without a gate, the command would have to ask every shard through
-the head, and any of them may hang. That was not built.
+**Fix.** It says that it does not know. The text has a line for that, the JSON has `closed_is_known`, `tidemark.closed_tables` gains a row with the cause `unknown`, and the metrics give no count of zero.
 
-**How to avoid it.** While the state is `down`, take the list of closed tables for incomplete.
+**Cost.** A query that takes any row of that view for a closed table now also fires while Tidemark is down.
 
-**Test.** `status_without_a_gate_misses_a_table_that_refuses` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `StatusWithoutAGateTest`.

@@ -10,6 +10,7 @@ import java.util.Optional;
 import tidemark.core.capture.Capture;
 import tidemark.core.gate.CopyPhase;
 import tidemark.core.gate.CopyReport;
+import tidemark.core.gate.GateHistory;
 import tidemark.core.gate.RecoveryPolicy;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -21,6 +22,7 @@ import tidemark.core.routing.CapturePartition;
 final class ClusterState {
   private final ClusterSpec spec;
   private final WatermarkTracker watermarks;
+  private final GateHistory gateHistory;
   private final LeadershipChecks leadership;
   private final Map<String, SiteState> sites = new LinkedHashMap<>();
   private final Map<String, CopyState> copies = new LinkedHashMap<>();
@@ -28,6 +30,7 @@ final class ClusterState {
   ClusterState(ClusterSpec spec, long predecessorsLeaderAtNanos, long nowNanos) {
     this.spec = spec;
     watermarks = new WatermarkTracker(spec.channels(), spec.captures());
+    gateHistory = new GateHistory(spec.skew());
     leadership = new LeadershipChecks(watermarks, predecessorsLeaderAtNanos);
     for (ClusterSpec.Site each : spec.sites()) {
       SiteState site = new SiteState(spec, each, nowNanos);
@@ -83,6 +86,7 @@ final class ClusterState {
           .forEach(copy -> copy(copy.name()).watchdog().abandon());
     }
     if (watermarks.add(report, step.now())) {
+      gateHistory.record(watermarks.lowest(), step.now());
       step.applyLimitsChanged();
     }
   }
@@ -90,10 +94,11 @@ final class ClusterState {
   AssignmentLimit limitOf(Assignment assignment) {
     CopyState copy = copy(assignment.copy());
     SiteState site = site(copy.site());
+    TimedLsn byArrival = new TimedLsn(gateHistory.limit(site.inStepBase(copy)), Long.MAX_VALUE);
     return new AssignmentLimit(
         assignment,
         watermarks.gateOf(site.spec()),
-        site.applyLimit(copy),
+        site.applyLimit(copy).floor(byArrival),
         assignment.channels().stream().map(watermarks::end).toList());
   }
 

@@ -307,6 +307,12 @@ final class SiteState {
         : cluster.skew().limit(own);
   }
 
+  /** The LSN that {@link #applyLimit} counts from. */
+  Lsn inStepBase(CopyState copy) {
+    Lsn own = copy.confirmed().lsn();
+    return hasHeads() ? own.min(applied().max(releasedByRebuild).lsn()) : own;
+  }
+
   /** Something that {@link #applyLimit} counts from has changed. */
   void inStepBaseMoved(Step step) {
     if (!cluster.skew().equals(MaxSkew.UNLIMITED)) {

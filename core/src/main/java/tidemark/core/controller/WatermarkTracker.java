@@ -80,6 +80,10 @@ final class WatermarkTracker {
     return grown || !gate.position().equals(before) || !holdBefore.equals(heldBefore);
   }
 
+  TimedLsn lowest() {
+    return gate.position();
+  }
+
   /** The lowest watermark or, during a pause, no more than the LSN at which the pause began. */
   TimedLsn gate() {
     return pause.isPresent() ? pause.get().at().min(gate.position()) : gate.position();

@@ -80,6 +80,38 @@ class RestoredBackupsTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void norDoesItTakeAnIdleSlotUnlessItIsToldTo() {
+    Database source = source();
+    try (Postgres server = Site.smallServer();
+        Replication original = Replication.between(source, server.createDatabase("copy"))) {
+      original.assertSame();
+      String slot = source.value(SLOTS);
+      original.run().stop();
+      server.database("postgres").execute("CREATE DATABASE restored TEMPLATE copy");
+      eventually(() -> assertThat(source.rows(SLOTS + " AND active")).isEmpty());
+      Database restored = server.database("restored");
+      try (Replication second = Replication.between(source, restored)) {
+        String refusal = "slot %s may be needed by another Tidemark".formatted(slot);
+        eventually(
+            () ->
+                assertThat(second.run().log()).containsPattern(refusal + "|following the source"));
+        assertThat(second.run().log()).contains(refusal);
+        assertThat(finish(second.cluster().command("resync", "--all", "--yes", "--no-wait"), 1))
+            .contains(refusal);
+        assertThat(source.rows(SLOTS + " AND NOT active")).containsExactly(slot);
+
+        second.run().kill();
+        String entry = "moved-replica:" + second.cluster().config().replica().location();
+        assertThat(second.run().log()).contains(entry);
+        second.cluster().set("accept", "[\"%s\"]".formatted(entry));
+        second.run().restart();
+        second.assertSameAfter("INSERT INTO t VALUES (2)");
+      }
+    }
+  }
+
   private static Database restore(Replication original, Postgres server, String name) {
     original.run().stop();
     server.stop();

@@ -200,7 +200,11 @@ class ObservedHealthTest {
         eventually(() -> assertThat(status(page).summary()).contains("1 table is closed"));
         eventually(
             () ->
-                assertThat(replication.replica().rows("SELECT cause FROM tidemark.closed_tables"))
+                assertThat(
+                        replication
+                            .replica()
+                            .rows(
+                                "SELECT cause FROM tidemark.closed_tables WHERE name IS NOT NULL"))
                     .isNotEmpty()
                     .doesNotContain("changed_ahead"));
         replication.run().kill();

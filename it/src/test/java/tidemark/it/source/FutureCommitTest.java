@@ -14,8 +14,10 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -23,7 +25,9 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.it.fixture.SteadyWriter;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.ReplicaLock;
 
 /** One commit has tomorrow's time. A replication origin stands for a clock that was ahead. */
 class FutureCommitTest {
@@ -71,6 +75,32 @@ class FutureCommitTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aSkewInTimeStillHolds() throws SQLException {
+    try (Postgres server = Postgres.start();
+        Replication replication = start(server, cluster -> cluster.set("apply.skew", "1s"))) {
+      Database source = replication.source();
+      Database replica = replication.replica();
+      commitTomorrow(source);
+      replication.assertSame();
+      String ticks = "SELECT count(*) FROM " + Copies.currentTable(replica, "ticks");
+      try (ReplicaLock lock = ReplicaLock.onTable(replica, "t")) {
+        source.execute("INSERT INTO t VALUES (2); INSERT INTO ticks DEFAULT VALUES");
+        eventually(() -> assertThat(lock.blocksAWorker()).isTrue());
+        source.execute("SELECT pg_sleep(2)", "INSERT INTO ticks DEFAULT VALUES");
+        Lsn late = replication.sourceLsn();
+        eventually(
+            () ->
+                assertThat(Lsn.parse(replication.cluster().status().path("gate_lsn").asText()))
+                    .isGreaterThanOrEqualTo(late));
+        source.execute("SELECT pg_sleep(2)");
+        assertThat(Integer.parseInt(replica.value(ticks))).isLessThan(3);
+      }
+      replication.assertSame();
+    }
+  }
+
   /** New queues count by the true time again, while an idle channel keeps tomorrow's. */
   @SideBySide
   @Test
@@ -106,12 +136,16 @@ class FutureCommitTest {
   }
 
   private static Replication start(Postgres server) {
+    return start(server, UnaryOperator.identity());
+  }
+
+  private static Replication start(Postgres server, UnaryOperator<LocalCluster.Builder> choices) {
     Database source = createSource(server, TABLE + "; CREATE TABLE ticks (k serial PRIMARY KEY)");
     Replication replication =
         Replication.between(
             source,
             Servers.newDatabase(),
-            cluster -> cluster.plan(Map.of("public.t", "0", "public.ticks", "1-7")));
+            cluster -> choices.apply(cluster).plan(Map.of("public.t", "0", "public.ticks", "1-7")));
     replication.catchUp();
     return replication;
   }

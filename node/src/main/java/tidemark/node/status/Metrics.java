@@ -143,7 +143,8 @@ final class Metrics {
         MetricDefinition.WHOLE_LSN_BYTES,
         site,
         bits(closed == null ? consistentLsn : closed.wholeLsn()));
-    if (closed != null || bits(consistentLsn).isPresent()) {
+    boolean isDown = Status.State.of(wait, closed) == Status.State.DOWN;
+    if (closed != null || (bits(consistentLsn).isPresent() && !isDown)) {
       set(MetricDefinition.CLOSED_TABLES, site, closed == null ? 0 : closed.count());
       set(MetricDefinition.UNREPLICATED_TABLES, site, closed == null ? 0 : closed.unreplicated());
     }

@@ -224,6 +224,12 @@ public record Status(
     return StatusSummary.of(consistentLsn, lagMs, waitingFor, closed);
   }
 
+  /** Whether {@code closed} is complete. Without a gate it is as the last one left it. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public boolean closedIsKnown() {
+    return state() != State.DOWN;
+  }
+
   /** What else is wrong, in a sentence each. */
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public List<String> concerns() {

@@ -127,7 +127,7 @@ public final class StatusTable {
                      'tables', (SELECT coalesce(json_agg(json_build_object(
                                   'name', name, 'cause', cause, 'reason', reason, 'fix', fix, 'since_lsn', since_lsn,
                                   'since', to_char(since, 'YYYY-MM-DD"T"HH24:MI:SS"Z"'))), '[]')
-                                FROM tidemark.closed_tables)) END,
+                                FROM tidemark.closed_tables WHERE name IS NOT NULL)) END,
                    whole_lsn >= ?::pg_lsn AND (state <> 'down' OR whole_lsn >= consistent_lsn)
             FROM tidemark.status
             """,

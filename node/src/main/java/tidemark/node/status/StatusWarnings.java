@@ -13,6 +13,11 @@ final class StatusWarnings {
 
   static List<String> of(Status status) {
     StatusWarnings statusWarnings = new StatusWarnings();
+    if (!status.closedIsKnown()) {
+      statusWarnings.sentences.add(
+          "It is unknown whether any %stable is closed."
+              .formatted(status.closed() == null ? "" : "other "));
+    }
     if (status.throttled() != null) {
       statusWarnings.sentences.add("Capture is throttled: " + status.throttled() + ".");
     }

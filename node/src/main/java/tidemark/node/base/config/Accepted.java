@@ -24,6 +24,11 @@ public record Accepted(List<String> entries) {
     FSYNC_OFF(""),
     /** A replica that sorts or folds text differently. */
     LOCALE(""),
+    /**
+     * A replica that is not where Tidemark last fed it, and so may be a backup of one that still
+     * is.
+     */
+    MOVED_REPLICA("HOST:PORT/DATABASE"),
     /** A role on the replica that is no superuser, and so cannot install every guard. */
     PLAIN_ROLE(""),
     /** A type whose values or comparisons differ on the replica. */

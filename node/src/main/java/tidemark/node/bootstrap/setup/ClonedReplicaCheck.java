@@ -1,9 +1,15 @@
 package tidemark.node.bootstrap.setup;
 
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import tidemark.core.ProblemException;
+import tidemark.node.base.config.Accepted;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.source.Source;
@@ -11,9 +17,30 @@ import tidemark.node.io.source.objects.SourceObjects;
 
 /**
  * A restored backup of a replica names the original's slot. A Tidemark on it must neither take nor
- * drop that slot while the original's is reading it.
+ * drop that slot while the original's is reading it, nor at any other time without an operator's
+ * word.
  */
 public record ClonedReplicaCheck(Config config, Source source) {
+  /** The gate calls this when it has connected to a copy of its queues. */
+  public static void recordLocation(Session copy, DatabaseUri uri) throws SQLException {
+    String location = location(uri);
+    copy.call(
+        "UPDATE tidemark_data.fed_at SET location = ? WHERE location IS DISTINCT FROM ?",
+        location,
+        location);
+  }
+
+  /** A local address means another server on each machine, so it comes with the machine's name. */
+  private static String location(DatabaseUri uri) {
+    try {
+      return uri.address().matches("(localhost|127\\.[\\d.]+|\\[::1]|%2F.*):\\d+")
+          ? uri.location() + " on " + InetAddress.getLocalHost().getHostName()
+          : uri.location();
+    } catch (UnknownHostException e) {
+      return uri.location();
+    }
+  }
+
   /**
    * For a command. A replica that is being fed is the original, even if it has moved. One that is
    * being built may be.
@@ -45,8 +72,31 @@ public record ClonedReplicaCheck(Config config, Source source) {
               "The slot was made for %s, and %s may be a restored backup of that replica."
                   .formatted(slot.replica(), config.replica()),
               "Give a second Tidemark an empty database. If the replica has moved, stop the slot's reader, or wait for wal_sender_timeout if that is gone.");
+        } else if (slot.replicator().equals(id.get())) {
+          checkNotMoved(first.session(), slot);
         }
       }
+    }
+  }
+
+  private void checkNotMoved(Session first, SourceObjects.Found slot) throws SQLException {
+    String here = config.replica().location();
+    if (!first.hasRelation("tidemark_data.fed_at")
+        || config.accepted().has(Accepted.Kind.MOVED_REPLICA, here)) {
+      return;
+    }
+    Optional<String> fedAt =
+        first.first(
+            "SELECT location FROM tidemark_data.fed_at WHERE location <> ?",
+            row -> row.getString(1),
+            location(config.replica()));
+    if (fedAt.isPresent()) {
+      throw new ProblemException(
+          "replication slot %s may be needed by another Tidemark".formatted(slot.name()),
+          "The database at %s was last fed at %s, so it may be a restored backup of that replica."
+              .formatted(location(config.replica()), fedAt.get()),
+          "Give a second Tidemark an empty database. If the replica has moved, or its original is gone for good, this one can have the slot. "
+              + config.accepted().hint(List.of(Accepted.Kind.MOVED_REPLICA.entry(here))));
     }
   }
 }

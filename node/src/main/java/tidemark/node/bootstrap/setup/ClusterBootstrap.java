@@ -148,14 +148,18 @@ public final class ClusterBootstrap {
     Optional<SourceNotes> notes = source.notes(scope, setup.slot());
     if (notes.isPresent()) {
       notes.get().raise(SourceNotes.Note.WAITED_UNTIL, new Lsn(setup.madeAt().bits() - 1));
-      Optional<Pause> paused = StoredPause.forgotten(zooKeeper, notes.get().pause());
-      if (paused.isPresent()) {
-        LOG.info(
-            "the source has a note of a pause at {}, which stays in force",
-            paused.get().at().lsn());
-        StoredPause.write(zooKeeper, leadership, paused.get(), true);
-      }
     }
+    Optional<Pause> paused = StoredPause.forgotten(zooKeeper, recordedPause(notes, setup));
+    if (paused.isPresent()) {
+      LOG.info("found a record of a pause at {}, which stays in force", paused.get().at().lsn());
+      StoredPause.write(zooKeeper, leadership, paused.get(), true);
+    }
+  }
+
+  private Optional<Lsn> recordedPause(Optional<SourceNotes> notes, Setup setup)
+      throws SQLException, InterruptedException {
+    Optional<Lsn> noted = notes.isPresent() ? notes.get().pause() : Optional.empty();
+    return noted.isPresent() ? noted : new PauseOnCopies(config, setup.id()).read().pause();
   }
 
   /** Whether {@link #prepare} has made the queues, and did not find them. */
@@ -377,7 +381,9 @@ public final class ClusterBootstrap {
       LOG.warn("the queues' data has a pause that the replica has passed, so that has ended");
       StoredPause.end(zooKeeper, leadership);
     }
-    boolean paused = StoredPause.read(zooKeeper).isPresent();
+    boolean paused =
+        StoredPause.read(zooKeeper).isPresent()
+            || new PauseOnCopies(config, stored.id()).read().pause().isPresent();
     for (int polls = 0; installation.isBeingFed(); polls++) {
       if (polls == FEEDING_POLLS) {
         throw ReplicaAdvisoryLock.refusal(config.replica());
@@ -534,7 +540,7 @@ public final class ClusterBootstrap {
           known.map(Installation.Stored::attempt).orElse(1));
     }
     Optional<SourceNotes> noted = source.notes(scope, earlier.slot());
-    if (noted.isPresent() && noted.get().pause().isPresent()) {
+    if (recordedPause(noted, earlier).isPresent()) {
       throw new ProblemException(
           "the queues and the first copy are gone, and a pause is in force",
           "All tables have to be copied again, which would end the pause.",

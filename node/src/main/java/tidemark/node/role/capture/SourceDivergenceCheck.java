@@ -16,6 +16,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.PauseOnCopies;
 import tidemark.node.bootstrap.setup.ReceivedWal;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
@@ -195,6 +196,11 @@ final class SourceDivergenceCheck {
 
   /** A pause is stored before it is noted, so the note has to be read first. */
   private void comparePause(Source.Wal wal) throws Exception {
+    Optional<Lsn> onCopies =
+        new PauseOnCopies(config, setup.id()).read().pause().filter(it -> it.covers(resume.lsn()));
+    if (StoredPause.forgotten(zooKeeper, onCopies).isPresent()) {
+      throw new IOException("a copy has a record of a pause, which the gate has yet to take over");
+    }
     Optional<Lsn> noted = wal.notedPause();
     if (StoredPause.forgotten(zooKeeper, noted).isPresent()) {
       throw new IOException(

@@ -15,6 +15,12 @@ CREATE TABLE tidemark_data.full_resync AS
 -- One row (see StoredAdmissions).
 CREATE TABLE tidemark_data.admissions AS SELECT NULL::text AS list, 0::int8 AS filled_by;
 
+-- One row: the LSN of a pause that the source could not note, or 0 (see PauseOnCopies).
+CREATE TABLE tidemark_data.pause AS SELECT 0::int8 AS lsn;
+
+-- One row: where a gate last found this database. A restored backup has its original's (see ClonedReplicaCheck).
+CREATE TABLE tidemark_data.fed_at AS SELECT NULL::text AS location;
+
 -- One row (see StoredRowLimits).
 CREATE TABLE tidemark_data.row_limits AS SELECT 0::int8 AS queues, 0::int8 AS attempt, NULL::text AS limits;
 

@@ -152,6 +152,7 @@ public final class CopyConnection {
     }
     session.closeTablesThatARestoreLeftEmpty(term.setup().plan(), copy.shard());
     session.forbidRowLocks();
+    session.recordLocation(copy.uri());
     session.showDeferredViews(
         new ReaderEviction(Database.replica(copy.uri()), term.config().apply().evictAfter()));
     session.watchQuarantine(

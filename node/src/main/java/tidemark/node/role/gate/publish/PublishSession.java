@@ -16,10 +16,12 @@ import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.routing.RoutingPlan;
 import tidemark.core.routing.Shard;
 import tidemark.node.Json;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.ClonedReplicaCheck;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
@@ -91,6 +93,10 @@ public final class PublishSession {
     session.execute(
         "UPDATE tidemark.consistent SET writer = pg_current_xact_id() WHERE writer > pg_snapshot_xmax(pg_current_snapshot())");
     session.call("DELETE FROM tidemark_data.shard_is_current WHERE copies <> ?", copiesOfShard);
+  }
+
+  void recordLocation(DatabaseUri uri) throws SQLException {
+    ClonedReplicaCheck.recordLocation(session, uri);
   }
 
   /** Comes before the copy is opened; see {@link RestoredCopy}. */

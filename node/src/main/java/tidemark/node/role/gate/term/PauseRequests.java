@@ -13,6 +13,7 @@ import tidemark.core.log.Lsn;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Signal;
+import tidemark.node.bootstrap.setup.PauseOnCopies;
 import tidemark.node.bootstrap.setup.StoredPause;
 import tidemark.node.io.cluster.Message;
 import tidemark.node.io.source.SourceNotes;
@@ -21,12 +22,13 @@ import tidemark.node.io.source.SourceNotes.Note;
 /**
  * Answers {@code tidemark pause} and {@code resume}, and keeps the pause in ZooKeeper for later
  * terms. The source has a note of it too, since ZooKeeper may be lost, or go back to a pause that
- * has ended.
+ * has ended. If the source cannot note it, the copies keep it instead.
  */
 public final class PauseRequests {
   private static final Logger LOG = LoggerFactory.getLogger(PauseRequests.class);
 
   private final LeaderTerm term;
+  private final PauseOnCopies copies;
 
   /** Raised while the source's notes have yet to be compared with the pause. */
   private final Signal unnoted = new Signal();
@@ -37,10 +39,14 @@ public final class PauseRequests {
   /** Takes over the pause of an earlier term. That must happen before any apply limit is sent. */
   public PauseRequests(Scope scope, LeaderTerm term) throws Exception {
     this.term = term;
+    copies = new PauseOnCopies(term.config(), term.setup().id());
     StoredPause.read(term.zooKeeper())
         .map(Event.PauseRestored::new)
         .ifPresent(term.controller()::post);
     scope.spawn("noting the pause on the source", this::keepNoting);
+    if (term.config().canQueuesGoBack()) {
+      scope.spawnQuietlyWithRetry("reading the copies' pause", unused -> takeOverFromCopies());
+    }
   }
 
   /** A gate that has been replaced fails instead, and so lets its successor answer. */
@@ -63,11 +69,19 @@ public final class PauseRequests {
     if (!(outcome instanceof Action.StorePause store)) {
       return Message.PauseAnswer.refused("The gate cannot learn where the queues end.");
     }
+    // The source's notes cannot tell it from the one that has ended.
+    boolean isRepeated =
+        StoredPause.forgotten(term.zooKeeper(), Optional.of(store.pause().at().lsn())).isEmpty();
     StoredPause.write(term.zooKeeper(), term.leadership(), store.pause(), store.coversPublished());
     LOG.info("paused at {}", store.pause().at());
+    boolean isNoted = false;
     if (store.coversPublished()) {
       covering = store.pause().at().lsn();
-      tryNoting(Note.PAUSED_AT, covering);
+      isNoted = tryNoting(Note.PAUSED_AT, covering);
+    }
+    if ((!isNoted || isRepeated) && copies.store(store.pause().at().lsn()) == 0 && !isNoted) {
+      return Message.PauseAnswer.refused(
+          "The gate has stopped, but neither the source nor a copy could record that, so it would end with the data directory. Repeat the command when one of them answers.");
     }
     return new Message.PauseAnswer(store.pause().at().lsn(), "");
   }
@@ -86,6 +100,9 @@ public final class PauseRequests {
           "The source has to note the end of the pause, and does not answer. If it is gone for good, \"tidemark promote --source-lost\" ends the pause.");
     }
     StoredPause.end(term.zooKeeper(), term.leadership());
+    if (ended.isPresent()) {
+      copies.erase();
+    }
     term.controller().post(new Event.Resumed());
     if (forPromotion) {
       term.controller().post(new Event.HoldLifted());
@@ -138,11 +155,35 @@ public final class PauseRequests {
     }
   }
 
+  /**
+   * For a data directory that has come back from before the pause. It is repeated until all copies
+   * have answered, since capture waits for a pause that it finds on any.
+   */
+  private void takeOverFromCopies() throws Exception {
+    PauseOnCopies.Reading reading = copies.read();
+    Optional<Lsn> stored = reading.pause();
+    synchronized (this) {
+      if (stored.isPresent()
+          && stored.get().covers(term.controller().snapshot().watermarks().gate().lsn())) {
+        takeOverIfForgotten(stored);
+      }
+      if (stored.isPresent()
+          && inForce().isEmpty()
+          && StoredPause.read(term.zooKeeper()).isEmpty()) {
+        term.leadership().confirm();
+        copies.erase();
+      }
+    }
+    if (reading.isComplete()) {
+      Thread.sleep(Long.MAX_VALUE);
+    }
+  }
+
   /** Capture reads nothing until ZooKeeper knows of it, so nothing above it has been published. */
   private synchronized void takeOverIfForgotten(Optional<Lsn> noted) throws Exception {
     Optional<Pause> forgotten = StoredPause.forgotten(term.zooKeeper(), noted);
     if (forgotten.isPresent()) {
-      LOG.info("the source has a note of a pause at {}, which stays in force", noted.get());
+      LOG.info("found a record of a pause at {}, which stays in force", noted.get());
       term.controller().post(new Event.PauseRestored(forgotten.get()));
       StoredPause.write(term.zooKeeper(), term.leadership(), forgotten.get(), true);
     }

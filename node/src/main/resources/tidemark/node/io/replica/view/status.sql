@@ -56,11 +56,16 @@ CREATE VIEW tidemark.status AS
     LEFT JOIN (SELECT * FROM tidemark_data.fresh_status OFFSET 0) f ON true,
       LATERAL (SELECT NOT readable AND f.document ->> 'state' IN ('following', 'degraded', 'behind')) verdict(closed);
 
--- A table stays closed while Tidemark is down, so the last posted status counts however old it is.
+-- A table stays closed while Tidemark is down, so the last posted status counts however old it is. Others may
+-- have begun to refuse since, and a row without a name says so.
 CREATE VIEW tidemark.closed_tables AS
 SELECT name, cause, reason, fix, since_lsn, since, posted_at AS reported_at
 FROM tidemark_data.posted_status, json_to_recordset(document::json #> '{closed,tables}')
-  AS each_one(name text, cause text, reason text, fix text, since_lsn pg_lsn, since timestamptz);
+  AS each_one(name text, cause text, reason text, fix text, since_lsn pg_lsn, since timestamptz)
+UNION ALL
+SELECT NULL, 'unknown', 'Tidemark is not reporting to this server, so it is unknown whether any other table is closed.',
+  'Start Tidemark, or see "tidemark status".', NULL, NULL, (SELECT posted_at FROM tidemark_data.posted_status)
+WHERE NOT EXISTS (SELECT FROM tidemark_data.fresh_status);
 
 -- The other views have no rows without a fresh status.
 CREATE VIEW tidemark.channels AS

@@ -1,0 +1,23 @@
+# A skew in time, when the source's clock is stepped
+
+## The problem
+In-step mode compared commit times. Those also identify the source's WAL, so they must rise with every commit and follow from the WAL alone. After one commit
+dated a day ahead they rise by 2 µs a commit for a day, and a skew of 1 s then allows 500,000 commits.
+
+## Options
+None but the last was built, so there are no figures for the others.
+
+| Option | Why not |
+|---|---|
+| Delete the skew in time | Operators think in seconds, and existing files use it |
+| Let the derived time run on at the true rate, from an offset | It never meets the real clock again, so every lag figure stays wrong. And the offset is state that a reread of the WAL does not have |
+| Add a multiple of an hour to a time that lies far back | Stateless, but just as permanent. Commits with an origin's old time would each add an hour |
+| A second time in every watermark | Exact, but changes frames, positions and every publish, for a rare fault |
+| **The gate's own monotonic clock, as a second bound** | Chosen. About 60 lines in `core`, and nothing stored |
+
+## The choice
+The gate remembers when it passed each LSN, in steps of an eighth of the skew. The limit is the lower of the two bounds. The first unpublished commit is always
+allowed, so it cannot deadlock.
+
+Arrival is as good as the source's clock only while capture keeps up. A backlog arrives faster than it was written, and a new gate sees all that is queued at once.
+While the clock is right, the commit times bound those. In a backlog from a time in which the clock was wrong, the skew is counted in time of arrival alone.
