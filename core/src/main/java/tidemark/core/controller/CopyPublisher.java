@@ -70,7 +70,7 @@ final class CopyPublisher {
 
   void handle(CopyEvent event, Step step) {
     if (event instanceof CopyEvent.CatalogRead read) {
-      site.catalogs().add(read.catalog());
+      site.catalogs().add(copy.name(), read.catalog());
     } else if (event instanceof CopyEvent.QuarantineRead read && !outdated) {
       copy.setQuarantined(read.relations());
     } else if (event instanceof CopyEvent.ViewsRead read && !outdated) {
@@ -241,9 +241,9 @@ final class CopyPublisher {
     copy.isCurrent();
     if (!copy.isBehindHead()) {
       site.opened();
-      step.log(
-          "the replica is consistent and open for reading: site %s, at %s",
-          site.name(), site.consistent());
+      // A server that withholds LSNs says which one it shows only when it is asked to reveal one.
+      String at = site.consistent().equals(TimedLsn.ZERO) ? "" : ", at " + site.consistent();
+      step.log("the replica is consistent and open for reading: site %s%s", site.name(), at);
     }
   }
 

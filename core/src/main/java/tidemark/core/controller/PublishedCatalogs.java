@@ -1,5 +1,7 @@
 package tidemark.core.controller;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -9,6 +11,9 @@ import tidemark.core.log.Lsn;
 public final class PublishedCatalogs {
   /** Never empty. */
   private final NavigableMap<Lsn, CatalogVersion> bySince = new TreeMap<>();
+
+  /** By copy, where the catalog that it last reported begins. */
+  private final Map<String, Lsn> latestOf = new HashMap<>();
 
   private final boolean siteWaits;
   private Lsn published = Lsn.ZERO;
@@ -36,17 +41,21 @@ public final class PublishedCatalogs {
     return lsn.covers(reportedSince);
   }
 
-  void add(CatalogVersion version) {
+  void add(String copy, CatalogVersion version) {
     reportedSince = reportedSince.min(version.since());
     bySince.put(version.since(), version);
+    latestOf.put(copy, version.since());
     Lsn closing = version.catalog().incompleteSince().lsn();
     if (siteWaits && !published.covers(closing) && !closing.covers(version.since())) {
       // The site will publish none of these, and a long wait must not pile them up. One stays to
-      // say that a table is closed from there on. It must be at that very LSN, since a copy that
-      // was
-      // filled from the source keeps its tables closed for longer, and so removes other entries.
+      // say that a table is closed from there on. A copy that was filled from the source keeps its
+      // tables closed for longer than the others, so those stay too that hold no site, and the one
+      // at which each copy stands.
       bySince.putIfAbsent(closing, version);
-      bySince.subMap(closing, false, version.since(), false).clear();
+      bySince
+          .subMap(closing, false, version.since(), false)
+          .entrySet()
+          .removeIf(each -> each.getValue().catalog().holdsSites() && !latestOf.containsValue(each.getKey()));
     }
   }
 

@@ -1,5 +1,6 @@
 package tidemark.core.ddl;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.HashMap;
@@ -188,6 +189,17 @@ public sealed interface SchemaChange extends SourceMessage {
 
     public Close(List<Integer> tables, ClosureReason.Cause cause, String detail) {
       this(tables, cause, detail, Map.of());
+    }
+
+    /** For the tables that a new copy with this catalog lacks. Others may open them meanwhile. */
+    public static Close forRebuild(Collection<Integer> tables, Catalog catalog) {
+      Map<Integer, SiteHold> holds = new TreeMap<>();
+      for (int table : tables) {
+        ClosureReason closure = catalog.closed().get(table);
+        boolean isNew = closure != null && closure.hold() == SiteHold.NEVER;
+        holds.put(table, isNew ? SiteHold.NEVER : SiteHold.ALWAYS);
+      }
+      return new Close(List.copyOf(tables), ClosureReason.Cause.NOT_COPIED, "", holds);
     }
 
     @Override

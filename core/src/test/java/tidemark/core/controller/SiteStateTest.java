@@ -57,8 +57,8 @@ class SiteStateTest {
   @Test
   void aSiteThatWaitsDoesNotPublishWhereOnlyOneCopyHadAllTablesOpen() {
     SiteState site = site(new ClusterSpec.Site("main", 1, Specs.sharded(1, 1, 2).copies(), true));
-    site.catalogs().add(closed(200, 500));
-    site.catalogs().add(closed(600, 600));
+    site.catalogs().add("copy", closed(200, 500));
+    site.catalogs().add("copy", closed(600, 600));
 
     assertThat(site.publishable(at(700)).lsn()).isEqualTo(new Lsn(199));
   }
@@ -67,7 +67,7 @@ class SiteStateTest {
   @Test
   void aSiteThatWaitsPublishesNoMoreThanItHasApplied() {
     SiteState site = site(new ClusterSpec.Site("main", 1, Specs.sharded(1, 1, 1).copies(), true));
-    site.catalogs().add(closed(200, 0));
+    site.catalogs().add("copy", closed(200, 0));
 
     assertThat(site.publishable(at(0)).lsn()).isEqualTo(Lsn.ZERO);
     assertThat(site.publishable(at(100)).lsn()).isEqualTo(Lsn.ZERO);
@@ -161,7 +161,7 @@ class SiteStateTest {
   void aResumedHeadHasNoLsnInTheStatusUntilItsClosedTablesAreKnown() {
     List<Consumer<SiteState>> news =
         List.of(
-            site -> site.catalogs().add(closed(200, 200)),
+            site -> site.catalogs().add("copy", closed(200, 200)),
             site -> site.setQuarantinedOnHead(List.of()),
             site -> connect(site.read(0), 700));
     for (Consumer<SiteState> last : news) {
@@ -171,7 +171,7 @@ class SiteStateTest {
       site.published(at(500), step);
       site.opened();
       site.read(1).failed("no answer", 0);
-      site.catalogs().add(closed(200, 600));
+      site.catalogs().add("copy", closed(200, 600));
       news.stream().filter(each -> !each.equals(last)).forEach(each -> each.accept(site));
       assertThat(snapshot(cluster, site).reportable()).isEmpty();
 

@@ -1,10 +1,11 @@
 package tidemark.core.simulation;
 
+import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Catalog;
 
 /**
  * A table that has been closed refuses readers until its rows are right again; {@link Whole}
- * compares them. A site that waits for closed tables never shows an LSN at which one is closed.
+ * compares them. A site that waits for closed tables never shows an LSN at which one is closed, other than a whole table whose resync was requested.
  */
 final class ClosedTables implements Promise {
   @Override
@@ -16,21 +17,25 @@ final class ClosedTables implements Promise {
           .world()
           .reachIf(
               site.waitsForClosedTables()
-                  && !answer
+                  && answer
                       .copies()
                       .get(0)
                       .stage()
                       .catalogAt(answer.copies().get(0).durable().lsn())
                       .catalog()
-                      .closed()
-                      .isEmpty(),
+                      .holdsSites(),
               Rare.SITE_WAITED_FOR_CLOSED_TABLE);
+      cluster.world().reachIf(site.waitsAt(answer.lsn()) && !catalog.closed().isEmpty(), Rare.WAITING_SITE_PASSED_REQUESTED_RESYNC);
       Violation.unless(
-          !site.waitsAt(answer.lsn()) || catalog.closed().isEmpty(),
+          !site.waitsAt(answer.lsn()) || catalog.closed().values().stream().allMatch(ClosedTables::canBeBroughtUpToDate),
           ClosedTables.class,
           () ->
               "%s should wait, but answers at %s, where %s are closed"
                   .formatted(answer.server(), answer.lsn(), catalog.closed().keySet()));
     }
+  }
+
+  private static boolean canBeBroughtUpToDate(ClosureReason closure) {
+    return closure.cause() == ClosureReason.Cause.REQUESTED && closure.intact();
   }
 }

@@ -15,7 +15,6 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.ClosureReason;
 
 /** Carries out the rebuilds of one copy, in the steps of the product's class of this name. */
 final class CopyRebuild {
@@ -169,10 +168,7 @@ final class CopyRebuild {
     // Some rows of a resync may lie before the offsets, so it has to start over.
     Catalog archived = cluster.workload().schema().archivedAt(snapshot);
     SchemaChange.Close close =
-        new SchemaChange.Close(
-            archived.closed().keySet().stream().sorted().toList(),
-            ClosureReason.Cause.NOT_COPIED,
-            "");
+        SchemaChange.Close.forRebuild(archived.closed().keySet().stream().sorted().toList(), archived);
     gate.world.reachIf(!close.tables().isEmpty(), Rare.REBUILT_WITH_CLOSED_TABLE);
     Lsn floor = close.tables().isEmpty() ? snapshot : cluster.workload().announce(close);
     Catalog catalog = close.applyTo(archived).catalog();

@@ -263,7 +263,7 @@ final class Faults {
     SourceSchema schema = cluster.workload().schema();
     if (pollsLeft > 0
         && !site.waitsForClosedTables()
-        && site.answers().stream().allMatch(it -> schema.archivedAt(it.lsn()).closed().isEmpty())) {
+        && site.answers().stream().allMatch(it -> !schema.archivedAt(it.lsn()).holdsSites())) {
       world.after(world.between(5, 300), () -> switchWaitingThenRestore(site, pollsLeft - 1));
       return;
     }

@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import tidemark.core.log.TimedLsn;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +37,7 @@ final class SourceSchema implements SourceMessage.Codec {
     int[] all = IntStream.rangeClosed(1, Scenario.TABLES).toArray();
     archive.put(
         Lsn.ZERO,
-        describe(SchemaChange.Origin.FIRST_SNAPSHOT, all).applyTo(Catalog.EMPTY).catalog());
+        describe(SchemaChange.Origin.FIRST_SNAPSHOT, all).applyTo(Catalog.EMPTY).catalog().committedAt(TimedLsn.ZERO));
   }
 
   /** The views follow from the names alone, since no column ever changes. */

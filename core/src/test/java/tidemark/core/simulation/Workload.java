@@ -91,6 +91,12 @@ final class Workload {
     return new Lsn(history.end());
   }
 
+  /** As for a failure on a replica, for which sites wait. */
+  void closeAsDamaged(int table) {
+    history.closes(table);
+    announce(new SchemaChange.Close(List.of(table), ClosureReason.Cause.REPLICA_FAILED, ""));
+  }
+
   /** As {@code tidemark resync} does, whoever is writing to the table. */
   void requestResync(int table) {
     history.closes(table);

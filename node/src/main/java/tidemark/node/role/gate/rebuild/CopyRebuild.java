@@ -3,7 +3,6 @@ package tidemark.node.role.gate.rebuild;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,7 +27,6 @@ import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.SiteHold;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
@@ -259,7 +257,7 @@ final class CopyRebuild {
     Lsn floor = basis.floor();
     if (!built.closed().equals(catalog.closed())) {
       // The other copies must close those tables too, and until then this one shows nothing.
-      floor = resyncSource.orElseThrow().announce(closing(built.closed().keySet(), built));
+      floor = resyncSource.orElseThrow().announce(SchemaChange.Close.forRebuild(built.closed().keySet(), built));
     }
     checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
     for (Target target : targets) {
@@ -335,21 +333,9 @@ final class CopyRebuild {
         .map(Table::id)
         .filter(id -> snapshot.catalog().table(id).isEmpty())
         .forEach(unread::add);
-    SchemaChange.Close close = closing(unread, catalog);
+    SchemaChange.Close close = SchemaChange.Close.forRebuild(unread, catalog);
     Lsn floor = unread.isEmpty() ? snapshot.lsn() : resyncSource.announce(close);
     return new Basis(close.applyTo(catalog).catalog(), floor);
-  }
-
-  /** Other copies may open a table meanwhile, and must still agree on whether sites wait for it. */
-  private static SchemaChange.Close closing(Set<Integer> tables, Catalog catalog) {
-    Map<Integer, SiteHold> holds = new HashMap<>();
-    for (int table : tables) {
-      ClosureReason closure = catalog.closed().get(table);
-      holds.put(
-          table,
-          closure != null && closure.hold() == SiteHold.NEVER ? SiteHold.NEVER : SiteHold.ALWAYS);
-    }
-    return new SchemaChange.Close(List.copyOf(tables), ClosureReason.Cause.NOT_COPIED, "", holds);
   }
 
   private static void check(Source.Snapshot snapshot, Start start) {
