@@ -1,5 +1,7 @@
 package tidemark.node.io.replica.ddl;
 
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.core.quarantine.QuarantinedRelation;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +22,8 @@ import tidemark.node.io.replica.view.ShardView;
  * <p>Storage that a schema change replaces is only set aside until that LSN is published, and a
  * view follows its tables and columns through every move and rename. So the old views stay right
  * for the last LSN with no table closed, while the copy applies far beyond it. They would be wrong
- * for any later LSN. But a waiting site publishes none until a transaction ends with every table
- * open, which ends the deferral, and {@code publish.sql} refuses a gate that does not wait.
+ * for any later LSN. But a waiting site publishes none until a transaction ends with no table
+ * holding it, which ends the deferral, and {@code publish.sql} refuses a gate that does not wait.
  *
  * <p>Whether a transaction closes a table is known only at its end, so every one begins deferred.
  * All methods run in the caller's transaction, which holds {@link CatalogVersions#EXCLUSIVELY}.
@@ -98,7 +100,7 @@ final class ViewDeferral {
     }
     CatalogDiff diff = unshown.get();
     Set<Integer> changed = behindHead ? diff.tables() : diff.views();
-    refuseReaders(diff.before(), changed, commit);
+    endViews(diff.before(), changed);
     if (behindHead) {
       List<String> script = new ArrayList<>();
       diff.after().tables().stream()
@@ -109,15 +111,25 @@ final class ViewDeferral {
     }
   }
 
-  private void refuseReaders(Catalog shown, Set<Integer> relations, Lsn commit)
-      throws SQLException {
+  /**
+   * A shard's old views go on serving a head that is still below the first deferred change, or
+   * below a quarantine that has ended since.
+   */
+  private void endViews(Catalog shown, Set<Integer> relations) throws SQLException {
     if (!behindHead) {
       ReaderViews.suspend(session, shown, relations);
       return;
     }
+    Lsn first = new Lsn(session.number("SELECT min(lsn) FROM tidemark_data.catalog WHERE NOT shown"));
+    List<QuarantinedRelation> quarantined = new QuarantineTable(session).all();
     for (Table table : shown.tables()) {
       if (relations.contains(table.id())) {
-        session.execute(new ShardView(table).refusing(commit));
+        Lsn until =
+            quarantined.stream()
+                .filter(each -> each.id() == table.id() && !each.isInForce() && each.until().covers(first))
+                .map(each -> each.since().lsn())
+                .reduce(first, Lsn::min);
+        session.execute(new ShardView(table).endingAt(until));
       }
     }
   }

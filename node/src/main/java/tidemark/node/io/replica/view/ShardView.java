@@ -75,13 +75,6 @@ public record ShardView(Table table) {
     return "DO " + Sql.literal(Sql.template(ShardView.class, "end-shard-view.sql", values));
   }
 
-  /** Takes the shard view's place, so that a head that still asks for it is told to try again. */
-  public String refusing(Lsn since) {
-    return ("SELECT tidemark_data.discard('VIEW', '%1$s'); CREATE VIEW %1$s AS SELECT * FROM tidemark_data.refusal() AS (%2$s);"
-            + " SELECT tidemark.make_private('%1$s'), tidemark_data.dump_before_markers('%1$s'); COMMENT ON VIEW %1$s IS 'retired at %3$d'")
-        .formatted("tidemark_data." + name(), columnDefinitions() + ctidDefinition(), since.bits());
-  }
-
   private boolean hasRoomForCtid() {
     return table.visibleColumns().size() < MAX_COLUMNS;
   }
