@@ -1,5 +1,7 @@
 # A site that waits for closed tables
 
+Waiting has since become [the default](waiting-by-default.md), and some closed tables no longer hold a site.
+
 ## The problem
 When a table is closed, the consistent LSN advances without it. If the source is lost at that time, the site has no usable data for that table. A disaster-recovery
 site may prefer to stay at the last LSN at which every table was complete (the last *whole* LSN). But the rows of the table's resync come through the same queues as everything else,

@@ -68,21 +68,6 @@ def promotion_plans_a_query_that_is_a_string(rig):
     assert "run as a superuser" not in Path(f"{rig.replica.folder}.log").read_text(), "an ordinary role's code ran as a superuser"
 
 
-@expected_to_fail("promotion-leaves-out-a-table-that-the-wal-cannot-restore", fails_with="archive gives 42P01")
-@case()
-def promotion_leaves_out_a_rewritten_table(rig):
-    """The site does not wait. No resync can read the rewritten table, and the source is lost."""
-    one = "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1 / %d'"
-    rig.follow(f"CREATE TABLE archive (id int PRIMARY KEY, v int); INSERT INTO archive VALUES (1, 1); {one % 1}; CREATE INDEX ON archive ((id + one()))")
-    rig.source.sql(f"ALTER TABLE archive ALTER v TYPE int8 USING v + 1; {one % 0}")
-    if not rig.caught_up(60):
-        raise TimeoutError("the rewrite")
-    rig.source.stop()
-    promote(rig, "--source-lost")
-    answer = attempt(rig.replica, "TABLE archive")
-    assert answer == [(1, 2)], f"archive gives {answer}"
-
-
 @expected_to_fail("ddl-beside-a-long-lock-counts-as-unread", fails_with="accept-old-grants")
 @case()
 def grant_beside_a_long_lock_counts_as_unread(rig):

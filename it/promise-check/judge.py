@@ -146,7 +146,7 @@ class Judge:
                     self.check([1, 2] + also + of_table, False, "wrong rows", read, f"{read['kind']}: {table} at {lsn:X} is {digest}, on the source {expected}")
             if "own" in read:
                 self.check(52, counts[read["own"][0]] >= read["own"][1] and lsn >= read["own"][2], "lacks the write that it waited for", read)
-            if read["site"] == self.layout.waiting_site and end > self.synced:
+            if read["site"] in self.layout.waiting_sites and end > self.synced:
                 self.check(39, counts[CLOSER] % 2 == 0, "published an LSN at which a table was closed", read, f"at {lsn:X}")
             if read["kind"] == "transfers":
                 sensitive += read["digests"][-1][1] != source.digest("bank.holds", [max(0, counts[0] - 1)] + counts[1:])
@@ -342,7 +342,7 @@ class Judge:
             said = [status for status in self.record["status"] if status["site"] == site.name and start + 10 < status["start"] < end - 1]
             pids = "|".join(str(other["pid"]) for other in self.record["locked"] if other["start"] < end and other["end"] > start)
             for status in said:
-                if status["state"] == "waiting" and not status["closed"] or status["state"] == "waiting" and site.name != self.layout.waiting_site:
+                if status["state"] == "waiting" and not status["closed"] or status["state"] == "waiting" and site.name not in self.layout.waiting_sites:
                     self.check(51, re.search(rf"pid ({pids})\b", status["summary"]), "did not name the lock's holder", status, status["summary"])
 
     # Time.
@@ -463,7 +463,7 @@ class Judge:
             for read in self.record["read"]:
                 if paused["end"] < read["start"] and read["end"] < resuming["end"]:
                     self.check(53, read["lsn"] <= lsn, "a read above the LSN of the pause", read, f"{read['lsn']:X} above {lsn:X}")
-                    if report["reached"] and read["lsn"] < lsn and read["site"] != self.layout.waiting_site and read["start"] > paused["end"] + 3 * (read["site"] == "recovery"):
+                    if report["reached"] and read["lsn"] < lsn and read["site"] not in self.layout.waiting_sites and read["start"] > paused["end"] + 3 * (read["site"] == "recovery"):
                         self.check(53, False, f"'reached', but site {read['site']} was below it", read, f"{read['lsn']:X} below {lsn:X}")
 
     def verify_is_right(self):

@@ -13,4 +13,4 @@ or of any until the resync was requested. It also lacked what a transaction had 
 
 **Cost.** A table that a copy has closed takes room there for its changes. They count towards the 4 GB for tables that need an operator. The promotion scans such a table once more, after the others have opened.
 
-**Test.** `LastWholeRowsTest.soAreThoseFromARejectedOneOnAndThoseBeforeTheRewrite`
+**Test.** None any more: the list of changes was removed when [sites began to wait by default](../waiting-by-default.md).

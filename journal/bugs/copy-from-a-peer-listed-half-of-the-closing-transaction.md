@@ -13,4 +13,4 @@ had written before the rewrite, and its `TRUNCATE`. A row that it had updated wa
 
 **Cost.** A build from a peer copies those rows too. A copy that is built from the source still has no earlier rows of a closed table.
 
-**Test.** `LastWholeRowsTest.aCopyThatIsBuiltFromItsPeerListsWhatTheClosingTransactionHadWritten`
+**Test.** None any more: the list of changes was removed when [sites began to wait by default](../waiting-by-default.md).

@@ -13,4 +13,4 @@ The table itself [is still left out](promotion-leaves-out-a-table-that-the-wal-c
 
 **Cost.** During any resync, the table's changes are staged twice on each copy.
 
-**Test.** `LastWholeRowsTest.theLaterChangesOfARewrittenTableAreListed`
+**Test.** None any more: the list of changes was removed when [sites began to wait by default](../waiting-by-default.md).

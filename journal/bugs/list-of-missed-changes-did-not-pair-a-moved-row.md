@@ -12,4 +12,4 @@ Fixed. Lost data.
 
 **Cost.** The list has one more column, and one more row for each update of a key.
 
-**Test.** `LastWholeRowsTest.theListSaysWhichRowHasTheToastedValuesOfOneWithANewKey`
+**Test.** None any more: the list of changes was removed when [sites began to wait by default](../waiting-by-default.md).

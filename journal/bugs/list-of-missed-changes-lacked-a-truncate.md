@@ -13,4 +13,4 @@ A copy that was built from its peer since has only the whole rows and the change
 
 **Cost.** One more statement for such a truncation, and the disk for those rows until the table opens.
 
-**Test.** `LastWholeRowsTest.soAreATruncationAndTheRowsThatWereLoadedBeforeTheRewrite`
+**Test.** None any more: the list of changes was removed when [sites began to wait by default](../waiting-by-default.md).

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import tidemark.core.ProblemException;
@@ -133,21 +132,6 @@ public final class Batch {
     } else {
       defer(channel, StagedChanges.deferredStream(change.table()), change, part);
     }
-  }
-
-  /** Takes a change that it {@link #skips}. */
-  void addSkipped(int channel, Change change, FrameItem.Part part) {
-    long stream = StagedChanges.skippedStream(change.table());
-    deferred.computeIfAbsent(
-        new Deferral(channel, stream),
-        key ->
-            new ByteWriter(1024)
-                .list(
-                    Optional.ofNullable(byId.get(change.table()))
-                        .map(Table::columns)
-                        .orElse(List.of()),
-                    (column, out) -> out.text(column.name())));
-    defer(channel, stream, change, part);
   }
 
   private void defer(int channel, long stream, Change change, FrameItem.Part part) {

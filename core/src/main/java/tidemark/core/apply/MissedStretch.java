@@ -69,7 +69,7 @@ public record MissedStretch(
   }
 
   /** Those in the rest of a chunk, up to an LSN. */
-  public static List<Committed> changes(ByteReader in, Lsn upTo) {
+  private static List<Committed> changes(ByteReader in, Lsn upTo) {
     List<Committed> changes = new ArrayList<>();
     while (in.remaining() > 0) {
       if (FrameItem.read(in) instanceof FrameItem.Part part && upTo.covers(part.commit().lsn())) {

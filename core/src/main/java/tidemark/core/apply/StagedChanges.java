@@ -58,20 +58,12 @@ public interface StagedChanges {
   }
 
   /**
-   * The stream of all changes that a table has <em>missed</em> since it was closed. Its chunks are
+   * The stream of all changes that a table has <em>missed</em> since it was closed intact. Its chunks are
    * like the deferred ones, but only a promotion reads them. A copy that lacks the stream's start
    * keeps none of it.
    */
   static long missedStream(int table) {
     return deferredStream(table) - (1L << Integer.SIZE);
-  }
-
-  /**
-   * The stream of the changes that a copy has <em>skipped</em> while it alone had the table closed.
-   * A promotion lists them, and never applies them. Each chunk begins with the columns' names.
-   */
-  static long skippedStream(int table) {
-    return missedStream(table) - (1L << Integer.SIZE);
   }
 
   BarrierState barrierState(long barrier);

@@ -431,14 +431,8 @@ public final class Worker {
         batch.addToClosed(channel, change, part);
         stageChanged = true;
         ordinal++;
-      } else {
-        if (origin != Origin.DEFERRED_CHUNK && batch.skips(change.table(), commit)) {
-          batch.addSkipped(channel, change, part);
-          stageChanged = true;
-        }
-        if (!applyChange(change, commit, batch, staged)) {
-          return false;
-        }
+      } else if (!applyChange(change, commit, batch, staged)) {
+        return false;
       }
     }
     return true;

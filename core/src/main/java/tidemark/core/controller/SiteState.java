@@ -506,9 +506,14 @@ final class SiteState {
 
   /** What the head, or a copy that it reads, has closed by itself. */
   private List<QuarantinedRelation> quarantined() {
-    List<QuarantinedRelation> all = new ArrayList<>(quarantinedOnHead.orElse(List.of()));
+    List<QuarantinedRelation> all = new ArrayList<>();
     for (CopyState copy : read) {
       all.addAll(copy.quarantined());
+    }
+    // A head has no rows, so only the copies can tell that a relation is new.
+    for (QuarantinedRelation each : quarantinedOnHead.orElse(List.of())) {
+      boolean isNew = all.stream().anyMatch(other -> other.id() == each.id() && other.isNew());
+      all.add(0, isNew ? each.asNew() : each);
     }
     return all;
   }

@@ -1,5 +1,6 @@
 package tidemark.core.quarantine;
 
+import tidemark.core.schema.SiteHold;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -16,9 +17,18 @@ import tidemark.core.schema.ClosureReason;
  *     LSN the relation is still complete.
  * @param until the commit that gave it new storage; {@link Lsn#MAX} while it has none
  * @param error what the server said
+ * @param isNew whether the server could not create it, and has never had it. No site waits then.
  */
 public record QuarantinedRelation(
-    int id, TimedLsn since, Lsn until, StorageForm form, String error) {
+    int id, TimedLsn since, Lsn until, StorageForm form, String error, boolean isNew) {
+  public QuarantinedRelation(int id, TimedLsn since, Lsn until, StorageForm form, String error) {
+    this(id, since, until, form, error, false);
+  }
+
+  public QuarantinedRelation asNew() {
+    return new QuarantinedRelation(id, since, until, form, error, true);
+  }
+
   /** Looks up the source's catalog at an LSN. */
   @FunctionalInterface
   public interface CatalogHistory<E extends Exception> {
@@ -34,7 +44,7 @@ public record QuarantinedRelation(
   }
 
   /**
-   * The last position up to {@code reached} at which no relation was closed, whether by the source
+   * The last position up to {@code reached} at which no closure held the sites, whether by the source
    * or locally; zero if there was none. A local closure ends in a resync, which may end in another
    * closure, so this follows the chain back.
    */
@@ -45,7 +55,7 @@ public record QuarantinedRelation(
     while (!whole.lsn().equals(Lsn.ZERO)) {
       Lsn lsn = whole.lsn();
       Optional<TimedLsn> since =
-          quarantined.stream().filter(each -> each.closes(lsn)).map(each -> each.since).findAny();
+          quarantined.stream().filter(each -> !each.isNew && each.closes(lsn)).map(each -> each.since).findAny();
       if (since.isEmpty()) {
         break;
       } else if (since.get().lsn().equals(Lsn.ZERO)) {
@@ -62,9 +72,12 @@ public record QuarantinedRelation(
       Catalog catalog, Lsn lsn, Collection<QuarantinedRelation> quarantined) {
     Map<Integer, ClosureReason> closures = new TreeMap<>();
     for (QuarantinedRelation each : quarantined.stream().filter(q -> q.closes(lsn)).toList()) {
-      closures.putIfAbsent(
+      ClosureReason atSource = catalog.closed().get(each.id);
+      boolean holds = !each.isNew || (atSource != null && atSource.hold().holds());
+      closures.merge(
           each.id,
-          ClosureReason.of(ClosureReason.Cause.REPLICA_FAILED, each.error).withSince(each.since));
+          ClosureReason.of(ClosureReason.Cause.REPLICA_FAILED, each.error).withSince(each.since).withHold(holds ? SiteHold.ALWAYS : SiteHold.NEVER),
+          (first, next) -> holds ? first.withHold(SiteHold.ALWAYS) : first);
     }
     return catalog.closing(closures);
   }

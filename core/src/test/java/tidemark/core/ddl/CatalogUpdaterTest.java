@@ -1,5 +1,6 @@
 package tidemark.core.ddl;
 
+import tidemark.core.log.TimedLsn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -431,6 +432,99 @@ class CatalogUpdaterTest {
 
     apply(Origin.COMPARISON, now(), new Relation(4).named("later"));
     assertThat(catalog.nameOf(4)).isEqualTo("public.later");
+  }
+
+  @Test
+  void sitesWaitForATableThatWasWholeButNotForItsRequestedResync() {
+    start(new Relation(LEAF));
+    assertThat(heldSince(10)).isZero();
+    close(LEAF, Cause.REQUESTED);
+    assertThat(heldSince(20)).isZero();
+    Catalog requested = catalog;
+
+    close(LEAF, Cause.COPY_FAILED);
+    assertThat(heldSince(30)).isEqualTo(30);
+    close(LEAF, Cause.REQUESTED);
+    assertThat(heldSince(40)).isEqualTo(30);
+
+    catalog = requested;
+    apply(Origin.TRIGGER, now(), new Relation(LEAF).storage(2, 2));
+    assertThat(heldSince(50)).isEqualTo(50);
+  }
+
+  @Test
+  void sitesWaitForANewTableOnlyWhileItCanBeCopied() {
+    start(new Relation(ROOT).valueNamed("_tm_first"));
+    assertThat(heldSince(10)).isZero();
+
+    apply(Origin.TRIGGER, now(), new Relation(LEAF));
+    assertThat(heldSince(20)).isEqualTo(20);
+    close(LEAF, Cause.ROW_TOO_LARGE);
+    assertThat(heldSince(30)).isZero();
+    apply(Origin.TRIGGER, now(), new Relation(ROOT));
+    assertThat(heldSince(40)).as("nor once it is mended").isZero();
+    assertThat(catalog.closed()).containsOnlyKeys(ROOT, LEAF);
+  }
+
+  @Test
+  void aTableIsNewUntilItsTransactionEnds() {
+    for (boolean ends : List.of(false, true)) {
+      start(new Relation(ROOT));
+      heldSince(10);
+      apply(Origin.TRIGGER, now(), new Relation(LEAF).flag(Flag.EMPTY).flag(Flag.CURRENT));
+      if (ends) {
+        heldSince(20);
+      }
+      apply(Origin.TRIGGER, now(), new Relation(LEAF).valueNamed("_tm_later"));
+      assertThat(heldSince(30)).isEqualTo(ends ? 30 : 0);
+    }
+  }
+
+  @Test
+  void sitesWaitForAWholeParentThatANewTableClosesButNotForAWiderSelection() {
+    start(new Relation(ROOT).partitioned());
+    heldSince(10);
+    Catalog whole = catalog;
+    apply(Origin.TRIGGER, now(), new Relation(LEAF).under(ROOT).valueNamed("_tm_x"));
+    assertThat(heldSince(20)).isEqualTo(20);
+
+    catalog = whole;
+    apply(Origin.SELECTION, now(), joining());
+    assertThat(heldSince(30)).isZero();
+    assertThat(catalog.isClosed(4)).isTrue();
+  }
+
+  @Test
+  void aCatalogOfFormat5HoldsForEveryTableUntilSitesGoOnFromWhatTheyHavePublished() {
+    start(new Relation(ROOT), new Relation(LEAF));
+    heldSince(10);
+    catalog =
+        new Catalog(
+            catalog.tables(), List.of(), catalog.types(), Map.of(), TimedLsn.ZERO, catalog.source(), null, false, catalog.limits());
+    apply(Origin.TRIGGER, now(), new Relation(MIDDLE).valueNamed("_tm_x"));
+    assertThat(heldSince(20)).isEqualTo(20);
+    Catalog stored = catalog;
+
+    catalog = new SchemaChange.GoOn(new Lsn(19)).applyTo(stored).catalog();
+    assertThat(heldSince(30)).as("a site still has its whole state").isEqualTo(20);
+    catalog = new SchemaChange.GoOn(new Lsn(20)).applyTo(stored).catalog();
+    assertThat(heldSince(30)).isZero();
+
+    close(LEAF, Cause.UNDECODABLE_VALUE);
+    assertThat(heldSince(40)).isEqualTo(40);
+    catalog = new SchemaChange.GoOn(Lsn.MAX).applyTo(catalog).catalog();
+    assertThat(heldSince(50)).as("it counts only once").isEqualTo(40);
+  }
+
+  private void close(int table, Cause cause) {
+    catalog = new SchemaChange.Close(List.of(table), cause, "").applyTo(catalog).catalog();
+  }
+
+  /** Ends the transaction. Returns the commit that sites stop short of; zero if there is none. */
+  private long heldSince(long commit) {
+    TimedLsn now = new TimedLsn(new Lsn(commit), 1);
+    catalog = catalog.committedAt(now);
+    return catalog.lastWhole(now).equals(now) ? 0 : catalog.lastWhole(now).lsn().bits() + 1;
   }
 
   private static Relation joining() {

@@ -1,5 +1,7 @@
 package tidemark.it.data;
 
+import tidemark.lab.rig.LocalCluster;
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -80,7 +82,7 @@ class GeneratedColumnsTest {
   @SideBySide
   @Test
   void onTheSameRelease() {
-    try (Replication replication = between(Postgres.Version.V15, Postgres.Version.V15)) {
+    try (Replication replication = continuing()) {
       assertComputed(replication, "any", ON_ANY_RELEASE, "STORED");
       assertComputed(replication, "same", ON_THE_SAME_RELEASE, "STORED");
       assertClosed(replication, "never", NEVER, "STORED");
@@ -207,7 +209,7 @@ class GeneratedColumnsTest {
   @SideBySide
   @Test
   void aChangeOnTheReplicaClosesOnlyTheTablesThatDependOnIt() {
-    try (Replication replication = between(Postgres.Version.V15, Postgres.Version.V15)) {
+    try (Replication replication = continuing()) {
       assertComputed(replication, "any", ON_ANY_RELEASE, "STORED");
       assertComputed(replication, "same", ON_THE_SAME_RELEASE, "STORED");
 
@@ -227,7 +229,7 @@ class GeneratedColumnsTest {
   @SideBySide
   @Test
   void soDoesAChangeOnTheSource() {
-    try (Replication replication = between(Postgres.Version.V15, Postgres.Version.V15)) {
+    try (Replication replication = continuing()) {
       assertComputed(replication, "any", ON_ANY_RELEASE, "STORED");
       assertComputed(replication, "same", ON_THE_SAME_RELEASE, "STORED");
 
@@ -306,10 +308,18 @@ class GeneratedColumnsTest {
     }
   }
 
+  private static Replication continuing() {
+    return between(Postgres.Version.V15, Postgres.Version.V15, Replication::continuing);
+  }
+
   private static Replication between(Postgres.Version from, Postgres.Version to) {
+    return between(from, to, UnaryOperator.identity());
+  }
+
+  private static Replication between(Postgres.Version from, Postgres.Version to, UnaryOperator<LocalCluster.Builder> choices) {
     Database source = Servers.newDatabase(from);
     source.execute(TYPES);
-    Replication replication = Replication.between(source, Servers.newDatabase(to));
+    Replication replication = Replication.between(source, Servers.newDatabase(to), choices);
     replication.catchUp();
     return replication;
   }

@@ -66,7 +66,7 @@ class ObstaclesTest {
   @SideBySide
   @Test
   void aTableThatCannotBeReplicatedIsClosedUntilItCanBe() {
-    try (Replication replication = Replication.of(SCHEMA)) {
+    try (Replication replication = Replication.ofContinuing(SCHEMA)) {
       replication.catchUp();
       replication
           .source()
@@ -212,7 +212,7 @@ class ObstaclesTest {
   @Test
   void whatWouldNotFitOnTheReplicaClosesOnlyItsTable() {
     try (Replication replication =
-        Replication.of(SCHEMA, "CREATE SCHEMA s; CREATE TABLE s.t (k int PRIMARY KEY)")) {
+        Replication.ofContinuing(SCHEMA, "CREATE SCHEMA s; CREATE TABLE s.t (k int PRIMARY KEY)")) {
       replication.catchUp();
       String columns =
           IntStream.range(0, 1600)

@@ -127,8 +127,7 @@ class ClosedTablesTest {
       Database source, Database early, Database relenting, Site lone, Site shards) {
     return Replication.between(
         source,
-        Servers.newDatabase(),
-        it ->
+        Servers.newDatabase(),it -> Replication.continuing(
             it.site(lone)
                 .site(shards)
                 .channels(4)
@@ -139,7 +138,7 @@ class ClosedTablesTest {
                 .set("sites.standby.on-closed-table", "wait")
                 .set("sites.shards.on-closed-table", "wait")
                 .set("queue.cap", "2MB")
-                .set("apply.skew", "256kB"));
+                .set("apply.skew", "256kB")));
   }
 
   private void awaitSame(Database... sites) {
@@ -250,9 +249,9 @@ class ClosedTablesTest {
 
   private void assertPromotedTo(WholeState whole, Database site, String which) {
     String report =
-        finish(cluster.command("promote", "--source-lost", "--yes", "--json", which), 0);
+        finish(cluster.command("promote", "--source-lost", "--at-last-whole", "--yes", "--json", which), 0);
     assertThat(json(report).path("final_lsn").asText()).isEqualTo(whole.lsn());
-    assertThat(report).contains("ends at the last LSN at which no table was closed");
+    assertThat(report).contains("ends at the last LSN before tables were closed");
     assertShows(whole, site);
   }
 }

@@ -194,7 +194,7 @@ class ObservedHealthTest {
     try (Site site = Site.start(new Site.Layout(1, 1, 1, false), Site::smallServer)) {
       Database source = Servers.newDatabase();
       source.execute(TABLE[0], TABLE[1], ITEMS);
-      try (Replication replication = Replication.between(source, site, it -> it)) {
+      try (Replication replication = Replication.between(source, site,it -> Replication.continuing( it))) {
         URI page = awaitAllWell(replication);
         source.execute("ALTER TABLE holds ADD _tm_from int");
         eventually(() -> assertThat(status(page).summary()).contains("1 table is closed"));
@@ -314,7 +314,7 @@ class ObservedHealthTest {
   @SideBySide
   @Test
   void aTableThatAnUnfinishedTransactionHasChangedIsNamed() {
-    try (Replication replication = Replication.of(TABLE[0], TABLE[1], ITEMS)) {
+    try (Replication replication = Replication.ofContinuing(TABLE[0], TABLE[1], ITEMS)) {
       URI page = awaitAllWell(replication);
 
       try (ReplicaLock unused = ReplicaLock.onTable(replication.replica(), "items")) {

@@ -86,7 +86,7 @@ class DefinitionsTest {
             promote(
                 replication.cluster(),
                 "--source-lost",
-                "--accept-old-grants",
+                "--accept-old-grants", "--without-table=public.unfit",
                 "--replica=" + replica.uri());
 
         assertThat(report.finalTime()).isNull();

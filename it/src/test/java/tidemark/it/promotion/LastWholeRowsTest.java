@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -75,7 +74,7 @@ class LastWholeRowsTest {
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
-      try (Pairing.Running running = pairing.start(source, 2, UnaryOperator.identity());
+      try (Pairing.Running running = pairing.start(source, 2,Replication::continuing);
           Connection open = source.connect();
           Statement writer = open.createStatement()) {
         Replication replication = running.replication();
@@ -126,7 +125,7 @@ class LastWholeRowsTest {
         List<String> ledger = source.rows("TABLE ledger");
         server.halt();
 
-        PromotionReport report = promote(replication.cluster(), "--source-lost");
+        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.reservations");
 
         assertThat(exposed(report, "reservations", copies, closed, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(holds);
@@ -209,8 +208,7 @@ class LastWholeRowsTest {
           """);
       try (Pairing.Running running =
           pairing.start(
-              source,
-              cluster -> cluster.plan(Map.of("public.files", "0-3", "public.rates", "0-3")))) {
+              source,cluster -> Replication.continuing( cluster.plan(Map.of("public.files", "0-3", "public.rates", "0-3"))))) {
         Replication replication = running.replication();
         LocalCluster cluster = replication.cluster();
         replication.catchUp();
@@ -239,7 +237,7 @@ class LastWholeRowsTest {
         List<String> expected = source.rows("TABLE expected");
         server.halt();
 
-        PromotionReport report = promote(cluster, "--source-lost");
+        PromotionReport report = promote(cluster, "--source-lost", "--without-table=public.holds");
 
         assertThat(running.promoted().rows(rows)).containsExactlyInAnyOrderElementsOf(expected);
         assertThat(Promotions.whatIsLeftOut(report)).contains("table public.holds");
@@ -249,118 +247,7 @@ class LastWholeRowsTest {
 
   @SideBySide
   @Test
-  void theLaterChangesOfARewrittenTableAreListed() {
-    try (Postgres server = Servers.small(Postgres.Version.V18)) {
-      Database source = server.createDatabase("source");
-      source.execute(SCHEMA);
-      Database replica = Servers.newDatabase();
-      try (Replication replication = Replication.between(source, replica)) {
-        replication.catchUp();
-        source.execute(
-            "BEGIN",
-            "ALTER TABLE holds ALTER k TYPE int8; UPDATE holds SET note = 'a \"b\"' WHERE k = 1",
-            "ALTER TABLE holds DROP s; DELETE FROM holds WHERE k = 2",
-            "INSERT INTO holds VALUES (0, repeat('x', 3000000))",
-            UNREADABLE,
-            "COMMIT");
-        awaitSwept(replication, List.of(replica));
-        server.halt();
-
-        String report = promote(replication.cluster(), "--source-lost").text();
-        promote(replication.cluster(), "--source-lost");
-
-        Matcher listed =
-            Pattern.compile("changes to public.holds .* listed in (\\S+)\\.").matcher(report);
-        assertThat(listed.find()).as(report).isTrue();
-        assertThat(
-                replica.rows(
-                    """
-                    SELECT change, columns ->> 'k', columns ->> 's', CASE change WHEN 'UPDATE' THEN columns ->> 'note' END
-                    FROM %s WHERE change <> 'FRAGMENT' ORDER BY 2
-                    """
-                        .formatted(listed.group(1))))
-            .containsExactly("INSERT|0||", "UPDATE|1|debit|a \"b\"", "DELETE|2||");
-        assertThat(
-                replica.value(
-                    "SELECT sum(length(decode(columns ->> 'base64', 'base64'))) FROM "
-                        + listed.group(1)))
-            .isEqualTo("3000000");
-      }
-    }
-  }
-
-  /** One channel rejects its part of a transaction, and the others may have written theirs. */
-  @SideBySide
-  @ParameterizedTest
-  @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
-  void soAreThoseFromARejectedOneOnAndThoseBeforeTheRewrite(Pairing pairing) {
-    try (Postgres server = Servers.small(pairing.from)) {
-      Database source = server.createDatabase("source");
-      source.execute(SCHEMA);
-      try (Pairing.Running running =
-          pairing.start(source, cluster -> cluster.plan(Map.of("public.rates", "0-3")))) {
-        Replication replication = running.replication();
-        replication.catchUp();
-        for (Database copy : running.copies()) {
-          copy.execute(
-              "ALTER TABLE %s ADD CHECK (k <> 50 OR v = 1)".formatted(currentTable(copy, "rates")));
-        }
-        source.execute(
-            "BEGIN",
-            "UPDATE rates SET v = 2; DELETE FROM rates WHERE k = 7",
-            "UPDATE holds SET note = NULL WHERE k = 1; ALTER TABLE holds ALTER k TYPE int8",
-            UNREADABLE,
-            "COMMIT");
-        awaitSwept(replication, running.copies());
-        server.halt();
-
-        promote(replication.cluster(), "--source-lost");
-
-        assertThat(lastListed("rates", running.copies()))
-            .containsExactlyInAnyOrderElementsOf(
-                IntStream.rangeClosed(1, 100).mapToObj(k -> k == 7 ? "7|gone" : k + "|2").toList());
-        assertThat(lastListed("holds", running.copies())).containsExactly("1|debit");
-      }
-    }
-  }
-
-  /** A large table gets new storage at a truncation, and the closing sets that aside too. */
-  @SideBySide
-  @ParameterizedTest
-  @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
-  void soAreATruncationAndTheRowsThatWereLoadedBeforeTheRewrite(Pairing pairing) {
-    try (Postgres server = Servers.small(pairing.from)) {
-      Database source = server.createDatabase("source");
-      source.execute(
-          SCHEMA,
-          """
-          CREATE TABLE big (k int PRIMARY KEY, v text); CREATE INDEX ON big ((k + one()));
-          INSERT INTO big SELECT k, repeat('x', 1500) FROM generate_series(1, 8000) k
-          """);
-      try (Pairing.Running running =
-          pairing.start(source, cluster -> cluster.plan(Map.of("public.big", "0")))) {
-        Replication replication = running.replication();
-        replication.catchUp();
-        source.execute(
-            "BEGIN",
-            "TRUNCATE big; INSERT INTO big VALUES (-1)",
-            "ALTER TABLE big ALTER k TYPE int8; ALTER TABLE big ADD w int; INSERT INTO big VALUES (-2)",
-            UNREADABLE,
-            "COMMIT");
-        awaitSwept(replication, running.copies());
-        server.halt();
-
-        PromotionReport report = promote(replication.cluster(), "--source-lost");
-
-        assertThat(listed("big", "change, columns ->> 'k'", report, running.copies()))
-            .containsExactly("TRUNCATE|", "INSERT|-1", "INSERT|-2");
-      }
-    }
-  }
-
-  @SideBySide
-  @Test
-  void aCopyThatIsBuiltFromItsPeerListsWhatTheClosingTransactionHadWritten() {
+  void aCopyThatIsBuiltFromItsPeerHasThemWithoutWhatTheClosingTransactionHadWritten() {
     try (Postgres server = Servers.small(Postgres.Version.V18);
         Site site = Site.start(new Site.Layout(1, 2, 1, false), Site::smallServer)) {
       Database source = server.createDatabase("source");
@@ -371,7 +258,7 @@ class LastWholeRowsTest {
           INSERT INTO big SELECT k, repeat('x', 1500) FROM generate_series(1, 8000) k
           """);
       try (Replication replication =
-          Replication.between(source, site, each -> each.plan(Map.of("public.big", "0")))) {
+          Replication.between(source, site,each -> Replication.continuing( each.plan(Map.of("public.big", "0"))))) {
         replication.catchUp();
         Copies.awaitFollowing(replication.cluster());
         List<String> rates = source.rows("TABLE rates");
@@ -397,63 +284,13 @@ class LastWholeRowsTest {
         site.copies().get(0).postgres().halt();
         server.halt();
 
-        PromotionReport report = promote(replication.cluster(), "--source-lost");
+        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.rates", "--without-table=public.big");
 
-        assertThat(lastListed("rates", left)).containsExactly("1|2", "7|gone");
-        assertThat(listed("big", "change, columns ->> 'k'", report, left))
-            .containsExactly("TRUNCATE|", "INSERT|-1", "INSERT|-2");
+        assertThat(exposed(report, "big", left, Lsn.ZERO, Lsn.MAX)).hasSize(8000);
         assertThat(exposed(report, "rates", left, Lsn.ZERO, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(rates);
       }
     }
-  }
-
-  @SideBySide
-  @Test
-  void theListSaysWhichRowHasTheToastedValuesOfOneWithANewKey() {
-    try (Postgres server = Servers.small(Postgres.Version.V18)) {
-      Database source = server.createDatabase("source");
-      source.execute(
-          SCHEMA,
-          """
-          ALTER TABLE holds ALTER note SET STORAGE EXTERNAL; UPDATE holds SET note = repeat('x', 9000) WHERE k < 4
-          """);
-      Database replica = Servers.newDatabase();
-      try (Replication replication = Replication.between(source, replica)) {
-        replication.catchUp();
-        source.execute(
-            "BEGIN",
-            "ALTER TABLE holds ALTER k TYPE int8; UPDATE holds SET k = -k WHERE k < 4",
-            UNREADABLE,
-            "COMMIT");
-        awaitSwept(replication, List.of(replica));
-        server.halt();
-
-        PromotionReport report = promote(replication.cluster(), "--source-lost");
-
-        String pairs =
-            "change, columns ->> 'k', min(columns ->> 'k') FILTER (WHERE change = 'MOVE') OVER (PARTITION BY move)";
-        assertThat(listed("holds", pairs, report, List.of(replica)))
-            .filteredOn(line -> line.startsWith("INSERT"))
-            .containsExactlyInAnyOrder("INSERT|-1|1", "INSERT|-2|2", "INSERT|-3|3");
-      }
-    }
-  }
-
-  /** A table's lists of changes, each in its order. */
-  private static List<String> listed(
-      String table, String columns, PromotionReport report, List<Database> copies) {
-    String name = "SELECT relname FROM pg_class WHERE relkind = 'r' AND relname ~ '^missed_%s_'";
-    return copies.stream()
-        .filter(copy -> copy.uri().equals(report.writeTo()) || report.shards().contains(copy.uri()))
-        .flatMap(
-            copy ->
-                copy
-                    .rows(
-                        "SELECT %s FROM tidemark.%s ORDER BY lsn, position"
-                            .formatted(columns, copy.value(name.formatted(table))))
-                    .stream())
-        .toList();
   }
 
   /**
@@ -470,7 +307,7 @@ class LastWholeRowsTest {
           ALTER TABLE rates ADD twice int GENERATED ALWAYS AS (v * 2) STORED;
           CREATE TABLE thirds (k int PRIMARY KEY, g numeric(8, 1) GENERATED ALWAYS AS (k / 3.0) STORED); INSERT INTO thirds VALUES (1)
           """);
-      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+      try (Replication replication = Replication.between(source, Servers.newDatabase(),Replication::continuing)) {
         LocalCluster cluster = replication.cluster();
         replication.catchUp();
         source.execute("ALTER TABLE thirds ALTER g TYPE numeric(8, 3)", UNREADABLE);
@@ -482,24 +319,10 @@ class LastWholeRowsTest {
         source.execute("BEGIN", READABLE, "UPDATE rates SET v = 2", UNREADABLE, "COMMIT");
         replication.catchUp();
         server.halt();
-        promote(cluster, "--source-lost");
+        promote(cluster, "--source-lost", "--without-table=public.thirds");
         assertThat(replication.replica().value("SELECT sum(twice) FROM rates")).isEqualTo("400");
       }
     }
-  }
-
-  /** For each key in a table's lists of changes, what the last one leaves of the next column. */
-  private static List<String> lastListed(String table, List<Database> copies) {
-    String query =
-        """
-        SELECT DISTINCT ON (1) columns ->> 'k',
-          CASE change WHEN 'DELETE' THEN 'gone' ELSE concat(columns ->> 'v', columns ->> 's', columns ->> 'note') END
-        FROM tidemark.%s ORDER BY 1, lsn DESC, position DESC
-        """;
-    String name = "SELECT relname FROM pg_class WHERE relkind = 'r' AND relname ~ '^missed_%s_'";
-    return copies.stream()
-        .flatMap(copy -> copy.rows(query.formatted(copy.value(name.formatted(table)))).stream())
-        .toList();
   }
 
   @SideBySide
@@ -510,7 +333,7 @@ class LastWholeRowsTest {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       Database replica = Servers.newDatabase();
-      try (Replication replication = Replication.between(source, replica)) {
+      try (Replication replication = Replication.between(source, replica,Replication::continuing)) {
         replication.catchUp();
         List<String> rates = source.rows("TABLE rates");
         source.execute(UNREADABLE);
@@ -529,7 +352,7 @@ class LastWholeRowsTest {
         assertThat(replica.rows("SELECT FROM tidemark_data.stage WHERE stream < -(2 ^ 32)"))
             .isEmpty();
         server.halt();
-        PromotionReport report = promote(replication.cluster(), "--source-lost");
+        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.rates");
         assertThat(exposed(report, "rates", List.of(replica), Lsn.ZERO, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(rates);
       }
@@ -544,7 +367,7 @@ class LastWholeRowsTest {
       source.execute(SCHEMA);
       try (Pairing.Running running =
           Pairing.OLD_TO_NEW_SHARDS.start(
-              source, cluster -> cluster.plan(Map.of("public.rates", "0-3")))) {
+              source,cluster -> Replication.continuing( cluster.plan(Map.of("public.rates", "0-3"))))) {
         Replication replication = running.replication();
         replication.catchUp();
         List<String> rates = source.rows("TABLE rates");
@@ -556,7 +379,7 @@ class LastWholeRowsTest {
         awaitSwept(replication, running.copies());
         server.halt();
 
-        PromotionReport report = promote(replication.cluster(), "--source-lost");
+        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.rates");
 
         assertThat(exposed(report, "rates", running.copies(), whole, closed))
             .containsExactlyInAnyOrderElementsOf(rates);
@@ -574,7 +397,7 @@ class LastWholeRowsTest {
       Database replica = Servers.newDatabase();
       try (Replication replication =
           Replication.between(
-              source, replica, cluster -> cluster.plan(Map.of("public.rates", "0-7")))) {
+              source, replica,cluster -> Replication.continuing( cluster.plan(Map.of("public.rates", "0-7"))))) {
         replication.catchUp();
         List<String> rates = source.rows("TABLE rates");
         Lsn whole = replication.sourceLsn();
@@ -586,7 +409,7 @@ class LastWholeRowsTest {
         awaitSwept(replication, List.of(replica));
         server.halt();
 
-        PromotionReport report = promote(replication.cluster(), "--source-lost");
+        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.rates");
 
         assertThat(exposed(report, "rates", List.of(replica), whole, closed))
             .containsExactlyInAnyOrderElementsOf(rates);
@@ -602,7 +425,7 @@ class LastWholeRowsTest {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       Database replica = Servers.newDatabase();
-      try (Replication replication = Replication.between(source, replica)) {
+      try (Replication replication = Replication.between(source, replica,Replication::continuing)) {
         replication.catchUp();
         List<String> rates = source.rows("TABLE rates");
         List<String> holds = source.rows("TABLE holds");
@@ -624,7 +447,7 @@ class LastWholeRowsTest {
         server.halt();
 
         PromotionReport report =
-            promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
+            promote(replication.cluster(), "--source-lost", "--without-table=public.rates", "--without-table=public.holds", "--replica=" + replica.uri());
 
         assertThat(exposed(report, "rates", List.of(replica), Lsn.ZERO, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(rates);
@@ -643,7 +466,7 @@ class LastWholeRowsTest {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       Database replica = Servers.newDatabase();
-      try (Replication replication = Replication.between(source, replica)) {
+      try (Replication replication = Replication.between(source, replica,Replication::continuing)) {
         replication.catchUp();
         List<String> rates = source.rows("TABLE rates");
         String oid = source.value("SELECT 'rates'::regclass::oid");
@@ -666,7 +489,7 @@ class LastWholeRowsTest {
         awaitSwept(replication, List.of(replica));
         server.halt();
 
-        PromotionReport report = promote(replication.cluster(), "--source-lost");
+        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.rates");
 
         assertThat(exposed(report, "rates", List.of(replica), Lsn.ZERO, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(rates);

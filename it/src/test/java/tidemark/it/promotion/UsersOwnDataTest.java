@@ -69,8 +69,7 @@ class UsersOwnDataTest {
     try (Replication replication =
         Replication.between(
             source,
-            Servers.newDatabase(),
-            cluster -> cluster.plan(Map.of("public.counter", "0", "public.plain", "1")))) {
+            Servers.newDatabase(),cluster -> Replication.continuing( cluster.plan(Map.of("public.counter", "0", "public.plain", "1"))))) {
       Database replica = replication.replica();
       replication.catchUp();
       assertADropSparesWhatIsCommittedWhileItWaits(replica, "VIEW late AS");
@@ -87,7 +86,7 @@ class UsersOwnDataTest {
         replica.execute(
             "CREATE TABLE new_types (id int, f fleeting); INSERT INTO new_types VALUES (1, 'x')");
 
-        report = promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
+        report = promote(replication.cluster(), "--source-lost", "--without-table=public.closed", "--without-table=public.namesake", "--replica=" + replica.uri());
       }
 
       SoftAssertions.assertSoftly(

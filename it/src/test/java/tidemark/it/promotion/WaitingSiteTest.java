@@ -56,7 +56,7 @@ class WaitingSiteTest {
       loseQueues(replication);
       eventually(() -> assertThat(copy.value(QUEUES)).isNotEqualTo(queues));
       replication.awaitRows(readers(site), STATE, WHOLE);
-      promote(replication.cluster(), "--source-lost");
+      promote(replication.cluster(), "--source-lost", "--at-last-whole");
       assertThat(site.copies().get(0).database().value(STATE)).isEqualTo(WHOLE);
     }
   }
@@ -91,7 +91,7 @@ class WaitingSiteTest {
 
       assertThat(finish(replication.cluster().command("promote", "--source-lost", "--yes"), 1))
           .contains("being filled anew", "--replica");
-      promote(replication.cluster(), "--source-lost", "--replica=" + readers(site).uri());
+      promote(replication.cluster(), "--source-lost", "--at-last-whole", "--replica=" + readers(site).uri());
       assertThat(site.copies().get(0).database().value(STATE)).isEqualTo(WHOLE);
     }
   }
@@ -104,7 +104,8 @@ class WaitingSiteTest {
         Replication replication = waiting(sourceServer, site)) {
       replication.awaitRows(readers(site), STATE, WHOLE);
       replication.source().execute(CLOSE, TICK);
-      resyncAll(replication, site);
+      assertThat(finish(replication.cluster().command("resync", "--all", "--yes"), 1))
+          .contains("waits for some that are closed", "public.holds");
 
       replication.source().execute("ALTER TABLE holds DROP _tm_unfit");
       replication.awaitRows(readers(site), STATE, "100|55|1");
@@ -127,7 +128,7 @@ class WaitingSiteTest {
       assertThat(finish(replication.cluster().command("promote", "--source-lost", "--yes"), 1))
           .contains("being filled anew", "--replica");
       String promoted =
-          promote(replication.cluster(), "--source-lost", "--replica=" + readers(site).uri())
+          promote(replication.cluster(), "--source-lost", "--at-last-whole", "--replica=" + readers(site).uri())
               .writeTo();
       assertThat(
               site.copies().stream()
@@ -142,7 +143,7 @@ class WaitingSiteTest {
     resyncAll(replication, site.copies());
   }
 
-  /** The command itself would wait for the closed table. */
+  /** The command itself would go on looking at the closed table for a while. */
   private static void resyncAll(Replication replication, List<Site.Server> copies) {
     Database first = copies.get(0).database();
     String filled = "SELECT queues <> %s FROM tidemark_data.setup".formatted(first.value(QUEUES));
@@ -172,7 +173,7 @@ class WaitingSiteTest {
       awaitApplied(replication, site);
       sourceServer.halt();
 
-      promote(replication.cluster(), "--source-lost");
+      promote(replication.cluster(), "--source-lost", "--at-last-whole");
       assertThat(spare.database().value(STATE)).isEqualTo(WHOLE);
     }
   }
@@ -196,7 +197,7 @@ class WaitingSiteTest {
         Site other = Site.start("other", TWO_SHARDS, Site::smallServer);
         Replication replication = withNewQueuesWhileTheOtherWaits(site, other)) {
       replication.run().kill();
-      promote(replication.cluster(), "--source-lost", "--replica=" + readers(other).uri());
+      promote(replication.cluster(), "--source-lost", "--at-last-whole", "--replica=" + readers(other).uri());
       assertThat(other.copies().get(0).database().value(STATE)).isEqualTo(WHOLE);
     }
   }
@@ -209,7 +210,7 @@ class WaitingSiteTest {
         new Replication(
             source,
             readers(site),
-            cluster(source, site).site(other).set("sites.other.on-closed-table", "wait").start());
+            Replication.continuing(cluster(source, site)).site(other).set("sites.other.on-closed-table", "wait").start());
     try {
       replication.awaitRows(readers(other), STATE, WHOLE);
       source.execute(CLOSE, TICK);
@@ -235,9 +236,8 @@ class WaitingSiteTest {
   private static Replication waiting(Postgres sourceServer, Site site) {
     Database source = sourceServer.createDatabase("source");
     source.execute(SCHEMA);
-    String setting = site.layout().heads() == 0 ? "on-closed-table" : "sites.main.on-closed-table";
     return new Replication(
-        source, readers(site), cluster(source, site).set(setting, "wait").start());
+        source, readers(site), cluster(source, site).start());
   }
 
   private static LocalCluster.Builder cluster(Database source, Site site) {

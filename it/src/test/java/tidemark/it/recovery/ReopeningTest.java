@@ -162,6 +162,7 @@ class ReopeningTest {
                 cluster(source.uri(), first)
                     .site(second)
                     .shape(ClusterShape.parse("coordination+queue+capture+gate,2xapply"))
+                    .set("on-closed-table", "continue")
                     .set("sites.second.on-closed-table", "wait")
                     .set("nodes.apply2.site", "second"))) {
       Site.Server single = second.servers().get(0);

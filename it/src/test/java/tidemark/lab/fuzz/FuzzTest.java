@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.lab.LabRun;
 import tidemark.lab.StartsEarly;
 
-/** One short round of {@code tidemark fuzz} on a single server, and one on shards. */
+/** One short round of {@code tidemark fuzz} on a single server, and one on shards, each waiting and not. */
 @StartsEarly
 class FuzzTest {
   private static final Path FINDINGS = Path.of("target", "fuzz-findings").toAbsolutePath();
@@ -28,11 +28,11 @@ class FuzzTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1, 400", "3, 2, 200"})
-  void randomDdlGivesNoFinding(int seed, int shards, int steps) throws IOException {
+  @CsvSource({"1, 1, 400, --continue", "3, 2, 200, --continue", "1, 1, 400, ''", "3, 2, 200, ''"})
+  void randomDdlGivesNoFinding(int seed, int shards, int steps, String site) throws IOException {
     String command =
-        "fuzz --seed %d --shards %d --steps %d --rounds 1 --seconds 200 --timeout 200 --json --findings-dir %s";
-    try (LabRun run = LabRun.of(command.formatted(seed, shards, steps, FINDINGS))) {
+        "fuzz --seed %d --shards %d --steps %d --rounds 1 --seconds 200 --timeout 200 --json --findings-dir %s %s";
+    try (LabRun run = LabRun.of(command.formatted(seed, shards, steps, FINDINGS, site).strip())) {
       JsonNode outcome = run.json();
 
       assertThat(outcome.get("findings")).isEmpty();

@@ -58,6 +58,11 @@ public final class FuzzCommand implements Callable<Integer> {
   private boolean changeExclude;
 
   @Option(
+      names = "--continue",
+      description = "Let the site go on past closed tables, so that readers meet them.")
+  private boolean siteContinues;
+
+  @Option(
       names = "--postgres",
       split = ",",
       paramLabel = "VERSION",
@@ -133,7 +138,7 @@ public final class FuzzCommand implements Callable<Integer> {
           roundSeed,
           runner ->
               new RandomWorkload(runner, roundSeed, changeExclude)
-                  .run(versions, Site.Layout.of(shards, copies), steps, timeLeft));
+                  .run(versions, Site.Layout.of(shards, copies), siteContinues ? "continue" : "wait", steps, timeLeft));
     }
   }
 

@@ -34,15 +34,15 @@ sealed interface FuzzStep {
   enum Action {
     /**
      * The first line of a log: the versions of source and replica, the number of shards, and
-     * perhaps of copies.
+     * perhaps of copies, and then perhaps {@code continue} for a site that does not wait.
      */
     SERVERS,
     START_TIDEMARK,
-    /** Waits for the consistent LSN to reach the source's, while transactions stay open. */
+    /** Waits for the consistent LSN to reach the source's, while transactions stay open, or for the site to wait for a closed table. */
     CATCH_UP,
     /**
      * Rolls back what is open, and waits until every table that can be replicated is readable and
-     * up to date.
+     * up to date. For a site that waits, the other tables are dropped first.
      */
     SETTLE,
     /** Catches up, and at once reads the named table, which must not be closed. */

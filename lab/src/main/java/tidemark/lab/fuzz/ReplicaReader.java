@@ -55,6 +55,12 @@ final class ReplicaReader implements AutoCloseable {
     random = new Random(seed);
   }
 
+  /** Whether the status says so. A resync may in turn wait for an open transaction. */
+  boolean waitsForClosedTable() {
+    String query = "SELECT state FROM tidemark.status WHERE wait_cause = 'closed_table'";
+    return attempt(() -> SimpleQueries.column(connection, query).stream().findAny()).isPresent();
+  }
+
   /** One of the kinds of read, at random. */
   Optional<ReplicaRead> readAnything() {
     return switch (random.nextInt(8)) {

@@ -48,6 +48,7 @@ final class StepRunner implements AutoCloseable {
   private BackgroundReaders backgroundReaders;
   private ReplicaReader reader;
   private boolean installing = true;
+  private boolean siteWaits;
 
   StepRunner(Optional<Path> launcher, Duration timeout, boolean readsOnly, FuzzCounts counts) {
     this.launcher = launcher;
@@ -111,6 +112,7 @@ final class StepRunner implements AutoCloseable {
     driver = new SourceDriver(source, history, interference, log, counts, timeout);
     Postgres.Version version = Postgres.Version.valueOf(versionsAndShards[1]);
     int copies = versionsAndShards.length > 3 ? Integer.parseInt(versionsAndShards[3]) : 1;
+    siteWaits = versionsAndShards.length < 5 || !versionsAndShards[4].equals("continue");
     Site.Layout layout = Site.Layout.of(Integer.parseInt(versionsAndShards[2]), copies);
     replica = Site.start(layout, () -> Postgres.start(version, SMALL_SERVER));
   }
@@ -122,6 +124,7 @@ final class StepRunner implements AutoCloseable {
             .channels(4)
             .jvmOption("-XX:TieredStopAtLevel=1")
             .jvmOption("-Dtidemark.longestHandoverPauseMillis=100");
+    cluster.set("on-closed-table", siteWaits ? "wait" : "continue");
     launcher.ifPresent(cluster::launcher);
     tidemark = cluster.start();
 
@@ -149,7 +152,7 @@ final class StepRunner implements AutoCloseable {
   }
 
   private void catchUpUnlessDecodingWaits() {
-    boolean ended = await(() -> hasCaughtUp() || decodingWaits());
+    boolean ended = await(() -> hasCaughtUp() || decodingWaits() || reader.waitsForClosedTable());
     if (!ended) {
       throw stopped();
     }
@@ -204,6 +207,9 @@ final class StepRunner implements AutoCloseable {
   private void settle() throws SQLException {
     driver.rollBackAllBut(UNRELATED_SESSION);
     driver.rereadLatestState();
+    if (siteWaits) {
+      dropUnsupportedTables();
+    }
     List<String> closed = new ArrayList<>();
     boolean opened =
         await(
@@ -216,6 +222,16 @@ final class StepRunner implements AutoCloseable {
       throw new FindingException(
           Kind.STAYS_CLOSED,
           "%s still refuse reads after %d s".formatted(closed, timeout.toSeconds()));
+    }
+  }
+
+  /** Such a table may hold a site that waits until an operator acts. */
+  private void dropUnsupportedTables() throws SQLException {
+    for (Map.Entry<String, SourceState.SourceTable> table : history.latest().tables().entrySet()) {
+      if (table.getValue().promise() != SourceState.Promise.MUST_OPEN) {
+        String drop = "DROP TABLE IF EXISTS %s CASCADE".formatted(table.getKey());
+        driver.execute(new FuzzStep.Sql(SourceSession.SUPERUSER, drop), log.lines().size());
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package tidemark.node.status;
 
+import java.util.Arrays;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,12 @@ public record ClosedTables(
           closure.since().lsn().toString(),
           seconds == 0 ? null : Instant.ofEpochSecond(seconds).toString(),
           closure.hold().holds());
+    }
+
+    /** Whether it may stay closed until somebody does what {@code fix} says. */
+    public boolean needsOperator() {
+      return Arrays.stream(ClosureReason.Cause.values())
+          .anyMatch(each -> each.needsOperator() && each.name().equalsIgnoreCase(cause));
     }
 
     private static Table changedAhead(String name, Lsn commit) {

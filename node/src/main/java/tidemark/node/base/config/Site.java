@@ -19,7 +19,7 @@ public record Site(
   public static final String DEFAULT = "replica";
 
   public static Site ofOneServer(String name, DatabaseUri uri) {
-    return new Site(name, List.of(), List.of(new Copy(name, Shard.WHOLE, 0, uri, false)), false);
+    return new Site(name, List.of(), List.of(new Copy(name, Shard.WHOLE, 0, uri, false)), true);
   }
 
   static Site ofShards(String name, List<DatabaseUri> heads, List<List<DatabaseUri>> shards) {
@@ -31,7 +31,7 @@ public record Site(
                 name, new Shard(shard, shards.size()), index, shards.get(shard).get(index), true));
       }
     }
-    return new Site(name, heads, copies, false);
+    return new Site(name, heads, copies, true);
   }
 
   Site waitingForClosedTables(boolean waits) {

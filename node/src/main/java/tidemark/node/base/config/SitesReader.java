@@ -14,11 +14,11 @@ final class SitesReader {
   /** {@code replica} is the top-level setting, which makes the first site. */
   static List<Site> read(TomlSection root, Optional<DatabaseUri> replica) {
     List<Site> sites = new ArrayList<>();
-    // "wait" publishes only LSNs at which every table is whole, so no read is refused for a closed
-    // table (none of 7,015 in a fault test) and a promotion has them all. It is off since one
-    // closed table then holds back all the others. Turn it on for a disaster-recovery site. See
+    // "continue" publishes past a closed table, so that the other tables stay fresh: a rewrite of a
+    // million rows otherwise held a site for 9.3 s. It is off since that table then refuses readers,
+    // and a lost source takes its changes along. Use it for a site that is only read. See
     // journal/waiting-for-closed-tables.md.
-    boolean waits = waitsForClosedTables(root).orElse(false);
+    boolean waits = waitsForClosedTables(root).orElse(true);
     replica.ifPresent(
         uri -> sites.add(Site.ofOneServer(Site.DEFAULT, uri).waitingForClosedTables(waits)));
     TomlSection all = root.section("sites");

@@ -1,5 +1,9 @@
 package tidemark.node.command.cli;
 
+import tidemark.node.status.StatusText;
+import tidemark.node.status.ClosedTables;
+import tidemark.node.base.config.Site;
+import java.time.Duration;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -32,6 +36,8 @@ import tidemark.node.status.StatusClient;
 
 /** The command's side of {@link FullResync}: it makes the request, and waits for the resync. */
 final class FullResyncRun {
+  private static final Duration LOOK = Duration.ofSeconds(3);
+  private static final int LOOKS_AT_CLOSED_TABLE = 3;
   private static final long POLL_MILLIS = 250;
 
   private final Config config;
@@ -150,9 +156,7 @@ final class FullResyncRun {
           fulfilled()
               .orElseThrow(() -> new IOException("the replica has just become unreachable"))
               .start();
-      scope.runInterruptibly(
-          "resync",
-          () -> LsnWaiter.at(config.sites().get(0), replicator).await(start, Optional.empty()));
+      scope.runInterruptibly("resync", () -> awaitFirstSite(start));
       scope.runInterruptibly(
           "resync", () -> pendingSites = SiteWait.pending(config.sites(), replicator, start));
       return Optional.of(start);
@@ -162,6 +166,27 @@ final class FullResyncRun {
   /** After {@link #await}: the sites that stand still, and do not show the resync yet. */
   List<String> pendingSites() {
     return pendingSites;
+  }
+
+  /** Fails if the site waits for a table that the sync has left closed, and that stays so. */
+  private void awaitFirstSite(Lsn start) throws Exception {
+    Site site = config.sites().get(0);
+    LsnWaiter waiter = LsnWaiter.at(site, replicator);
+    for (int stuck = 0; waiter.await(start, Optional.of(LOOK)).isEmpty(); ) {
+      Optional<ClosedTables> closed =
+          status()
+              .flatMap(all -> all.site(site.name()))
+              .map(Status.Site::closed)
+              .filter(it -> site.waitsForClosedTables())
+              .filter(it -> it.tables().stream().anyMatch(each -> each.awaited() && each.needsOperator()));
+      stuck = closed.isPresent() ? stuck + 1 : 0;
+      if (stuck == LOOKS_AT_CLOSED_TABLE) {
+        throw new ProblemException(
+            "the tables have been copied, but site %s waits for some that are closed".formatted(site.name()),
+            String.join("\n", closed.get().details(StatusText.USUAL_ROWS)),
+            "Fix or exclude those. The site then opens, without another resync.");
+      }
+    }
   }
 
   private void awaitCopies() throws InterruptedException {

@@ -1,5 +1,7 @@
 package tidemark.node.command.cli;
 
+import tidemark.core.quarantine.PromotionChoice;
+import java.util.Set;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -67,6 +69,22 @@ final class PromoteCommand implements Callable<Integer> {
           "Make the source's grants even if its last DDL was lost, and may have revoked one.")
   private boolean acceptOldGrants;
 
+  // These two decide what a failover gives up; there is no gain to measure. They are off since each
+  // loses commits or tables, and only the operator knows which matter. The refusal says when one is
+  // needed. See journal/waiting-for-closed-tables.md.
+  @Option(
+      names = "--at-last-whole",
+      description =
+          "If tables are closed, end at the last LSN before that, and leave out the later commits.")
+  private boolean atLastWhole;
+
+  @Option(
+      names = "--without-table",
+      paramLabel = "TABLE",
+      description =
+          "Promote although this closed table is missing. Repeat it for each, as schema.table.")
+  private List<String> withoutTables = List.of();
+
   @Mixin private ConfirmationPrompt confirmation;
 
   @Override
@@ -127,6 +145,7 @@ final class PromoteCommand implements Callable<Integer> {
     if (acceptOldGrants) {
       promotion.acceptOldGrants();
     }
+    promotion.choose(new PromotionChoice(atLastWhole, Set.copyOf(withoutTables)));
     Optional<PromotionInputs> begun = promotion.begun();
     if (begun.isEmpty() && id.isPresent()) {
       promotion.checkBelongsTo(id.get()); // A server may have been too slow for the first check.

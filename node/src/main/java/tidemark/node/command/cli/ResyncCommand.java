@@ -1,5 +1,6 @@
 package tidemark.node.command.cli;
 
+import tidemark.node.status.Status;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,9 @@ import tidemark.node.status.StatusClient;
     })
 final class ResyncCommand implements Callable<Integer> {
   private static final long POLL_MILLIS = 500;
+
+  /** Until then the status may show a failure from before the request. */
+  private static final int LOOKS_UNTIL_FRESH = 6;
 
   @Mixin private ReplicatorOptions replicator;
 
@@ -152,7 +156,13 @@ final class ResyncCommand implements Callable<Integer> {
   }
 
   private static Lsn consistent(Config config) {
-    return onAnyCopy(config, copy -> new Installation(copy).consistent());
+    return onAnyCopy(config, ResyncCommand::applied);
+  }
+
+  /** A site that waits for some other table shows its readers less than this. */
+  private static Optional<Lsn> applied(Session copy) throws SQLException {
+    Installation installation = new Installation(copy);
+    return installation.consistent().isEmpty() ? Optional.empty() : Optional.of(installation.applied());
   }
 
   private interface CopyQuery<T> {
@@ -208,11 +218,16 @@ final class ResyncCommand implements Callable<Integer> {
   private static void await(Config config, Lsn asked, List<Integer> tables)
       throws InterruptedException {
     try (ProgressBar bar = new ProgressBar()) {
+      int looksSinceRead = 0;
       for (long done;
           (done = onAnyCopy(config, copy -> done(copy, asked, tables))) < tables.size(); ) {
+        Optional<Status> now = StatusClient.ask(config);
+        if (now.filter(status -> hasRead(status, asked)).isPresent()
+            && ++looksSinceRead > LOOKS_UNTIL_FRESH) {
+          checkNotHeldByFailure(config, now.get(), tables);
+        }
         String news =
-            StatusClient.ask(config)
-                .map(
+            now.map(
                     status ->
                         status.waitingFor() == null
                             ? String.join(" ", status.warnings())
@@ -223,6 +238,28 @@ final class ResyncCommand implements Callable<Integer> {
             "%d of %d tables. %s".formatted(done, tables.size(), news));
         Thread.sleep(POLL_MILLIS);
       }
+    }
+  }
+
+  private static boolean hasRead(Status status, Lsn asked) {
+    return status.gateLsn() != null && Lsn.parse(status.gateLsn()).covers(asked);
+  }
+
+  /** A site that stops short of the commit which records a failure never has it in its catalog. */
+  private static void checkNotHeldByFailure(Config config, Status status, List<Integer> tables) {
+    Catalog catalog =
+        onAnyCopy(config, copy -> Optional.of(new CatalogVersions(copy).latest().source()));
+    List<String> requested = tables.stream().map(catalog::nameOf).toList();
+    List<Problem> failures =
+        status.sites().stream()
+            .filter(site -> site.closed() != null && !status.gateLsn().equals(site.gateLsn()))
+            .flatMap(site -> site.closed().tables().stream())
+            .filter(table -> requested.contains(table.name()) && table.needsOperator())
+            .map(table -> new Problem("cannot resync " + table.name(), table.reason(), table.fix()))
+            .distinct()
+            .toList();
+    if (!failures.isEmpty()) {
+      throw new ProblemException(failures);
     }
   }
 
@@ -238,7 +275,7 @@ final class ResyncCommand implements Callable<Integer> {
    */
   private static Optional<Long> done(Session copy, Lsn asked, List<Integer> tables)
       throws SQLException {
-    Optional<Lsn> consistent = new Installation(copy).consistent();
+    Optional<Lsn> consistent = applied(copy);
     if (consistent.isEmpty() || !consistent.get().covers(asked)) {
       return consistent.map(early -> 0L);
     }

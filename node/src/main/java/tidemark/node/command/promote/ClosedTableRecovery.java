@@ -1,5 +1,7 @@
 package tidemark.node.command.promote;
 
+import tidemark.core.ProblemException;
+import tidemark.core.quarantine.PromotionChoice;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -21,13 +23,21 @@ import tidemark.node.io.replica.quarantine.QuarantineTable;
 record ClosedTableRecovery(List<SiteServer> copies, Lsn lsn) {
   /**
    * Brings the tables that were closed intact up to the final LSN, and returns the catalog in which
-   * they are open. It can be repeated until the first step has run.
+   * they are open. It can be repeated until the first step has run. Whether a table's rows take its changes shows only here, so the operator may have yet to give it up.
    */
-  Catalog reopenIn(Catalog catalog) throws SQLException {
+  Catalog reopenIn(Catalog catalog, PromotionChoice choice) throws SQLException {
     Map<Integer, ClosureReason> closed = new TreeMap<>(catalog.closed());
     for (Table table : catalog.tables()) {
-      if (catalog.isClosedIntact(table.id()) && catchUp(table)) {
+      if (!catalog.isClosedIntact(table.id())) {
+        continue;
+      } else if (catchUp(table)) {
         closed.remove(table.id());
+      } else if (!choice.without().contains(table.qualifiedName())) {
+        throw new ProblemException(
+            "table %s cannot be brought up to %s".formatted(table.qualifiedName(), lsn),
+            "Its resync had not finished, and its rows from before do not fit its later changes. The site is fenced, and takes no writes yet.",
+            "To go on without the table, run the command again, and add: "
+                + PromotionChoice.option(table.qualifiedName()));
       }
     }
     return catalog.withClosed(closed);

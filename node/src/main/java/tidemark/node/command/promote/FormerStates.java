@@ -1,5 +1,9 @@
 package tidemark.node.command.promote;
 
+import tidemark.core.quarantine.PromotionChoice;
+import tidemark.core.log.TimedLsn;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -123,13 +127,37 @@ final class FormerStates {
 
   /** The LSN that the site would go back to. Fails if it could not be promoted there. */
   Lsn lsn() throws SQLException {
-    Map<SiteServer, FormerState.Range> states = new LinkedHashMap<>(present);
-    states.putAll(former);
-    Map<Shard, FormerState.Range> furthest = new LinkedHashMap<>();
-    states.forEach(
-        (copy, range) ->
-            furthest.merge(
-                copy.shard(), range, (a, b) -> a.resolved().covers(b.resolved()) ? a : b));
+    return endings().received().lsn();
+  }
+
+  /** Fails if that state lacks a table which the operator has not given up. It changes nothing. */
+  void check(PromotionChoice choice) throws SQLException {
+    Endings endings = endings();
+    List<SiteServer> goingBack = endings.shards().stream().filter(former::containsKey).toList();
+    try {
+      for (SiteServer copy : goingBack) {
+        copy.session().execute("BEGIN");
+        new FormerState(copy.session()).restoreBookkeeping();
+      }
+      endings.choose(choice);
+    } finally {
+      for (SiteServer copy : goingBack) {
+        copy.session().execute("ROLLBACK");
+      }
+    }
+  }
+
+  private FormerState.Range stateOf(SiteServer copy) {
+    return former.getOrDefault(copy, present.get(copy));
+  }
+
+  private Endings endings() throws SQLException {
+    Map<Shard, SiteServer> copies = new LinkedHashMap<>();
+    for (SiteServer copy : Sets.union(present.keySet(), former.keySet())) {
+      copies.merge(
+          copy.shard(), copy, (a, b) -> stateOf(a).resolved().covers(stateOf(b).resolved()) ? a : b);
+    }
+    Map<Shard, FormerState.Range> furthest = Maps.transformValues(copies, this::stateOf);
     int shards = furthest.keySet().iterator().next().count();
     List<SiteServer> heads = reachable.servers().stream().filter(SiteServer::isHead).toList();
     if (furthest.size() < shards || (shards > 1 && heads.isEmpty())) {
@@ -146,7 +174,7 @@ final class FormerStates {
       throw refusal(
           "That state reaches only %s, and the site has been at %s.".formatted(reached, needed));
     }
-    return reached;
+    return new Endings(List.copyOf(copies.values()), needed, new TimedLsn(reached, 0));
   }
 
   private ProblemException refusal(String detail) {

@@ -1,5 +1,6 @@
 package tidemark.node.command.promote;
 
+import tidemark.core.quarantine.PromotionChoice;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -22,7 +23,6 @@ import tidemark.node.bootstrap.setup.FullResyncRequest;
 import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.io.replica.PromotedCheck;
-import tidemark.node.io.replica.ddl.MissedListing;
 import tidemark.node.io.replica.head.ForeignServer;
 import tidemark.node.io.source.objects.SourceStop;
 
@@ -34,6 +34,7 @@ public final class Promotion {
   private final ProgressListener listener;
   private final ReachableServers reachable;
   private boolean acceptsOldGrants;
+  private PromotionChoice choice = PromotionChoice.NONE;
   private boolean goesBack;
   private boolean canQueuesGoBack;
   private List<String> doubtsOfHead = List.of();
@@ -190,7 +191,7 @@ public final class Promotion {
   /** Applies all that the queues hold. */
   public PromotionInputs drainQueues(Config config) throws SQLException, InterruptedException {
     canQueuesGoBack = config.canQueuesGoBack();
-    return new ReplicationDrain(config, reachable, listener).toGate();
+    return new ReplicationDrain(config, reachable, listener).toGate(!choice.atLastWhole());
   }
 
   /**
@@ -293,6 +294,16 @@ public final class Promotion {
     acceptsOldGrants = true;
   }
 
+  /** Says what may be given up if tables are missing. */
+  public void choose(PromotionChoice chosen) {
+    choice = chosen;
+  }
+
+  /** The drain of a stopped source has ended with every table open, and no later commit counts. */
+  private PromotionChoice choiceFor(PromotionInputs inputs) {
+    return inputs.planned() ? new PromotionChoice(true, choice.without()) : choice;
+  }
+
   public PromotionReport run(PromotionInputs inputs) throws Exception {
     long started = System.nanoTime();
     List<String> doubts = new ArrayList<>(doubtsOfHead);
@@ -305,12 +316,14 @@ public final class Promotion {
           "Nothing was changed.",
           "Run \"tidemark promote\" again, to promote its new state.");
     } else if (goesBack) {
+      new FormerStates(reachable).check(choice);
       GatheringRoom.require(new FormerStates(reachable).shards());
       checkOtherSites(
           Optional.of(new FormerStates(reachable).lsn()), reachable.servers().get(0).uri());
     } else if (begun().isEmpty()) {
       ReachableServers.Best best = reachable.best(inputs.gate());
       reachable.check(best, inputs.gate());
+      reachable.endings(best).choose(choiceFor(inputs));
       new PreFenceChecks(best).beforeFencing(inputs);
       // Queues prove nothing if they may have been restored together with the replica.
       if (inputs.gate().equals(Lsn.ZERO) || canQueuesGoBack) {
@@ -349,7 +362,7 @@ public final class Promotion {
     for (SiteServer server : chosen.all()) {
       server.session().withNetworkTimeout(Duration.ZERO);
     }
-    new PromotionPlanner(chosen, inputs).run();
+    new PromotionPlanner(chosen, inputs, choice).run();
     new Gathering(chosen, listener).run();
     Map<SiteServer, StepRunner> runners = new LinkedHashMap<>();
     for (SiteServer server : chosen.all()) {
@@ -389,9 +402,6 @@ public final class Promotion {
             ConversionPhase.REFRESH)) {
       run(phase, runners);
     }
-    for (SiteServer copy : chosen.copies()) {
-      new MissedListing(copy.session(), lsn(chosen)).fillAll();
-    }
     run(ConversionPhase.TIDY, runners);
   }
 
@@ -413,7 +423,7 @@ public final class Promotion {
         former.restore();
       }
     }
-    PromotionDecision decision = earlier.isEmpty() ? reachable.decide(inputs) : earlier.get(0);
+    PromotionDecision decision = earlier.isEmpty() ? reachable.decide(inputs, choiceFor(inputs)) : earlier.get(0);
     for (SiteServer server : reachable.servers()) {
       if (server.stored("decision", PromotionDecision.class).isEmpty()) {
         server.record(decision);

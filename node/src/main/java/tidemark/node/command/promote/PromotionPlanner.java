@@ -1,5 +1,6 @@
 package tidemark.node.command.promote;
 
+import tidemark.core.quarantine.PromotionChoice;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.List;
@@ -33,9 +34,11 @@ import tidemark.node.io.replica.view.ReaderSchema;
 final class PromotionPlanner {
   private final ChosenServers chosen;
   private final PromotionInputs inputs;
+  private final PromotionChoice choice;
   private final Lsn lsn;
 
-  PromotionPlanner(ChosenServers chosen, PromotionInputs inputs) {
+  PromotionPlanner(ChosenServers chosen, PromotionInputs inputs, PromotionChoice choice) {
+    this.choice = choice;
     this.chosen = chosen;
     this.inputs = inputs;
     lsn = chosen.decision().finalLsn();
@@ -58,7 +61,7 @@ final class PromotionPlanner {
     }
     Catalog shown = catalog;
     ClosedTableRecovery recovery = new ClosedTableRecovery(chosen.copies(), lsn);
-    catalog = recovery.reopenIn(shown);
+    catalog = recovery.reopenIn(shown, choice);
     Map<Integer, Lsn> lastWhole = recovery.lastWhole(catalog);
     ReservedWords reserved = ReservedWords.of(List.of(chosen.primary().session()));
     DefinitionChoice definitions =

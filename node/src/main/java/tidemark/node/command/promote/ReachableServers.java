@@ -1,5 +1,6 @@
 package tidemark.node.command.promote;
 
+import tidemark.core.quarantine.PromotionChoice;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -247,32 +248,12 @@ final class ReachableServers {
     return lowest;
   }
 
-  /**
-   * The final LSN. A site that waits for closed tables ends at the last LSN with no table closed,
-   * if it still has that state.
-   */
-  private TimedLsn finalLsn(Best best, List<String> notes) throws SQLException {
-    TimedLsn whole = best.resolved();
-    for (SiteServer copy : best.shards()) {
-      if (copy.contents().orElseThrow().waits()) {
-        whole = whole.min(copy.lastWhole(best.resolved()));
-      }
-    }
-    if (whole.covers(best.resolved())) {
-      return best.resolved();
-    } else if (!whole.lsn().covers(lowestState(best))) {
-      notes.add(
-          "The site waits for closed tables, but no longer holds a state in which none was closed.");
-      return best.resolved();
-    }
-    notes.add(
-        "The site waits for closed tables, so it ends at the last LSN at which no table was closed. What it had applied up to %s is left out."
-            .formatted(best.resolved().lsn()));
-    return whole;
+  Endings endings(Best best) throws SQLException {
+    return new Endings(best.shards(), lowestState(best), best.resolved());
   }
 
   /** For servers that are fenced. */
-  PromotionDecision decide(PromotionInputs inputs) throws SQLException {
+  PromotionDecision decide(PromotionInputs inputs, PromotionChoice choice) throws SQLException {
     Best best = best(inputs.gate());
     check(best, inputs.gate());
     Map<String, PromotedRole> roles = new HashMap<>();
@@ -291,7 +272,12 @@ final class ReachableServers {
         break;
       }
     }
-    TimedLsn end = finalLsn(best, notes);
+    TimedLsn end = endings(best).choose(choice);
+    if (!end.covers(best.resolved())) {
+      notes.add(
+          "The site ends at the last LSN before tables were closed. What it had applied up to %s is left out."
+              .formatted(best.resolved().lsn()));
+    }
     return new PromotionDecision(end.lsn(), finalMicros(end, best, inputs, notes), roles, notes);
   }
 

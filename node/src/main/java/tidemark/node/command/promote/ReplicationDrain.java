@@ -46,6 +46,7 @@ final class ReplicationDrain {
   private final ReachableServers reachable;
   private final ProgressListener listener;
   private final long startedNanos = System.nanoTime();
+  private boolean passesClosures = true;
 
   ReplicationDrain(Config config, ReachableServers reachable, ProgressListener listener) {
     this.config = config;
@@ -112,8 +113,13 @@ final class ReplicationDrain {
     SourcePositionCheck.endOfWal(config, source.session(), reachable.best().resolved().lsn());
   }
 
-  /** Applies every transaction that the queues hold completely. */
-  PromotionInputs toGate() throws SQLException, InterruptedException {
+  /**
+   * Applies every transaction that the queues hold completely.
+   *
+   * @param pastClosures false if a site that has stopped before a closed table may stay there
+   */
+  PromotionInputs toGate(boolean pastClosures) throws SQLException, InterruptedException {
+    passesClosures = pastClosures;
     Status status = awaitGate();
     Lsn gate = Lsn.ZERO;
     // Frames that were in flight may still advance the gate.
@@ -130,7 +136,7 @@ final class ReplicationDrain {
         status.channels().stream().map(c -> Lsn.parse(c.watermarkLsn())).reduce(gate, Lsn::max);
     if (!siteGate(status).covers(gate(status))) {
       notes.add(
-          "The site waits for closed tables, so it ends at the last LSN at which no table was closed. What the queues hold up to %s is left out."
+          "The site ends at the last LSN before tables were closed. What the queues hold up to %s is left out."
               .formatted(gate(status)));
     } else if (!gate.covers(gate(status))) {
       notes.add(
@@ -311,9 +317,12 @@ final class ReplicationDrain {
     }
   }
 
-  /** As in PostgreSQL, a promotion ends a pause. Returns whether there was one. */
+  /**
+   * As in PostgreSQL, a promotion ends a pause. It also lets a site apply past a closed table, to
+   * learn what is missing there. Returns whether either held the site.
+   */
   private boolean endPause(Optional<Status> status) throws InterruptedException {
-    if (status.filter(known -> known.state() == Status.State.PAUSED).isEmpty()) {
+    if (status.filter(known -> known.state() == Status.State.PAUSED || (passesClosures && knowsTheGate(known) && !siteGate(known).covers(gate(known)))).isEmpty()) {
       return false;
     }
     PauseClient.resumeForPromotion(config)

@@ -257,27 +257,6 @@ BEGIN
   END LOOP;
 END $$;
 
--- Adds to a closed table's list of changes (see MissedListing) those that were written to its storage above an LSN.
--- Storage that came from a peer has not been rewound to the final LSN.
-CREATE FUNCTION tidemark.list_versions_above(versions oid, lsn int8, final int8, list regclass) RETURNS void
-  LANGUAGE plpgsql AS $$
-DECLARE
-  names text[];
-  texts text;
-BEGIN
-  SELECT coalesce(array_agg(regexp_replace(attname, '^_tm_dropped_.*?(\d+)$', 'dropped_column_\1')), '{}'),
-    string_agg(format('CASE num_nulls(v.%1$I) WHEN 0 THEN format(''%%s'', v.%1$I) END', attname), ', ')
-  INTO names, texts FROM pg_attribute
-  WHERE attrelid = versions AND attnum > 0 AND NOT attisdropped AND attname NOT IN ('_tm_from', '_tm_to');
-  EXECUTE format(
-    $q$INSERT INTO %s (lsn, change, columns)
-    SELECT pg_lsn '0/0' + e.lsn, e.change, json_object($2, ARRAY[%s]::text[])
-    FROM %s v, LATERAL (VALUES (v._tm_to, 'DELETE'), (v._tm_from, 'INSERT')) e(lsn, change)
-    WHERE v._tm_from < v._tm_to AND e.lsn > $1 AND e.lsn <= $3 ORDER BY 1, 2$q$,
-    list, texts, versions::regclass)
-  USING lsn, names, final;
-END $$;
-
 -- Turns the storage of a closed table into an ordinary table with the rows of an earlier LSN. That takes a scan. A
 -- column that the source dropped above that LSN is among them, under its number there.
 CREATE FUNCTION tidemark.expose_rows_at(versions oid, lsn int8, schema name, called name) RETURNS void

@@ -14,7 +14,6 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.LastWholeRows;
-import tidemark.node.io.replica.ddl.MissedListing;
 import tidemark.node.io.replica.layout.PrivateObjects;
 import tidemark.node.io.replica.layout.TableLayout;
 
@@ -61,21 +60,11 @@ final class ClosedTableSteps {
     TableLayout layout = new TableLayout(table);
     long present =
         session.number("SELECT coalesce(to_regclass(?)::oid::int8, 0)", layout.versions());
-    steps.require(
-        ConversionPhase.CONVERT,
-        "the list of the changes to " + table.qualifiedName() + where,
-        MissedListing.creation(table));
     LastWholeRows kept = new LastWholeRows(session);
     Optional<LastWholeRows.Kept> whole = kept.latest(table.id(), finalLsn);
-    Set<Long> accountedFor = new HashSet<>();
     if (whole.isPresent()) {
       Optional<LastWholeRows.Kept> inCommon = kept.earlier(table.id(), whole.get(), common);
       exposeWhole(layout, inCommon.orElse(whole.get()), inCommon.isPresent() ? "whole" : "later");
-      accountedFor.add(whole.get().storage());
-      for (LastWholeRows.Truncation each : kept.truncationsAbove(Map.of(table.id(), whole.get()))) {
-        listTruncation(table, each);
-        accountedFor.add(each.storage());
-      }
       if (inCommon.isEmpty()) {
         steps.note(
             "WARNING: the rows of %s%s cannot be had as of LSN %s, like another shard's. Together they may show half of a transaction."
@@ -84,12 +73,9 @@ final class ClosedTableSteps {
     } else {
       steps.note("There is no whole state of %s%s.".formatted(table.qualifiedName(), where));
     }
-    if (present != 0 && !accountedFor.contains(present)) {
+    if (present != 0 && whole.filter(rows -> rows.storage() == present).isEmpty()) {
       exposeIncomplete(layout);
     }
-    steps.note(
-        "The later changes to %s%s that the replica has kept are listed in %s."
-            .formatted(table.qualifiedName(), where, MissedListing.name(table)));
   }
 
   /** The rows are first put out of the way of tidying up, in case the second step fails. */
@@ -100,15 +86,6 @@ final class ClosedTableSteps {
         ConversionPhase.CONVERT,
         "keeping the rows of " + table + where,
         call("move_storage", storage, schema));
-    steps.add(
-        ConversionPhase.REFRESH,
-        "listing the later row versions of " + table + where,
-        call(
-            "list_versions_above",
-            storage,
-            Long.toString(rows.lsn().bits()),
-            Long.toString(finalLsn.bits()),
-            MissedListing.name(layout.table())));
     steps.add(
         ConversionPhase.REFRESH,
         "the last whole rows of %s%s, whose row versions stay in schema %s"
@@ -134,24 +111,6 @@ final class ClosedTableSteps {
                 rows.lsn().equals(finalLsn)
                     ? ""
                     : " They lack the table's changes above that LSN, which the other tables have."));
-  }
-
-  private void listTruncation(Table table, LastWholeRows.Truncation truncation) {
-    String list = MissedListing.name(table);
-    steps.add(
-        ConversionPhase.REFRESH,
-        "listing the truncation of %s%s at LSN %s"
-            .formatted(table.qualifiedName(), where, truncation.commit()),
-        "INSERT INTO %s (lsn, change, columns) VALUES ('%s', 'TRUNCATE', '{}'); %s"
-            .formatted(
-                list,
-                truncation.commit(),
-                call(
-                    "list_versions_above",
-                    Long.toString(truncation.storage()),
-                    "0",
-                    Long.toString(finalLsn.bits()),
-                    list)));
   }
 
   /** Someone may have dropped or replaced the storage, which closes a table too. */

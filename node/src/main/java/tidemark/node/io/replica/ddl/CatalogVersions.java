@@ -102,10 +102,10 @@ public final class CatalogVersions {
     return new QuarantineTable(session).closeIn(at(lsn).source(), lsn);
   }
 
-  /** The last LSN up to this one at which no table was closed; zero if there was none. */
+  /** The last LSN up to this one at which no table held the sites; zero if there was none. */
   public TimedLsn lastWhole(TimedLsn reached) throws SQLException {
     return QuarantinedRelation.lastWhole(
-        reached, new QuarantineTable(session).all(), lsn -> at(lsn).source());
+        reached, new LastWholeRows(session).quarantined(), lsn -> at(lsn).source());
   }
 
   /** The tables of this entry that a later schema change has closed, emptied or redefined. */

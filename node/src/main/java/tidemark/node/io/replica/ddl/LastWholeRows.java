@@ -1,5 +1,9 @@
 package tidemark.node.io.replica.ddl;
 
+import tidemark.core.schema.ParentTable;
+import tidemark.core.quarantine.StorageForm;
+import java.util.HashSet;
+import java.util.ArrayList;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -10,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ClosureHistory;
 import tidemark.core.quarantine.QuarantinedRelation;
@@ -35,9 +38,6 @@ public record LastWholeRows(Session session) {
    * @param storage the OID of the table of versions, which it keeps wherever it is moved
    */
   public record Kept(Lsn lsn, long storage) {}
-
-  /** A truncation, with the new storage that it gave its table. */
-  public record Truncation(Lsn commit, long storage) {}
 
   /** By table, as last recorded. */
   public Map<Integer, Kept> all() throws SQLException {
@@ -143,34 +143,40 @@ public record LastWholeRows(Session session) {
         .formatted(table, lsn.bits(), Sql.literal(storage));
   }
 
-  /** The statement that marks the new storage of a table that is emptied and stays open. */
-  static String notingTruncation(TableLayout layout, RetiredObjects change) {
-    return "COMMENT ON TABLE %s IS 'truncated at %d, change %d'"
-        .formatted(layout.versions(), change.since().bits(), change.number());
+  /** The OIDs of the tables that must not be swept. */
+  List<Long> storage() throws SQLException {
+    return all().values().stream().map(Kept::storage).toList();
   }
 
   /**
-   * In order, the truncations of some tables above their last whole rows. Their storage has what
-   * the transaction that closed the table had written until then.
+   * The copy's quarantines. One holds no site if the copy could not create a relation that it has
+   * never had, so that there is no earlier state of it to wait at.
    */
-  public List<Truncation> truncationsAbove(Map<Integer, Kept> whole) throws SQLException {
-    List<Integer> tables = List.copyOf(whole.keySet());
-    return tables.isEmpty()
-        ? List.of()
-        : session.list(
-            Sql.load(LastWholeRows.class, "truncations-above.sql"),
-            row -> new Truncation(new Lsn(row.getLong(1)), row.getLong(2)),
-            tables.stream().mapToInt(Integer::intValue).toArray(),
-            tables.stream().mapToLong(table -> whole.get(table).lsn().bits()).toArray());
+  public List<QuarantinedRelation> quarantined() throws SQLException {
+    List<QuarantinedRelation> all = new QuarantineTable(session).all();
+    Map<Lsn, Set<Integer>> onceWhole = new HashMap<>();
+    List<QuarantinedRelation> judged = new ArrayList<>();
+    for (QuarantinedRelation each : all) {
+      Lsn since = each.since().lsn();
+      if (each.form() != StorageForm.FULL && !onceWhole.containsKey(since)) {
+        onceWhole.put(since, withParents(at(since).keySet(), since));
+      }
+      boolean isNew = each.form() != StorageForm.FULL && !onceWhole.get(since).contains(each.id());
+      judged.add(isNew ? each.asNew() : each);
+    }
+    return judged;
   }
 
-  /** The OIDs of the tables that must not be swept. */
-  List<Long> storage() throws SQLException {
-    Map<Integer, Kept> all = all();
-    return Stream.concat(
-            all.values().stream().map(Kept::storage),
-            truncationsAbove(all).stream().map(Truncation::storage))
-        .toList();
+  /** The closed tables that have earlier rows, and the parents of those or of an open table. */
+  private Set<Integer> withParents(Set<Integer> tables, Lsn lsn) throws SQLException {
+    Set<Integer> closed = closedAt(lsn);
+    Set<Integer> relations = new HashSet<>(tables);
+    for (ParentTable parent : new CatalogVersions(session).at(lsn).source().parents()) {
+      if (parent.members().stream().anyMatch(id -> tables.contains(id) || !closed.contains(id))) {
+        relations.add(parent.id());
+      }
+    }
+    return relations;
   }
 
   /**

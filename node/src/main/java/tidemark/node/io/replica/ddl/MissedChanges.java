@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import tidemark.core.apply.MissedStretch;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.ddl.SchemaChange;
@@ -18,11 +17,10 @@ import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /**
- * The changes that tables have missed since they were closed. If a table is intact, they and its
- * {@link LastWholeRows} give all its rows at a later LSN, without the source.
+ * The changes that tables have missed since they were closed intact, as for a requested resync. They and a table's
+ * {@link LastWholeRows} give all its rows at a later LSN, without the source. So no site has to wait for such a table.
  *
  * <p>They are a stream in {@code tidemark_data.stage}. Its row of channel -1 is numbered with the
  * commit that closed the table, and shows that the copy has the stream from its start. Its rows of
@@ -33,7 +31,7 @@ public record MissedChanges(Session session) {
   void follow(Catalog before, SchemaChange change, SchemaChange.Outcome outcome, Lsn commit)
       throws SQLException {
     Catalog after = outcome.catalog();
-    Set<Integer> emptied = Sets.intersection(outcome.emptied(), after.closed().keySet());
+    Set<Integer> emptied = Sets.filter(outcome.emptied(), after::isClosedIntact);
     if (emptied.isEmpty()) {
       return;
     }
@@ -78,7 +76,7 @@ public record MissedChanges(Session session) {
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
-  void forget(long stream) throws SQLException {
+  private void forget(long stream) throws SQLException {
     session.call("DELETE FROM tidemark_data.stage WHERE stream = ?", stream);
   }
 
@@ -86,16 +84,10 @@ public record MissedChanges(Session session) {
   void forgetEnded(Catalog catalog, Lsn lsn) throws SQLException {
     session.call(
         "DELETE FROM tidemark_data.stage WHERE stream <= ? AND stream <> ALL (?)"
-            + " AND stream NOT IN (SELECT stream FROM tidemark_data.stage WHERE channel = -1 AND number > ?)"
-            + " AND stream NOT IN (SELECT ? - relation::oid::int8 FROM tidemark_data.quarantine WHERE _tm_to > ?)",
+            + " AND stream NOT IN (SELECT stream FROM tidemark_data.stage WHERE channel = -1 AND number > ?)",
         StagedChanges.missedStream(0),
         catalog.closed().keySet().stream()
-            .flatMapToLong(
-                id ->
-                    LongStream.of(StagedChanges.missedStream(id), StagedChanges.skippedStream(id)))
-            .toArray(),
-        lsn.bits(),
-        StagedChanges.skippedStream(0),
+            .filter(catalog::isClosedIntact).mapToLong(StagedChanges::missedStream).toArray(),
         lsn.bits());
   }
 
@@ -105,12 +97,9 @@ public record MissedChanges(Session session) {
    */
   public void limit(Catalog catalog, long bytes) throws SQLException {
     long[] failing =
-        LongStream.concat(
-                catalog.closed().entrySet().stream()
+catalog.closed().entrySet().stream()
                     .filter(each -> each.getValue().cause().needsOperator())
-                    .mapToLong(each -> StagedChanges.missedStream(each.getKey())),
-                new QuarantineTable(session)
-                    .inForce().stream().mapToLong(each -> StagedChanges.skippedStream(each.id())))
+                    .mapToLong(each -> StagedChanges.missedStream(each.getKey()))
             .toArray();
     if (failing.length > 0
         && session.queryBoolean("SELECT pg_table_size('tidemark_data.stage') > ?", bytes / 2)) {

@@ -116,9 +116,6 @@ final class StorageMigration {
       if (after.containsKey(id)) {
         TableLayout layout = new TableLayout(after.get(id));
         steps.add(layout.createStorage() + layout.indexes().key(), layout.drop());
-        if (before.containsKey(id) && !diff.after().closed().containsKey(id)) {
-          steps.add(LastWholeRows.notingTruncation(layout, retired), "");
-        }
       }
     }
     execute(diff, steps.forward());

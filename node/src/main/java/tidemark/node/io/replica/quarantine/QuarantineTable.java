@@ -101,7 +101,7 @@ public record QuarantineTable(Session session) {
         reduction.form().name(),
         error);
     LOG.warn(
-        "closed {} from {} on, because the replica cannot follow it; other tables go on: {}",
+        "closed {} from {} on, because the replica cannot follow it: {}",
         catalog.nameOf(relation),
         from,
         error);

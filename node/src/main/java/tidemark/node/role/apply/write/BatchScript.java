@@ -164,8 +164,7 @@ final class BatchScript {
     } else if (step instanceof StagedChanges.Clear clear) {
       add(CLEAR, clear.channel());
     } else if (step instanceof StagedChanges.Defer defer
-        && defer.stream() <= StagedChanges.missedStream(0)
-        && defer.stream() > StagedChanges.skippedStream(0)) {
+        && defer.stream() <= StagedChanges.missedStream(0)) {
       long stream = defer.stream();
       add(
           DEFER + IF_BEGUN,

@@ -1,5 +1,6 @@
 package tidemark.node.role.gate.publish;
 
+import tidemark.node.io.replica.ddl.LastWholeRows;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -372,7 +373,7 @@ public final class PublishSession {
     quarantineFingerprint = row.getLong("quarantine");
     CatalogVersions catalogVersions = new CatalogVersions(session);
     if (quarantineChanged) {
-      quarantineListener.accept(new QuarantineTable(session).all());
+      quarantineListener.accept(new LastWholeRows(session).quarantined());
     }
     if (site.waitsForClosedTables() && (catalogChanged || quarantineChanged)) {
       Lsn whole = catalogVersions.lastWhole(consistent).lsn();

@@ -12,15 +12,13 @@ import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.layout.PrivateObjects;
 
 /**
- * The {@link LastWholeRows} of one table that is closed on a peer, or the storage of a truncation
- * above them, for a copy that is built from it. The later row versions come too, for a promotion's
- * list. A column whose type is not built in is copied as text, since that type may be retired.
+ * The {@link LastWholeRows} of one table that is closed on a peer, for a copy that is built from it. A column whose type is not built in is copied as text, since that type may be retired.
  *
  * @param above the row versions that had ended by this LSN are left out
  * @param schema the new copy's schema for them. Until they are recorded, any sweep drops it.
  */
 record PeersLastWholeRows(
-    Session holder, int table, long storage, Lsn above, boolean isTruncation, String schema) {
+    Session holder, int table, long storage, Lsn above, String schema) {
   private static final String COLUMNS =
       "SELECT string_agg(%s, ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped";
 
@@ -33,21 +31,18 @@ record PeersLastWholeRows(
     LastWholeRows rows = new LastWholeRows(holder);
     for (Map.Entry<Integer, LastWholeRows.Kept> each : rows.at(lsn).entrySet()) {
       int table = each.getKey();
-      all.add(lock(holder, table, each.getValue().storage(), each.getValue().lsn(), false));
-      for (LastWholeRows.Truncation later : rows.truncationsAbove(Map.ofEntries(each))) {
-        all.add(lock(holder, table, later.storage(), Lsn.ZERO, true));
-      }
+      all.add(lock(holder, table, each.getValue().storage(), each.getValue().lsn()));
     }
     return all;
   }
 
   private static PeersLastWholeRows lock(
-      Session holder, int table, long storage, Lsn above, boolean isTruncation)
+      Session holder, int table, long storage, Lsn above)
       throws SQLException {
     String name = holder.text("SELECT ?::oid::regclass", storage);
     holder.execute("LOCK " + name + " IN ACCESS SHARE MODE");
     String schema = "tidemark_retired_0_%d_%d".formatted(System.currentTimeMillis(), storage);
-    return new PeersLastWholeRows(holder, table, storage, above, isTruncation, schema);
+    return new PeersLastWholeRows(holder, table, storage, above, schema);
   }
 
   /** The script that creates their storage on the new copy. */
@@ -87,12 +82,7 @@ record PeersLastWholeRows(
 
   /** The statement to run once all pieces are copied. */
   String recording() throws SQLException {
-    return isTruncation
-        ? "COMMENT ON TABLE %s IS %s"
-            .formatted(
-                name("versions"),
-                Sql.literal(holder.text("SELECT obj_description(?::oid, 'pg_class')", storage)))
-        : LastWholeRows.recording(table, above, name("versions"));
+    return LastWholeRows.recording(table, above, name("versions"));
   }
 
   private String name(String kind) {

@@ -1,0 +1,153 @@
+package tidemark.it.promotion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.promotion.Promotions.promote;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
+import tidemark.node.command.promote.PromotionReport;
+
+/** With default settings: which closed tables hold a site, and what a lost source then leaves. */
+class MissingTableTest {
+  /** No resync can read {@code archive} while this divides by zero, since the planner calls it. */
+  private static final String ONE =
+      "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1 / %d'";
+
+  private static final String[] SCHEMA = {
+    "CREATE TABLE archive (id int PRIMARY KEY, v int); INSERT INTO archive VALUES (1, 1)",
+    ONE.formatted(1),
+    "CREATE INDEX ON archive ((id + one())); CREATE TABLE ticks (id serial PRIMARY KEY)"
+  };
+
+  private static final String TICK = "INSERT INTO ticks DEFAULT VALUES";
+  private static final String TICKS = "SELECT count(*) FROM ticks";
+
+  @SideBySide
+  @Test
+  void afterARewriteTheOperatorChoosesBetweenTheTableAndTheLaterCommits() {
+    Database other = Servers.newDatabase();
+    try (Postgres server = Site.smallServer();
+        Replication replication =
+            Replication.between(
+                source(server),
+                Servers.newDatabase(),
+                cluster -> cluster.set("sites.other.replica", other.uri()))) {
+      LocalCluster cluster = replication.cluster();
+      Database replica = replication.replica();
+      replication.source().execute(TICK);
+      replication.awaitRows(replica, TICKS, "1");
+      replication.awaitRows(other, TICKS, "1");
+      replication
+          .source()
+          .execute("ALTER TABLE archive ALTER v TYPE int8 USING v + 1; " + ONE.formatted(0), TICK);
+      assertThat(finish(cluster.command("resync", "archive"), 1)).contains("division by zero");
+      assertThat(replica.value("SELECT v, (%s) FROM archive".formatted(TICKS))).isEqualTo("1|1");
+      server.halt();
+
+      assertThat(finish(cluster.command("promote", "--source-lost", "--yes", "--site=other"), 1))
+          .contains("add: --at-last-whole", "add: --without-table public.archive");
+      assertThat(other.value("SELECT to_regclass('tidemark.promotion') IS NULL")).isEqualTo("t");
+      assertThat(other.value(TICKS)).isEqualTo("1");
+
+      promote(cluster, "--source-lost", "--site=replica", "--at-last-whole");
+      assertThat(replica.value("SELECT v, (%s) FROM archive".formatted(TICKS))).isEqualTo("1|1");
+
+      PromotionReport report =
+          promote(cluster, "--source-lost", "--site=other", "--without-table=public.archive");
+      assertThat(other.value(TICKS)).isEqualTo("2");
+      assertThat(refusal(other, "TABLE archive")).isEqualTo("42P01");
+      assertThat(LastWholeRowsTest.exposed(report, "archive", List.of(other), Lsn.ZERO, Lsn.MAX))
+          .containsExactly("1|1");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void newTablesAndARequestedResyncHoldNoSite() throws SQLException {
+    try (Postgres server = Site.smallServer()) {
+      Database source = source(server);
+      source.execute("CREATE TABLE first (_tm_unfit int)");
+      try (Replication replication =
+              Replication.between(source, Servers.newDatabase());
+          OpenTransaction writer = OpenTransaction.on(source, "SELECT")) {
+        LocalCluster cluster = replication.cluster();
+        Database replica = replication.replica();
+        replication.catchUp();
+        replica.execute("CREATE TYPE taken AS ENUM ('by the replica')");
+        source.execute(
+            "CREATE TABLE later (id int); ALTER TABLE later ADD _tm_unfit int",
+            "CREATE TYPE taken AS ENUM ('a'); CREATE TABLE uncreatable (t taken)");
+        writer.execute("BEGIN; INSERT INTO archive VALUES (2)"); // The resync waits for it.
+        finish(cluster.command("resync", "archive", "--no-wait"), 0);
+        source.execute("UPDATE archive SET v = 2", TICK);
+        replication.awaitRows(replica, TICKS, "1");
+
+        assertThat(List.of("first", "later", "uncreatable", "archive"))
+            .allMatch(table -> refusal(replica, "TABLE " + table).equals("40001"));
+        eventually(
+            () -> {
+              JsonNode status = cluster.status();
+              assertThat(status.path("state").asText()).isEqualTo("degraded");
+              assertThat(status.at("/closed/count").asInt()).isEqualTo(4);
+              assertThat(status.at("/closed/unreplicated").asInt()).isEqualTo(3);
+            });
+        server.halt();
+
+        assertThat(finish(cluster.command("promote", "--source-lost", "--yes"), 1))
+            .contains(
+                "add: --without-table public.first --without-table public.later --without-table public.uncreatable")
+            .doesNotContain("--at-last-whole", "public.archive");
+        promote(
+            cluster,
+            "--source-lost",
+            "--without-table=public.first",
+            "--without-table=public.later",
+            "--without-table=public.uncreatable");
+        assertThat(replica.rows("TABLE archive")).containsExactly("1|2");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatJoinsTheSelectionLoadsInTheBackground() {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    source.execute(ONE.formatted(0));
+    try (Replication replication =
+        Replication.between(
+            source, Servers.newDatabase(), it -> it.set("exclude", "[\"*.archive\"]"))) {
+      Database replica = replication.replica();
+      replication.catchUp();
+
+      replication.cluster().set("exclude", "[]");
+      eventually(() -> assertThat(refusal(replica, "TABLE archive")).isEqualTo("40001"));
+      source.execute(TICK);
+      replication.awaitRows(replica, TICKS, "1");
+
+      source.execute(ONE.formatted(1));
+      finish(replication.cluster().command("resync", "archive"), 0);
+      replication.assertSame();
+    }
+  }
+
+  private static Database source(Postgres server) {
+    Database source = server.createDatabase("source");
+    source.execute(SCHEMA);
+    return source;
+  }
+}
