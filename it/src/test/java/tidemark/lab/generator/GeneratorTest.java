@@ -33,7 +33,8 @@ class GeneratorTest {
 
   /** Every batch of every built-in workload has ended within 4,000 transactions. */
   private static Workload small(String name) {
-    return Workload.load(name).withRate(1000).withSize(0.002).withTime(0.01);
+    Workload whole = name.equals("core") ? Workload.core(14) : Workload.load(name);
+    return whole.withRate(1000).withSize(0.002).withTime(0.01);
   }
 
   @Test

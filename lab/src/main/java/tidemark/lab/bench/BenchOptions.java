@@ -24,6 +24,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.lab.workload.Batch;
 import tidemark.lab.workload.CoreSchema;
+import tidemark.lab.workload.GeneratedCore;
 import tidemark.lab.workload.Readers;
 import tidemark.lab.workload.Workload;
 import tidemark.node.base.config.ConfigException;
@@ -334,7 +335,14 @@ final class BenchOptions {
   /** The batch of the workload {@code batch}, which begins five seconds after the warm-up. */
   private List<Batch> batches() {
     Batch nightly = Workload.load("batch").batches().get(0);
-    return batch == 0 ? List.of() : List.of(nightly.resized(batch, warmUp + 5));
+    return batch == 0
+        ? List.of()
+        : List.of(nightly.resized(batch, warmUp + 5 * batchTime(), nightly.open() * batchTime()));
+  }
+
+  /** The bank's batch has never gone by {@code --time}. */
+  private double batchTime() {
+    return isCore() ? time : 1;
   }
 
   /** Roughly the WAL that the lag phase writes. Beyond that, a server recycles its WAL files. */
@@ -344,6 +352,9 @@ final class BenchOptions {
   }
 
   Workload generatorWorkload() {
+    if (isCore()) {
+      return GeneratedCore.of(coreSchema()).withSeed(seed);
+    }
     Workload loaded = Workload.load(keys == BankLoad.Keys.UNIFORM ? "bank-uniform" : workload);
     return loaded
         .withSeed(seed)

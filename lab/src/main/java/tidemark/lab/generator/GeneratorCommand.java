@@ -14,6 +14,7 @@ import tidemark.core.log.Lsn;
 import tidemark.lab.generator.LoadControl.Action;
 import tidemark.lab.workload.Workload;
 import tidemark.node.Json;
+import tidemark.node.base.config.ConfigException;
 
 /** {@code tidemark generator}, and the subcommands that steer one that is running. */
 @Command(
@@ -28,6 +29,9 @@ public final class GeneratorCommand implements Callable<Integer> {
 
   @Option(names = "--workload", description = "A built-in name or a file. Default: bank.")
   private Optional<String> workload = Optional.empty();
+
+  @Option(names = "--tables", description = "Of the workload core. Default: 500.")
+  private Optional<Integer> tables = Optional.empty();
 
   @Option(names = "--rate", description = "Transactions a second, instead of the workload's.")
   private Optional<Double> rate = Optional.empty();
@@ -56,7 +60,7 @@ public final class GeneratorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    if (Stream.of(workload, rate, size, time, seed).anyMatch(Optional::isPresent)) {
+    if (Stream.of(workload, tables, rate, size, time, seed).anyMatch(Optional::isPresent)) {
       GeneratorServer.prepare(dataDir, chosenWorkload());
     }
     try (GeneratorServer server =
@@ -90,7 +94,11 @@ public final class GeneratorCommand implements Callable<Integer> {
   }
 
   private Workload chosenWorkload() {
-    Workload loaded = Workload.load(workload.orElse("bank"));
+    if (tables.isPresent() && !workload.equals(Optional.of("core"))) {
+      throw new ConfigException("--tables needs --workload core", "", "");
+    }
+    Workload loaded =
+        tables.map(Workload::core).orElseGet(() -> Workload.load(workload.orElse("bank")));
     return loaded
         .withRate(rate.orElse(loaded.rate().perSecond()))
         .withSize(size.orElse(1.0))

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.Read;
 import tidemark.lab.checker.ReadOracle;
@@ -35,6 +36,7 @@ final class GeneratorReadOracle implements ReadOracle {
   private final Oracle forShortReads;
   private final Oracle forScans;
   private final String probe;
+  private final List<String> tableProbes;
   private final PriorityBlockingQueue<Held> held =
       new PriorityBlockingQueue<>(
           256, Comparator.comparing(Held::lsn).thenComparingLong(Held::dueNanos));
@@ -46,6 +48,10 @@ final class GeneratorReadOracle implements ReadOracle {
     this.forShortReads = new Oracle(layout);
     this.forScans = new Oracle(layout);
     this.probe = targets.probe().sql();
+    // Only for core: the other workloads' figures are to compare with earlier ones.
+    int watched = layout.workload().transactions().hasSideChanges() ? layout.tables() : 0;
+    this.tableProbes =
+        IntStream.range(0, watched).mapToObj(table -> Query.row(layout, table, 1).sql()).toList();
   }
 
   @Override
@@ -63,6 +69,11 @@ final class GeneratorReadOracle implements ReadOracle {
   @Override
   public String probe() {
     return probe;
+  }
+
+  @Override
+  public List<String> tableProbes() {
+    return tableProbes;
   }
 
   /**

@@ -1,6 +1,8 @@
 package tidemark.lab.generator;
 
 import java.math.BigInteger;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import tidemark.lab.workload.TableSpec.Keys;
 
 /**
@@ -9,6 +11,9 @@ import tidemark.lab.workload.TableSpec.Keys;
  */
 final class Keyspace {
   private static final int QUANTILES = 4096;
+
+  /** Thousands of tables have only a few sizes between them. */
+  private static final Map<Keys, double[]> RANKS = new ConcurrentHashMap<>();
 
   private final Keys spec;
   private final long firstInserted;
@@ -23,7 +28,10 @@ final class Keyspace {
       step++;
     }
     this.stride = step;
-    this.ranks = spec.skew() == 0 ? new double[0] : zipfQuantiles(spec.preloaded(), spec.skew());
+    this.ranks =
+        spec.skew() == 0
+            ? new double[0]
+            : RANKS.computeIfAbsent(spec, keys -> zipfQuantiles(keys.preloaded(), keys.skew()));
   }
 
   Keys spec() {

@@ -18,16 +18,17 @@ sealed interface LogStep {
 
   /**
    * An ordinary transaction. Its rows lie at {@code offset}, {@code offset + 1} and so on along a
-   * line of this {@code length}, which the tables divide by weight.
+   * line of this {@code length}, which the tables divide by weight. Its side changes come on top.
    */
-  record Commit(long time, long end, long number, double offset, double length) implements LogStep {
+  record Commit(long time, long end, long number, double offset, double length, int sideChanges)
+      implements LogStep {
     static int rows(double offset, double length) {
       return (int) Math.ceil(length - offset);
     }
 
     @Override
     public long committedRows() {
-      return rows(offset, length);
+      return (long) rows(offset, length) + sideChanges;
     }
   }
 

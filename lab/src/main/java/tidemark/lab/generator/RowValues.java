@@ -1,8 +1,10 @@
 package tidemark.lab.generator;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.schema.Table;
@@ -84,10 +86,21 @@ final class RowValues {
       return;
     }
     Column column = columns[position - keyColumns];
-    long bits = bits(key, stamp, position - keyColumns);
+    long bits = bits(key, column.constant() ? 0 : stamp, position - keyColumns);
     switch (column.type()) {
       case BIGINT, INTEGER -> out.decimal(number(bits));
       case TIMESTAMPTZ -> writeTimestamp(out, bits);
+      case NUMERIC -> out.decimal(number(bits) / 100).int8('.').digits(number(bits) % 100, 2);
+      case UUID -> writeUuid(out, bits);
+      case JSONB -> {
+        ascii(out, "{\"score\": ").decimal(number(bits) % 997);
+        ascii(out, ", \"channel\": \"mobile\", \"session\": ").decimal(number(bits)).int8('}');
+      }
+      case DATE -> writeDate(out, bits);
+      case BOOLEAN -> out.int8(number(bits) % 13 == 0 ? 't' : 'f');
+      case TEXT_ARRAY -> ascii(out, "{retail,tier-").decimal(number(bits) % 7).int8('}');
+      case INTEGER_ARRAY -> ascii(out, "{500,2000,").decimal(number(bits) % 9973).int8('}');
+      case DOCUMENT -> out.bytes(LETTERS, (int) bits & (TEXT_STARTS - 1), key % 31 == 0 ? 4096 : 0);
       case TEXT -> {
         int least = (int) column.width().min();
         int length = least + (int) (bits >>> 33) % ((int) column.width().max() - least + 1);
@@ -113,7 +126,10 @@ final class RowValues {
       all.add(new Table.Column(all.size() + 1, spec.key().get(1), 21, -1, "smallint"));
     }
     for (Column column : columns) {
-      String type = column.type().name().toLowerCase(Locale.ROOT);
+      String type =
+          column.type() == ColumnType.DOCUMENT
+              ? "text"
+              : column.type().name().toLowerCase(Locale.ROOT).replace("_array", "[]");
       all.add(new Table.Column(all.size() + 1, column.name(), oid(column.type()), -1, type));
     }
     List<Table.KeyColumn> key =
@@ -132,19 +148,39 @@ final class RowValues {
 
   /** The fraction never ends in a zero, which PostgreSQL would leave out. */
   private static void writeTimestamp(ByteWriter out, long bits) {
-    int day = (int) (bits >>> 48) % (12 * 28);
+
     int second = (int) (bits >>> 24 & 0xFF_FFFF) % 86_400;
     int micros = ((int) bits & 0xFF_FFFF) % 1_000_000 | 1;
-    out.digits(2026, 4).int8('-').digits(1 + day / 28, 2).int8('-').digits(1 + day % 28, 2);
+    writeDate(out, bits);
     out.int8(' ').digits(second / 3600, 2).int8(':').digits(second / 60 % 60, 2);
     out.int8(':').digits(second % 60, 2).int8('.').digits(micros, 6).int8('+').digits(0, 2);
+  }
+
+  private static void writeDate(ByteWriter out, long bits) {
+    int day = (int) (bits >>> 48) % (12 * 28);
+    out.digits(2026, 4).int8('-').digits(1 + day / 28, 2).int8('-').digits(1 + day % 28, 2);
+  }
+
+  private static void writeUuid(ByteWriter out, long bits) {
+    ascii(out, new UUID(bits, SeededRandom.hash(bits, 1)).toString());
+  }
+
+  private static ByteWriter ascii(ByteWriter out, String text) {
+    return out.bytes(text.getBytes(StandardCharsets.ISO_8859_1), 0, text.length());
   }
 
   private static int oid(ColumnType type) {
     return switch (type) {
       case BIGINT -> 20;
       case INTEGER -> 23;
-      case TEXT -> 25;
+      case TEXT, DOCUMENT -> 25;
+      case NUMERIC -> 1700;
+      case UUID -> 2950;
+      case JSONB -> 3802;
+      case DATE -> 1082;
+      case BOOLEAN -> 16;
+      case TEXT_ARRAY -> 1009;
+      case INTEGER_ARRAY -> 1007;
       case TIMESTAMPTZ -> 1184;
     };
   }

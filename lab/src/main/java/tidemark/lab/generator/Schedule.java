@@ -3,6 +3,7 @@ package tidemark.lab.generator;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import tidemark.lab.workload.Batch;
+import tidemark.lab.workload.CoreSchema;
 import tidemark.lab.workload.Rate;
 import tidemark.lab.workload.Transactions;
 
@@ -113,10 +114,12 @@ final class Schedule {
     double length =
         shape.rows().min() + random.fraction() * (shape.rows().max() - shape.rows().min());
     double offset = random.fraction();
-    long end = lsn + LogStep.Commit.rows(offset, length) * bytesPerRow + LogStep.END_RECORD;
+    int side = shape.hasSideChanges() ? CoreSchema.sideChanges(random.fraction()) : 0;
+    long end =
+        lsn + (LogStep.Commit.rows(offset, length) + side) * bytesPerRow + LogStep.END_RECORD;
     return random.chance(shape.aborts())
         ? new LogStep.Abort(at, end)
-        : new LogStep.Commit(at, end, number, offset, length);
+        : new LogStep.Commit(at, end, number, offset, length, side);
   }
 
   private LogStep planBatch(int index, long at) {

@@ -2,9 +2,12 @@ package tidemark.lab.generator;
 
 import java.util.Arrays;
 import tidemark.lab.generator.Changes.Operation;
+import tidemark.lab.workload.CoreSchema;
 import tidemark.lab.workload.NumberRange;
 import tidemark.lab.workload.OperationMix;
 import tidemark.lab.workload.TableSpec.Keys;
+import tidemark.lab.workload.Transactions;
+import tidemark.lab.workload.Transactions.SideChanges;
 
 /** Draws the rows of ordinary transactions, never changing a row that is not there. */
 final class TransactionRows {
@@ -15,6 +18,10 @@ final class TransactionRows {
 
   private final WorkloadLayout layout;
   private final double[] weightsUpTo;
+
+  /** Of the tables before those that take the side changes. */
+  private final double mainWeight;
+
   private final long[] oldest;
   private final long[] next;
   private final int[] chosen;
@@ -36,6 +43,8 @@ final class TransactionRows {
       sum += layout.rows().get(table).spec().weight();
       weightsUpTo[table] = sum;
     }
+    Transactions shape = layout.workload().transactions();
+    mainWeight = shape.hasSideChanges() ? weightsUpTo[shape.side().firstTable() - 1] : sum;
   }
 
   static State start(WorkloadLayout layout) {
@@ -49,7 +58,7 @@ final class TransactionRows {
 
   void draw(LogStep.Commit commit, Changes changes) {
     SeededRandom random = new SeededRandom(layout.workload().seed() + 2, commit.number());
-    int rows = (int) commit.committedRows();
+    int rows = (int) commit.committedRows() - commit.sideChanges();
     int tables = chooseTables(random, rows);
     double repeats = layout.workload().transactions().repeatedKeys();
     last = Operation.DELETE;
@@ -63,10 +72,29 @@ final class TransactionRows {
           tables == 0
               ? tableAt((commit.offset() + row) / commit.length())
               : chosen[(int) ((long) row * tables / rows)];
-      pick(random, commit.time());
-      int born = lastWasNewKey ? layout.keys().get(lastTable).stampOf(next[lastTable] - 1) : stamp;
-      changes.change(lastTable, last, lastKey, born);
+      change(random, commit.time(), stamp, changes);
     }
+    for (int row = 0; row < commit.sideChanges(); row++) {
+      lastTable =
+          row < CoreSchema.SCATTERED_CHANGES
+              ? sideTable(random.fraction(), commit.time())
+              : lastTable;
+      change(random, commit.time(), (int) random.bits() >>> 1, changes);
+    }
+  }
+
+  private void change(SeededRandom random, long time, int stamp, Changes changes) {
+    pick(random, time);
+    int born = lastWasNewKey ? layout.keys().get(lastTable).stampOf(next[lastTable] - 1) : stamp;
+    changes.change(lastTable, last, lastKey, born);
+  }
+
+  private int sideTable(double fraction, long time) {
+    SideChanges side = layout.workload().transactions().side();
+    int rank =
+        tableAt(fraction, mainWeight, weightsUpTo[weightsUpTo.length - 1]) - side.firstTable();
+    return side.firstTable()
+        + Math.floorMod(rank - (long) (time / 1e9 / side.shiftSeconds()), side.tables());
   }
 
   /**
@@ -136,10 +164,13 @@ final class TransactionRows {
     return count;
   }
 
-  /** The table whose share of the weights holds this fraction. */
   private int tableAt(double fraction) {
-    double total = weightsUpTo[weightsUpTo.length - 1];
-    double place = Math.min(fraction * total, Math.nextDown(total));
+    return tableAt(fraction, 0, mainWeight);
+  }
+
+  /** The table whose share holds this fraction of the weights between two sums. */
+  private int tableAt(double fraction, double from, double to) {
+    double place = Math.min(from + fraction * (to - from), Math.nextDown(to));
     int found = Arrays.binarySearch(weightsUpTo, place);
     int table = found < 0 ? -found - 1 : found;
     while (weightsUpTo[table] <= place) {

@@ -3,6 +3,7 @@ package tidemark.lab.ledger;
 import static tidemark.lab.workload.CoreSchema.ACCOUNTS;
 import static tidemark.lab.workload.CoreSchema.JOURNAL;
 import static tidemark.lab.workload.CoreSchema.POSTINGS;
+import static tidemark.lab.workload.CoreSchema.SCATTERED_CHANGES;
 
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -17,20 +18,13 @@ record Traffic(CoreSchema schema, long seed) {
   /** A prime above any number of keys, so that multiplying by it permutes them. */
   private static final long SCATTER = 2_654_435_761L;
 
-  /** The rest of a larger transaction is bulk work on one table, as a payroll is. */
-  private static final int SCATTERED_CHANGES = 8;
-
   private static final int MOST_CENTS = 100_000;
 
   Entry entry(int number) {
     SplittableRandom random = new SplittableRandom(seed * SCATTER + number);
     long shift = shiftOf(number);
     boolean transfer = random.nextDouble() < CoreSchema.TRANSFER_SHARE;
-    int side =
-        (int)
-            Math.min(
-                CoreSchema.MOST_SIDE_CHANGES,
-                Math.pow(1 - random.nextDouble(), -1 / CoreSchema.TAIL));
+    int side = CoreSchema.sideChanges(random.nextDouble());
     long[] changes = new long[side + 1 + (transfer ? 4 : 0)];
     CoreTable accounts = schema.table(ACCOUNTS);
     int payer = drawKey(accounts, shift, random);

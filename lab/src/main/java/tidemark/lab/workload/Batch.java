@@ -29,10 +29,10 @@ public record Batch(
     ABORT
   }
 
-  /** The same kind of batch, of this many rows and beginning then. */
-  public Batch resized(long count, double begin) {
+  /** The same kind of batch, of this many rows, beginning then and open for so long. */
+  public Batch resized(long count, double begin, double seconds) {
     long shared = Math.min(count / 2, sharedRows);
-    return new Batch(table, sharedTable, count, shared, 0, mix, channels, begin, open, outcome);
+    return new Batch(table, sharedTable, count, shared, 0, mix, channels, begin, seconds, outcome);
   }
 
   Batch scaled(double size, double time) {

@@ -16,6 +16,7 @@ import static tidemark.lab.workload.CoreTable.Kind.UPDATED;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tidemark.lab.workload.CoreTable.Index;
 import tidemark.lab.workload.CoreTable.Kind;
 import tidemark.node.base.config.ConfigException;
@@ -47,11 +48,11 @@ public record CoreSchema(List<CoreTable> tables, double rate, double time, Optio
 
   public static final double TRANSFER_SHARE = 0.25;
 
-  /** A transaction has at least n changes of side tables with a chance of n to the minus this. */
-  public static final double TAIL = 1.5;
+  /** Side changes beyond these are bulk work on the table of the last, as a payroll is. */
+  public static final int SCATTERED_CHANGES = 8;
 
-  public static final int MOST_SIDE_CHANGES = 1000;
-
+  private static final int MOST_SIDE_CHANGES = 1000;
+  private static final double TAIL = 1.5;
   private static final double DAY_SECONDS = 30;
   private static final double SHIFT_SECONDS = 3;
 
@@ -157,6 +158,17 @@ public record CoreSchema(List<CoreTable> tables, double rate, double time, Optio
 
   private static int keys(double wanted) {
     return (int) Math.max(40, Math.round(wanted));
+  }
+
+  /** For a random fraction, how many side changes a transaction has: n or more in 1 of n^1.5. */
+  public static int sideChanges(double fraction) {
+    return (int) Math.min(MOST_SIDE_CHANGES, StrictMath.pow(1 - fraction, -1 / TAIL));
+  }
+
+  static double meanSideChanges() {
+    return IntStream.rangeClosed(1, MOST_SIDE_CHANGES)
+        .mapToDouble(n -> StrictMath.pow(n, -TAIL))
+        .sum();
   }
 
   public CoreTable table(int index) {

@@ -18,16 +18,32 @@ public record TableSpec(
     OperationMix mix,
     Keys keys) {
 
-  /** The types that a column can have. */
+  /** The types that a column can have. Those after {@code TIMESTAMPTZ} are for {@code core}. */
   public enum ColumnType {
     BIGINT,
     INTEGER,
     TEXT,
-    TIMESTAMPTZ
+    TIMESTAMPTZ,
+    NUMERIC,
+    UUID,
+    JSONB,
+    DATE,
+    BOOLEAN,
+    TEXT_ARRAY,
+    INTEGER_ARRAY,
+    /** Text that is empty, or in one row of 31 too long to be stored in the row. */
+    DOCUMENT
   }
 
-  /** A column outside the key. The width, in bytes, matters only for text. */
-  public record Column(String name, ColumnType type, NumberRange width) {}
+  /**
+   * A column outside the key. The width, in bytes, matters only for text. No update changes a
+   * constant one.
+   */
+  public record Column(String name, ColumnType type, NumberRange width, boolean constant) {
+    public Column(String name, ColumnType type, NumberRange width) {
+      this(name, type, width, false);
+    }
+  }
 
   /**
    * Which keys exist, and which of them updates go to.

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import tidemark.node.base.config.ConfigException;
 
@@ -20,10 +21,14 @@ public record Workload(
     Readers readers) {
 
   public static final List<String> BUILT_IN =
-      List.of("bank", "bank-uniform", "quiet", "batch", "batch-trials", "bank-day", "churn");
+      List.of(
+          "bank", "bank-uniform", "quiet", "batch", "batch-trials", "bank-day", "churn", "core");
 
   /** Reads a built-in workload by its name, or else a file. */
   public static Workload load(String nameOrFile) {
+    if (nameOrFile.equals("core")) {
+      return core(CoreSchema.USUAL_TABLES);
+    }
     try (InputStream text =
         BUILT_IN.contains(nameOrFile)
             ? Workload.class.getResourceAsStream("/tidemark/lab/workloads/" + nameOrFile + ".toml")
@@ -35,6 +40,11 @@ public record Workload(
           e.toString(),
           "Name a file, or one of: " + String.join(", ", BUILT_IN) + ".");
     }
+  }
+
+  /** The built-in {@code core}, on this many tables. */
+  public static Workload core(int tables) {
+    return GeneratedCore.of(CoreSchema.of(tables, 1, CoreSchema.USUAL_RATE, 1, Optional.empty()));
   }
 
   /** Reads TOML, and reports all that is wrong with it at once. {@code origin} names it there. */
@@ -72,7 +82,7 @@ public record Workload(
     return new Workload(
         seed,
         new Rate(rate.perSecond(), rate.even(), phases, rate.repeat()),
-        transactions,
+        transactions.stretched(factor),
         tables,
         batches.stream().map(batch -> batch.scaled(1, factor)).toList(),
         readers);
