@@ -58,9 +58,9 @@ public interface StagedChanges {
   }
 
   /**
-   * The stream of all changes that a table has <em>missed</em> since it was closed intact. Its chunks are
-   * like the deferred ones, but only a promotion reads them. A copy that lacks the stream's start
-   * keeps none of it.
+   * The stream of all changes that a table has <em>missed</em> since it was closed intact. Its
+   * chunks are like the deferred ones, but only a promotion reads them. A copy that lacks the
+   * stream's start keeps none of it.
    */
   static long missedStream(int table) {
     return deferredStream(table) - (1L << Integer.SIZE);

@@ -55,7 +55,9 @@ public final class PublishedCatalogs {
       bySince
           .subMap(closing, false, version.since(), false)
           .entrySet()
-          .removeIf(each -> each.getValue().catalog().holdsSites() && !latestOf.containsValue(each.getKey()));
+          .removeIf(
+              each ->
+                  each.getValue().catalog().holdsSites() && !latestOf.containsValue(each.getKey()));
     }
   }
 

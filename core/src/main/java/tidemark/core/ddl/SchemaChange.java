@@ -1,8 +1,8 @@
 package tidemark.core.ddl;
 
-import java.util.Collection;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

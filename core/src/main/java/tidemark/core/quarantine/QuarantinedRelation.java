@@ -1,6 +1,5 @@
 package tidemark.core.quarantine;
 
-import tidemark.core.schema.SiteHold;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.SiteHold;
 
 /**
  * A table or parent that one server has closed locally after a failure.
@@ -44,9 +44,9 @@ public record QuarantinedRelation(
   }
 
   /**
-   * The last position up to {@code reached} at which no closure held the sites, whether by the source
-   * or locally; zero if there was none. A local closure ends in a resync, which may end in another
-   * closure, so this follows the chain back.
+   * The last position up to {@code reached} at which no closure held the sites, whether by the
+   * source or locally; zero if there was none. A local closure ends in a resync, which may end in
+   * another closure, so this follows the chain back.
    */
   public static <E extends Exception> TimedLsn lastWhole(
       TimedLsn reached, Collection<QuarantinedRelation> quarantined, CatalogHistory<E> catalogs)
@@ -55,7 +55,10 @@ public record QuarantinedRelation(
     while (!whole.lsn().equals(Lsn.ZERO)) {
       Lsn lsn = whole.lsn();
       Optional<TimedLsn> since =
-          quarantined.stream().filter(each -> !each.isNew && each.closes(lsn)).map(each -> each.since).findAny();
+          quarantined.stream()
+              .filter(each -> !each.isNew && each.closes(lsn))
+              .map(each -> each.since)
+              .findAny();
       if (since.isEmpty()) {
         break;
       } else if (since.get().lsn().equals(Lsn.ZERO)) {
@@ -76,7 +79,9 @@ public record QuarantinedRelation(
       boolean holds = !each.isNew || (atSource != null && atSource.hold().holds());
       closures.merge(
           each.id,
-          ClosureReason.of(ClosureReason.Cause.REPLICA_FAILED, each.error).withSince(each.since).withHold(holds ? SiteHold.ALWAYS : SiteHold.NEVER),
+          ClosureReason.of(ClosureReason.Cause.REPLICA_FAILED, each.error)
+              .withSince(each.since)
+              .withHold(holds ? SiteHold.ALWAYS : SiteHold.NEVER),
           (first, next) -> holds ? first.withHold(SiteHold.ALWAYS) : first);
     }
     return catalog.closing(closures);

@@ -52,7 +52,10 @@ class HeadPublisherTest {
     resumeWithSchemaChangeAt(80);
     assertThat(hasPublishedViews(120, 120)).isFalse();
 
-    cluster.site(SITE).catalogs().add("copy", new CatalogVersion(1, new Lsn(80), Catalog.EMPTY, ""));
+    cluster
+        .site(SITE)
+        .catalogs()
+        .add("copy", new CatalogVersion(1, new Lsn(80), Catalog.EMPTY, ""));
     assertThat(hasPublishedViews(120, 120)).isTrue();
   }
 

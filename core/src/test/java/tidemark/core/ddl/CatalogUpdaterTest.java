@@ -1,6 +1,5 @@
 package tidemark.core.ddl;
 
-import tidemark.core.log.TimedLsn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import tidemark.core.ddl.RelationState.KeyColumnState;
 import tidemark.core.ddl.RelationState.Kind;
 import tidemark.core.ddl.SchemaChange.Origin;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.ObjectKind;
@@ -500,7 +500,15 @@ class CatalogUpdaterTest {
     heldSince(10);
     catalog =
         new Catalog(
-            catalog.tables(), List.of(), catalog.types(), Map.of(), TimedLsn.ZERO, catalog.source(), null, false, catalog.limits());
+            catalog.tables(),
+            List.of(),
+            catalog.types(),
+            Map.of(),
+            TimedLsn.ZERO,
+            catalog.source(),
+            null,
+            false,
+            catalog.limits());
     apply(Origin.TRIGGER, now(), new Relation(MIDDLE).valueNamed("_tm_x"));
     assertThat(heldSince(20)).isEqualTo(20);
     Catalog stored = catalog;

@@ -25,8 +25,10 @@ class PromotionChoiceTest {
   @Test
   void neitherWayIsTakenUnasked() {
     assertThatThrownBy(() -> PromotionChoice.NONE.among(RECEIVED, Optional.of(WHOLE)))
-        .hasMessageContainingAll("0/10", "add: --at-last-whole", "0/20", "add: --without-table s.old");
-    assertThat(new PromotionChoice(true, Set.of()).among(RECEIVED, Optional.of(WHOLE))).isEqualTo(WHOLE);
+        .hasMessageContainingAll(
+            "0/10", "add: --at-last-whole", "0/20", "add: --without-table s.old");
+    assertThat(new PromotionChoice(true, Set.of()).among(RECEIVED, Optional.of(WHOLE)))
+        .isEqualTo(WHOLE);
     assertThat(new PromotionChoice(false, Set.of("s.old")).among(RECEIVED, Optional.of(WHOLE)))
         .isEqualTo(RECEIVED);
   }

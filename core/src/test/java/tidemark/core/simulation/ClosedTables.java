@@ -1,11 +1,12 @@
 package tidemark.core.simulation;
 
-import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
 
 /**
  * A table that has been closed refuses readers until its rows are right again; {@link Whole}
- * compares them. A site that waits for closed tables never shows an LSN at which one is closed, other than a whole table whose resync was requested.
+ * compares them. A site that waits for closed tables never shows an LSN at which one is closed,
+ * other than a whole table whose resync was requested.
  */
 final class ClosedTables implements Promise {
   @Override
@@ -25,9 +26,14 @@ final class ClosedTables implements Promise {
                       .catalog()
                       .holdsSites(),
               Rare.SITE_WAITED_FOR_CLOSED_TABLE);
-      cluster.world().reachIf(site.waitsAt(answer.lsn()) && !catalog.closed().isEmpty(), Rare.WAITING_SITE_PASSED_REQUESTED_RESYNC);
+      cluster
+          .world()
+          .reachIf(
+              site.waitsAt(answer.lsn()) && !catalog.closed().isEmpty(),
+              Rare.WAITING_SITE_PASSED_REQUESTED_RESYNC);
       Violation.unless(
-          !site.waitsAt(answer.lsn()) || catalog.closed().values().stream().allMatch(ClosedTables::canBeBroughtUpToDate),
+          !site.waitsAt(answer.lsn())
+              || catalog.closed().values().stream().allMatch(ClosedTables::canBeBroughtUpToDate),
           ClosedTables.class,
           () ->
               "%s should wait, but answers at %s, where %s are closed"

@@ -168,7 +168,8 @@ final class CopyRebuild {
     // Some rows of a resync may lie before the offsets, so it has to start over.
     Catalog archived = cluster.workload().schema().archivedAt(snapshot);
     SchemaChange.Close close =
-        SchemaChange.Close.forRebuild(archived.closed().keySet().stream().sorted().toList(), archived);
+        SchemaChange.Close.forRebuild(
+            archived.closed().keySet().stream().sorted().toList(), archived);
     gate.world.reachIf(!close.tables().isEmpty(), Rare.REBUILT_WITH_CLOSED_TABLE);
     Lsn floor = close.tables().isEmpty() ? snapshot : cluster.workload().announce(close);
     Catalog catalog = close.applyTo(archived).catalog();

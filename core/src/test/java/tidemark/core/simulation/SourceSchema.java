@@ -1,6 +1,5 @@
 package tidemark.core.simulation;
 
-import tidemark.core.log.TimedLsn;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.ddl.TransactionSnapshot;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.SourceSchemaState;
 import tidemark.core.schema.Table;
@@ -37,7 +37,10 @@ final class SourceSchema implements SourceMessage.Codec {
     int[] all = IntStream.rangeClosed(1, Scenario.TABLES).toArray();
     archive.put(
         Lsn.ZERO,
-        describe(SchemaChange.Origin.FIRST_SNAPSHOT, all).applyTo(Catalog.EMPTY).catalog().committedAt(TimedLsn.ZERO));
+        describe(SchemaChange.Origin.FIRST_SNAPSHOT, all)
+            .applyTo(Catalog.EMPTY)
+            .catalog()
+            .committedAt(TimedLsn.ZERO));
   }
 
   /** The views follow from the names alone, since no column ever changes. */

@@ -111,7 +111,7 @@ class VerifyTest {
         "CREATE TABLE ledger (k int PRIMARY KEY); CREATE TABLE child (k int PRIMARY KEY, v int) INHERITS (ledger)",
         "CREATE TABLE gone (k int); CREATE TABLE renamed (k int); CREATE TABLE unfit (k int)",
         "INSERT INTO ledger VALUES (1); INSERT INTO child VALUES (2, 2)");
-    try (Pairing.Running running = pairing.start(source,Replication::continuing);
+    try (Pairing.Running running = pairing.start(source, Replication::continuing);
         Traffic traffic = new Traffic(source)) {
       Replication replication = running.replication();
       replication.catchUp();
@@ -217,7 +217,7 @@ class VerifyTest {
     source.execute(
         "CREATE TABLE wide (k int PRIMARY KEY, v text); CREATE TABLE fine (k text PRIMARY KEY)",
         "INSERT INTO wide SELECT generate_series(1, 400000), 'é'; INSERT INTO fine VALUES ('é')");
-    try (Replication replication = Replication.between(source, replica,Replication::continuing)) {
+    try (Replication replication = Replication.between(source, replica, Replication::continuing)) {
       replication.catchUp();
       tamper(replica, "wide", "UPDATE %s SET v = 'e'");
       // So many buckets hold more rows than are fetched at once, and have to be split.

@@ -26,7 +26,8 @@ class EncodingTest {
         "CREATE TYPE mood AS ENUM (E'\\x81'); CREATE TABLE moods (m mood)",
         "CREATE VIEW marked AS SELECT E'\\x81'::text AS mark",
         "INSERT INTO copied VALUES (1, 'fine'), (2, %s)".formatted(undecodable));
-    try (Replication replication = Replication.between(source, Servers.newDatabase(to),Replication::continuing)) {
+    try (Replication replication =
+        Replication.between(source, Servers.newDatabase(to), Replication::continuing)) {
       Database replica = replication.replica();
       replication.catchUp();
       source.execute(

@@ -1,7 +1,5 @@
 package tidemark.it.data;
 
-import tidemark.lab.rig.LocalCluster;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -10,6 +8,7 @@ import static tidemark.it.fixture.Replication.refusal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +18,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.base.postgres.Session;
@@ -316,7 +316,8 @@ class GeneratedColumnsTest {
     return between(from, to, UnaryOperator.identity());
   }
 
-  private static Replication between(Postgres.Version from, Postgres.Version to, UnaryOperator<LocalCluster.Builder> choices) {
+  private static Replication between(
+      Postgres.Version from, Postgres.Version to, UnaryOperator<LocalCluster.Builder> choices) {
     Database source = Servers.newDatabase(from);
     source.execute(TYPES);
     Replication replication = Replication.between(source, Servers.newDatabase(to), choices);

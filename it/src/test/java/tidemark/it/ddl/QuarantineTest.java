@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,7 +87,7 @@ class QuarantineTest {
         "CREATE TABLE full_page (" + FULL_ROW + "); INSERT INTO full_page DEFAULT VALUES");
     Database replica = Servers.newDatabase();
     replica.execute(FORBID_GENERATED_COLUMNS);
-    try (Replication replication = Replication.between(source, replica,Replication::continuing)) {
+    try (Replication replication = Replication.between(source, replica, Replication::continuing)) {
       Scenario scenario = new Scenario(replication, List.of(replication.replica()));
       scenario.aRowThatDoesNotFit();
       scenario.run();
@@ -100,7 +99,7 @@ class QuarantineTest {
   void onShards() {
     try (Site site = Site.start(new Site.Layout(2, 2, 1, false), Site::smallServer);
         Replication replication =
-            Replication.between(source(), forbidding(site),Replication::continuing)) {
+            Replication.between(source(), forbidding(site), Replication::continuing)) {
       replication.catchUp();
       Copies.awaitFollowing(replication.cluster());
       List<Database> copies = site.copies().stream().map(Site.Server::database).toList();
@@ -123,11 +122,13 @@ class QuarantineTest {
     try (Replication replication =
         Replication.between(
             source,
-            Servers.newDatabase(),cluster -> Replication.continuing(
-                cluster
-                    .set("sites.waiting.replica", waiting.uri())
-                    .set("sites.waiting.on-closed-table", "wait")
-                    .set("sites.promoted.replica", promoted.uri())))) {
+            Servers.newDatabase(),
+            cluster ->
+                Replication.continuing(
+                    cluster
+                        .set("sites.waiting.replica", waiting.uri())
+                        .set("sites.waiting.on-closed-table", "wait")
+                        .set("sites.promoted.replica", promoted.uri())))) {
       replication.assertSameAfter("INSERT INTO witness DEFAULT VALUES");
       for (Database site : List.of(waiting, promoted)) {
         awaitWitnesses(site, 1);
@@ -144,7 +145,14 @@ class QuarantineTest {
       assertThat(waiting.rows("TABLE witness")).as("through two new copies").hasSize(1);
 
       ChildProcess promotion =
-          replication.cluster().command("promote", "--yes", "--source-lost", "--site=promoted", "--without-table=public.moods");
+          replication
+              .cluster()
+              .command(
+                  "promote",
+                  "--yes",
+                  "--source-lost",
+                  "--site=promoted",
+                  "--without-table=public.moods");
       Commands.finish(promotion, 0);
       assertThat(promotion.log()).contains("public.moods");
       assertThat(refusal(promoted, "TABLE moods")).isEqualTo("42P01");

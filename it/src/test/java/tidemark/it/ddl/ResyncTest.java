@@ -118,7 +118,8 @@ class ResyncTest {
           "CREATE TABLE unreadable (k int PRIMARY KEY); INSERT INTO unreadable VALUES (1)",
           "CREATE FUNCTION one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1'",
           "CREATE INDEX ON unreadable ((k + one()))");
-      try (Replication replication = Replication.between(source, Servers.newDatabase(),Replication::continuing);
+      try (Replication replication =
+              Replication.between(source, Servers.newDatabase(), Replication::continuing);
           Connection elsewhere = server.database("postgres").connect();
           Statement inAnotherDatabase = elsewhere.createStatement();
           Connection beside = source.connect();

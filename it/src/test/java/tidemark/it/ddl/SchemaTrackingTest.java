@@ -36,7 +36,7 @@ class SchemaTrackingTest {
   void start() {
     server = Servers.small(Postgres.Version.OLDEST);
     source = server.createDatabase("source");
-    replication = Replication.between(source, Servers.newDatabase(),Replication::continuing);
+    replication = Replication.between(source, Servers.newDatabase(), Replication::continuing);
     replication.catchUp();
   }
 

@@ -202,7 +202,8 @@ class UnreportedHistoryTest {
     Replication replication =
         Replication.between(
             source,
-            Servers.newDatabase(Postgres.Version.V17),it -> Replication.continuing( it.set("apply.evict-after", "1h")));
+            Servers.newDatabase(Postgres.Version.V17),
+            it -> Replication.continuing(it.set("apply.evict-after", "1h")));
     replication.assertSame();
     return replication;
   }

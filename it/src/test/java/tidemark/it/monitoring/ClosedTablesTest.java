@@ -127,18 +127,20 @@ class ClosedTablesTest {
       Database source, Database early, Database relenting, Site lone, Site shards) {
     return Replication.between(
         source,
-        Servers.newDatabase(),it -> Replication.continuing(
-            it.site(lone)
-                .site(shards)
-                .channels(4)
-                .set("sites.early.replica", early.uri())
-                .set("sites.early.on-closed-table", "wait")
-                .set("sites.relenting.replica", relenting.uri())
-                .set("sites.relenting.on-closed-table", "wait")
-                .set("sites.standby.on-closed-table", "wait")
-                .set("sites.shards.on-closed-table", "wait")
-                .set("queue.cap", "2MB")
-                .set("apply.skew", "256kB")));
+        Servers.newDatabase(),
+        it ->
+            Replication.continuing(
+                it.site(lone)
+                    .site(shards)
+                    .channels(4)
+                    .set("sites.early.replica", early.uri())
+                    .set("sites.early.on-closed-table", "wait")
+                    .set("sites.relenting.replica", relenting.uri())
+                    .set("sites.relenting.on-closed-table", "wait")
+                    .set("sites.standby.on-closed-table", "wait")
+                    .set("sites.shards.on-closed-table", "wait")
+                    .set("queue.cap", "2MB")
+                    .set("apply.skew", "256kB")));
   }
 
   private void awaitSame(Database... sites) {
@@ -249,7 +251,10 @@ class ClosedTablesTest {
 
   private void assertPromotedTo(WholeState whole, Database site, String which) {
     String report =
-        finish(cluster.command("promote", "--source-lost", "--at-last-whole", "--yes", "--json", which), 0);
+        finish(
+            cluster.command(
+                "promote", "--source-lost", "--at-last-whole", "--yes", "--json", which),
+            0);
     assertThat(json(report).path("final_lsn").asText()).isEqualTo(whole.lsn());
     assertThat(report).contains("ends at the last LSN before tables were closed");
     assertShows(whole, site);

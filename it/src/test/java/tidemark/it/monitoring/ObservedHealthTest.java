@@ -194,7 +194,8 @@ class ObservedHealthTest {
     try (Site site = Site.start(new Site.Layout(1, 1, 1, false), Site::smallServer)) {
       Database source = Servers.newDatabase();
       source.execute(TABLE[0], TABLE[1], ITEMS);
-      try (Replication replication = Replication.between(source, site,it -> Replication.continuing( it))) {
+      try (Replication replication =
+          Replication.between(source, site, it -> Replication.continuing(it))) {
         URI page = awaitAllWell(replication);
         source.execute("ALTER TABLE holds ADD _tm_from int");
         eventually(() -> assertThat(status(page).summary()).contains("1 table is closed"));

@@ -86,7 +86,8 @@ class DefinitionsTest {
             promote(
                 replication.cluster(),
                 "--source-lost",
-                "--accept-old-grants", "--without-table=public.unfit",
+                "--accept-old-grants",
+                "--without-table=public.unfit",
                 "--replica=" + replica.uri());
 
         assertThat(report.finalTime()).isNull();

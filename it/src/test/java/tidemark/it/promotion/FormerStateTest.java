@@ -317,7 +317,8 @@ class FormerStateTest {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       Database replica = Servers.newDatabase();
-      try (Replication replication = Replication.between(source, replica,Replication::continuing)) {
+      try (Replication replication =
+          Replication.between(source, replica, Replication::continuing)) {
         replication.catchUp();
         List<String> holds = source.rows("TABLE holds");
         replica.execute(
@@ -336,7 +337,8 @@ class FormerStateTest {
 
         eventually(() -> assertThat(replica.rows(RETIRED)).hasSize(1));
         server.halt();
-        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.holds");
+        PromotionReport report =
+            promote(replication.cluster(), "--source-lost", "--without-table=public.holds");
         assertThat(replica.rows("TABLE postings")).hasSize(200);
         assertThat(LastWholeRowsTest.exposed(report, "holds", List.of(replica), Lsn.ZERO, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(holds);

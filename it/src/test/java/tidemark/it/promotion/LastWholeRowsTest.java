@@ -13,7 +13,6 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -74,7 +73,7 @@ class LastWholeRowsTest {
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
-      try (Pairing.Running running = pairing.start(source, 2,Replication::continuing);
+      try (Pairing.Running running = pairing.start(source, 2, Replication::continuing);
           Connection open = source.connect();
           Statement writer = open.createStatement()) {
         Replication replication = running.replication();
@@ -125,7 +124,8 @@ class LastWholeRowsTest {
         List<String> ledger = source.rows("TABLE ledger");
         server.halt();
 
-        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.reservations");
+        PromotionReport report =
+            promote(replication.cluster(), "--source-lost", "--without-table=public.reservations");
 
         assertThat(exposed(report, "reservations", copies, closed, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(holds);
@@ -208,7 +208,10 @@ class LastWholeRowsTest {
           """);
       try (Pairing.Running running =
           pairing.start(
-              source,cluster -> Replication.continuing( cluster.plan(Map.of("public.files", "0-3", "public.rates", "0-3"))))) {
+              source,
+              cluster ->
+                  Replication.continuing(
+                      cluster.plan(Map.of("public.files", "0-3", "public.rates", "0-3"))))) {
         Replication replication = running.replication();
         LocalCluster cluster = replication.cluster();
         replication.catchUp();
@@ -258,7 +261,8 @@ class LastWholeRowsTest {
           INSERT INTO big SELECT k, repeat('x', 1500) FROM generate_series(1, 8000) k
           """);
       try (Replication replication =
-          Replication.between(source, site,each -> Replication.continuing( each.plan(Map.of("public.big", "0"))))) {
+          Replication.between(
+              source, site, each -> Replication.continuing(each.plan(Map.of("public.big", "0"))))) {
         replication.catchUp();
         Copies.awaitFollowing(replication.cluster());
         List<String> rates = source.rows("TABLE rates");
@@ -284,7 +288,12 @@ class LastWholeRowsTest {
         site.copies().get(0).postgres().halt();
         server.halt();
 
-        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.rates", "--without-table=public.big");
+        PromotionReport report =
+            promote(
+                replication.cluster(),
+                "--source-lost",
+                "--without-table=public.rates",
+                "--without-table=public.big");
 
         assertThat(exposed(report, "big", left, Lsn.ZERO, Lsn.MAX)).hasSize(8000);
         assertThat(exposed(report, "rates", left, Lsn.ZERO, Lsn.MAX))
@@ -307,7 +316,8 @@ class LastWholeRowsTest {
           ALTER TABLE rates ADD twice int GENERATED ALWAYS AS (v * 2) STORED;
           CREATE TABLE thirds (k int PRIMARY KEY, g numeric(8, 1) GENERATED ALWAYS AS (k / 3.0) STORED); INSERT INTO thirds VALUES (1)
           """);
-      try (Replication replication = Replication.between(source, Servers.newDatabase(),Replication::continuing)) {
+      try (Replication replication =
+          Replication.between(source, Servers.newDatabase(), Replication::continuing)) {
         LocalCluster cluster = replication.cluster();
         replication.catchUp();
         source.execute("ALTER TABLE thirds ALTER g TYPE numeric(8, 3)", UNREADABLE);
@@ -333,7 +343,8 @@ class LastWholeRowsTest {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       Database replica = Servers.newDatabase();
-      try (Replication replication = Replication.between(source, replica,Replication::continuing)) {
+      try (Replication replication =
+          Replication.between(source, replica, Replication::continuing)) {
         replication.catchUp();
         List<String> rates = source.rows("TABLE rates");
         source.execute(UNREADABLE);
@@ -352,7 +363,8 @@ class LastWholeRowsTest {
         assertThat(replica.rows("SELECT FROM tidemark_data.stage WHERE stream < -(2 ^ 32)"))
             .isEmpty();
         server.halt();
-        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.rates");
+        PromotionReport report =
+            promote(replication.cluster(), "--source-lost", "--without-table=public.rates");
         assertThat(exposed(report, "rates", List.of(replica), Lsn.ZERO, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(rates);
       }
@@ -367,7 +379,8 @@ class LastWholeRowsTest {
       source.execute(SCHEMA);
       try (Pairing.Running running =
           Pairing.OLD_TO_NEW_SHARDS.start(
-              source,cluster -> Replication.continuing( cluster.plan(Map.of("public.rates", "0-3"))))) {
+              source,
+              cluster -> Replication.continuing(cluster.plan(Map.of("public.rates", "0-3"))))) {
         Replication replication = running.replication();
         replication.catchUp();
         List<String> rates = source.rows("TABLE rates");
@@ -379,7 +392,8 @@ class LastWholeRowsTest {
         awaitSwept(replication, running.copies());
         server.halt();
 
-        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.rates");
+        PromotionReport report =
+            promote(replication.cluster(), "--source-lost", "--without-table=public.rates");
 
         assertThat(exposed(report, "rates", running.copies(), whole, closed))
             .containsExactlyInAnyOrderElementsOf(rates);
@@ -397,7 +411,9 @@ class LastWholeRowsTest {
       Database replica = Servers.newDatabase();
       try (Replication replication =
           Replication.between(
-              source, replica,cluster -> Replication.continuing( cluster.plan(Map.of("public.rates", "0-7"))))) {
+              source,
+              replica,
+              cluster -> Replication.continuing(cluster.plan(Map.of("public.rates", "0-7"))))) {
         replication.catchUp();
         List<String> rates = source.rows("TABLE rates");
         Lsn whole = replication.sourceLsn();
@@ -409,7 +425,8 @@ class LastWholeRowsTest {
         awaitSwept(replication, List.of(replica));
         server.halt();
 
-        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.rates");
+        PromotionReport report =
+            promote(replication.cluster(), "--source-lost", "--without-table=public.rates");
 
         assertThat(exposed(report, "rates", List.of(replica), whole, closed))
             .containsExactlyInAnyOrderElementsOf(rates);
@@ -425,7 +442,8 @@ class LastWholeRowsTest {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       Database replica = Servers.newDatabase();
-      try (Replication replication = Replication.between(source, replica,Replication::continuing)) {
+      try (Replication replication =
+          Replication.between(source, replica, Replication::continuing)) {
         replication.catchUp();
         List<String> rates = source.rows("TABLE rates");
         List<String> holds = source.rows("TABLE holds");
@@ -447,7 +465,12 @@ class LastWholeRowsTest {
         server.halt();
 
         PromotionReport report =
-            promote(replication.cluster(), "--source-lost", "--without-table=public.rates", "--without-table=public.holds", "--replica=" + replica.uri());
+            promote(
+                replication.cluster(),
+                "--source-lost",
+                "--without-table=public.rates",
+                "--without-table=public.holds",
+                "--replica=" + replica.uri());
 
         assertThat(exposed(report, "rates", List.of(replica), Lsn.ZERO, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(rates);
@@ -466,7 +489,8 @@ class LastWholeRowsTest {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       Database replica = Servers.newDatabase();
-      try (Replication replication = Replication.between(source, replica,Replication::continuing)) {
+      try (Replication replication =
+          Replication.between(source, replica, Replication::continuing)) {
         replication.catchUp();
         List<String> rates = source.rows("TABLE rates");
         String oid = source.value("SELECT 'rates'::regclass::oid");
@@ -489,7 +513,8 @@ class LastWholeRowsTest {
         awaitSwept(replication, List.of(replica));
         server.halt();
 
-        PromotionReport report = promote(replication.cluster(), "--source-lost", "--without-table=public.rates");
+        PromotionReport report =
+            promote(replication.cluster(), "--source-lost", "--without-table=public.rates");
 
         assertThat(exposed(report, "rates", List.of(replica), Lsn.ZERO, Lsn.MAX))
             .containsExactlyInAnyOrderElementsOf(rates);

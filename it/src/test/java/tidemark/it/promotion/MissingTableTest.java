@@ -81,8 +81,7 @@ class MissingTableTest {
     try (Postgres server = Site.smallServer()) {
       Database source = source(server);
       source.execute("CREATE TABLE first (_tm_unfit int)");
-      try (Replication replication =
-              Replication.between(source, Servers.newDatabase());
+      try (Replication replication = Replication.between(source, Servers.newDatabase());
           OpenTransaction writer = OpenTransaction.on(source, "SELECT")) {
         LocalCluster cluster = replication.cluster();
         Database replica = replication.replica();

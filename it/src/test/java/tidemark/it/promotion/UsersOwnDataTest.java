@@ -69,7 +69,10 @@ class UsersOwnDataTest {
     try (Replication replication =
         Replication.between(
             source,
-            Servers.newDatabase(),cluster -> Replication.continuing( cluster.plan(Map.of("public.counter", "0", "public.plain", "1"))))) {
+            Servers.newDatabase(),
+            cluster ->
+                Replication.continuing(
+                    cluster.plan(Map.of("public.counter", "0", "public.plain", "1"))))) {
       Database replica = replication.replica();
       replication.catchUp();
       assertADropSparesWhatIsCommittedWhileItWaits(replica, "VIEW late AS");
@@ -86,7 +89,13 @@ class UsersOwnDataTest {
         replica.execute(
             "CREATE TABLE new_types (id int, f fleeting); INSERT INTO new_types VALUES (1, 'x')");
 
-        report = promote(replication.cluster(), "--source-lost", "--without-table=public.closed", "--without-table=public.namesake", "--replica=" + replica.uri());
+        report =
+            promote(
+                replication.cluster(),
+                "--source-lost",
+                "--without-table=public.closed",
+                "--without-table=public.namesake",
+                "--replica=" + replica.uri());
       }
 
       SoftAssertions.assertSoftly(

@@ -91,7 +91,11 @@ class WaitingSiteTest {
 
       assertThat(finish(replication.cluster().command("promote", "--source-lost", "--yes"), 1))
           .contains("being filled anew", "--replica");
-      promote(replication.cluster(), "--source-lost", "--at-last-whole", "--replica=" + readers(site).uri());
+      promote(
+          replication.cluster(),
+          "--source-lost",
+          "--at-last-whole",
+          "--replica=" + readers(site).uri());
       assertThat(site.copies().get(0).database().value(STATE)).isEqualTo(WHOLE);
     }
   }
@@ -128,7 +132,11 @@ class WaitingSiteTest {
       assertThat(finish(replication.cluster().command("promote", "--source-lost", "--yes"), 1))
           .contains("being filled anew", "--replica");
       String promoted =
-          promote(replication.cluster(), "--source-lost", "--at-last-whole", "--replica=" + readers(site).uri())
+          promote(
+                  replication.cluster(),
+                  "--source-lost",
+                  "--at-last-whole",
+                  "--replica=" + readers(site).uri())
               .writeTo();
       assertThat(
               site.copies().stream()
@@ -197,7 +205,11 @@ class WaitingSiteTest {
         Site other = Site.start("other", TWO_SHARDS, Site::smallServer);
         Replication replication = withNewQueuesWhileTheOtherWaits(site, other)) {
       replication.run().kill();
-      promote(replication.cluster(), "--source-lost", "--at-last-whole", "--replica=" + readers(other).uri());
+      promote(
+          replication.cluster(),
+          "--source-lost",
+          "--at-last-whole",
+          "--replica=" + readers(other).uri());
       assertThat(other.copies().get(0).database().value(STATE)).isEqualTo(WHOLE);
     }
   }
@@ -210,7 +222,10 @@ class WaitingSiteTest {
         new Replication(
             source,
             readers(site),
-            Replication.continuing(cluster(source, site)).site(other).set("sites.other.on-closed-table", "wait").start());
+            Replication.continuing(cluster(source, site))
+                .site(other)
+                .set("sites.other.on-closed-table", "wait")
+                .start());
     try {
       replication.awaitRows(readers(other), STATE, WHOLE);
       source.execute(CLOSE, TICK);
@@ -236,8 +251,7 @@ class WaitingSiteTest {
   private static Replication waiting(Postgres sourceServer, Site site) {
     Database source = sourceServer.createDatabase("source");
     source.execute(SCHEMA);
-    return new Replication(
-        source, readers(site), cluster(source, site).start());
+    return new Replication(source, readers(site), cluster(source, site).start());
   }
 
   private static LocalCluster.Builder cluster(Database source, Site site) {

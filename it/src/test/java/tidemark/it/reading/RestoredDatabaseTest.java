@@ -383,7 +383,16 @@ class RestoredDatabaseTest {
       // With the URI alone, the command starts no gate.
       String only = "--replica=" + replica.uri();
       assertThat(
-              finish(replication.cluster().command("promote", "--source-lost", "--yes", only, "--without-table=public.items"), 0))
+              finish(
+                  replication
+                      .cluster()
+                      .command(
+                          "promote",
+                          "--source-lost",
+                          "--yes",
+                          only,
+                          "--without-table=public.items"),
+                  0))
           .contains("a restore from a dump has left the table empty");
       assertThat(refusal(replica, "TABLE items")).isEqualTo("42P01");
     }

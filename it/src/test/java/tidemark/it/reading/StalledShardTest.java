@@ -68,7 +68,10 @@ class StalledShardTest {
     Map<String, String> plan = Map.of("public.slow", "1", "public.holds", "0");
     try (Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
         Replication replication =
-            Replication.between(source, site,it -> Replication.continuing( it.plan(plan).set("apply.evict-after", "1h")))) {
+            Replication.between(
+                source,
+                site,
+                it -> Replication.continuing(it.plan(plan).set("apply.evict-after", "1h")))) {
       replication.catchUp();
       Database ahead = site.copies().get(0).database();
       ahead.execute("ALTER TABLE " + storage(ahead, "holds") + " ADD CHECK (k < 2)");

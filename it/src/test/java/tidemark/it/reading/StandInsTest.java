@@ -37,7 +37,7 @@ class StandInsTest {
   void whileItsTypesAreReplaced(Pairing pairing) throws SQLException {
     Database source = Servers.newDatabase(pairing.from);
     source.execute(USERS);
-    try (Pairing.Running running = pairing.start(source,Replication::continuing)) {
+    try (Pairing.Running running = pairing.start(source, Replication::continuing)) {
       Replication replication = running.replication();
       replication.catchUp();
       try (Connection holder = source.connect();
@@ -67,7 +67,7 @@ class StandInsTest {
   void whileItIsUnsupported(Pairing pairing) throws SQLException {
     Database source = Servers.newDatabase(pairing.from);
     source.execute(USERS);
-    try (Pairing.Running running = pairing.start(source,Replication::continuing)) {
+    try (Pairing.Running running = pairing.start(source, Replication::continuing)) {
       Replication replication = running.replication();
       replication.catchUp();
       source.execute("ALTER TABLE users ADD _tm_x int");

@@ -80,7 +80,7 @@ class UsersObjectsTest {
   void aTableThatTheServerCannotHoldInAnyFormKeepsItsName(Pairing pairing) {
     Database source = Servers.newDatabase(pairing.from);
     source.execute(REPORTS);
-    try (Pairing.Running running = pairing.start(source,Replication::continuing)) {
+    try (Pairing.Running running = pairing.start(source, Replication::continuing)) {
       Replication replication = running.replication();
       replication.catchUp();
       Database replica = replication.replica();
@@ -125,7 +125,7 @@ class UsersObjectsTest {
   void aTableThatWasAbsentHasItsGrantsAgain(Pairing pairing) {
     Database source = Servers.newDatabase(pairing.from);
     source.execute("CREATE TABLE cards (id int PRIMARY KEY, gone int, pin int)");
-    try (Pairing.Running running = pairing.start(source,Replication::continuing)) {
+    try (Pairing.Running running = pairing.start(source, Replication::continuing)) {
       Replication replication = running.replication();
       replication.catchUp();
       Database replica = replication.replica();

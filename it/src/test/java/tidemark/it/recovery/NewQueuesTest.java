@@ -298,7 +298,10 @@ class NewQueuesTest {
       Postgres waiting = other.servers().get(0).postgres();
       Database replica = other.servers().get(0).database();
       try (Replication replication =
-          Replication.between(source, server.createDatabase("replica"),it -> Replication.continuing( it.site(other)))) {
+          Replication.between(
+              source,
+              server.createDatabase("replica"),
+              it -> Replication.continuing(it.site(other)))) {
         eventually(() -> assertThat(refusal(replica, COUNT)).isEmpty());
         waiting.stop();
         new Disk(waiting.dataFolder()).keepImage();

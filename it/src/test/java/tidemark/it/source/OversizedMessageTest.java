@@ -48,7 +48,10 @@ class OversizedMessageTest {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       try (Replication replication =
-          Replication.between(source, Servers.newDatabase(),node -> Replication.continuing( node.jvmOption(HEAP)))) {
+          Replication.between(
+              source,
+              Servers.newDatabase(),
+              node -> Replication.continuing(node.jvmOption(HEAP)))) {
         replication.catchUp();
         assertClosed(replication, "copied", "A row takes 80 MB");
         source.execute("UPDATE copied SET v = 'short'");
@@ -146,7 +149,10 @@ class OversizedMessageTest {
           "CREATE TABLE bystander (k serial PRIMARY KEY); CREATE TABLE wide (a text, b text, c text, k int PRIMARY KEY)");
       String insert = "INSERT INTO wide SELECT v, v, v, %d FROM repeat('x', 2000000) v";
       try (Replication replication =
-          Replication.between(source, Servers.newDatabase(),node -> Replication.continuing( node.jvmOption("@" + heap)))) {
+          Replication.between(
+              source,
+              Servers.newDatabase(),
+              node -> Replication.continuing(node.jvmOption("@" + heap)))) {
         replication.catchUp();
         try (OpenTransaction job = OpenTransaction.on(source, "BEGIN; " + insert.formatted(1))) {
           assertGoesOn(replication);
@@ -189,7 +195,9 @@ class OversizedMessageTest {
     ClusterShape shape = ClusterShape.parse("coordination,capture+gate+apply,queue");
     try (Replication replication =
             Replication.between(
-                source, Servers.newDatabase(),usual -> Replication.continuing( usual.shape(shape).jvmOption("@" + heap)));
+                source,
+                Servers.newDatabase(),
+                usual -> Replication.continuing(usual.shape(shape).jvmOption("@" + heap)));
         ZooKeeperSession zooKeeper = new ZooKeeperSession(replication.cluster().config())) {
       LocalCluster cluster = replication.cluster();
       replication.catchUp();

@@ -12,7 +12,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.lab.LabRun;
 import tidemark.lab.StartsEarly;
 
-/** One short round of {@code tidemark fuzz} on a single server, and one on shards, each waiting and not. */
+/**
+ * One short round of {@code tidemark fuzz} on a single server, and one on shards, each waiting and
+ * not.
+ */
 @StartsEarly
 class FuzzTest {
   private static final Path FINDINGS = Path.of("target", "fuzz-findings").toAbsolutePath();

@@ -138,7 +138,12 @@ public final class FuzzCommand implements Callable<Integer> {
           roundSeed,
           runner ->
               new RandomWorkload(runner, roundSeed, changeExclude)
-                  .run(versions, Site.Layout.of(shards, copies), siteContinues ? "continue" : "wait", steps, timeLeft));
+                  .run(
+                      versions,
+                      Site.Layout.of(shards, copies),
+                      siteContinues ? "continue" : "wait",
+                      steps,
+                      timeLeft));
     }
   }
 

@@ -38,7 +38,10 @@ sealed interface FuzzStep {
      */
     SERVERS,
     START_TIDEMARK,
-    /** Waits for the consistent LSN to reach the source's, while transactions stay open, or for the site to wait for a closed table. */
+    /**
+     * Waits for the consistent LSN to reach the source's, while transactions stay open, or for the
+     * site to wait for a closed table.
+     */
     CATCH_UP,
     /**
      * Rolls back what is open, and waits until every table that can be replicated is readable and

@@ -57,13 +57,22 @@ final class RandomWorkload {
     percentDdl = 20 + random.below(45);
   }
 
-  void run(List<Postgres.Version> versions, Site.Layout layout, String onClosedTable, int steps, BooleanSupplier timeLeft)
+  void run(
+      List<Postgres.Version> versions,
+      Site.Layout layout,
+      String onClosedTable,
+      int steps,
+      BooleanSupplier timeLeft)
       throws SQLException {
     control(
         Action.SERVERS,
         "%s %s %d %d %s"
             .formatted(
-                random.pick(versions), random.pick(versions), layout.shards(), layout.copies(), onClosedTable));
+                random.pick(versions),
+                random.pick(versions),
+                layout.shards(),
+                layout.copies(),
+                onClosedTable));
     replicaServers = layout.servers();
     prepareSource();
     control(Action.START_TIDEMARK, "");

@@ -15,7 +15,8 @@ final class SitesReader {
   static List<Site> read(TomlSection root, Optional<DatabaseUri> replica) {
     List<Site> sites = new ArrayList<>();
     // "continue" publishes past a closed table, so that the other tables stay fresh: a rewrite of a
-    // million rows otherwise held a site for 9.3 s. It is off since that table then refuses readers,
+    // million rows otherwise held a site for 9.3 s. It is off since that table then refuses
+    // readers,
     // and a lost source takes its changes along. Use it for a site that is only read. See
     // journal/waiting-for-closed-tables.md.
     boolean waits = waitsForClosedTables(root).orElse(true);

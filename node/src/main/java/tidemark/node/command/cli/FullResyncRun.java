@@ -1,11 +1,8 @@
 package tidemark.node.command.cli;
 
-import tidemark.node.status.StatusText;
-import tidemark.node.status.ClosedTables;
-import tidemark.node.base.config.Site;
-import java.time.Duration;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -16,6 +13,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
@@ -30,9 +28,11 @@ import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.SourceNotes;
 import tidemark.node.role.LocalNodes;
+import tidemark.node.status.ClosedTables;
 import tidemark.node.status.LsnWaiter;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
+import tidemark.node.status.StatusText;
 
 /** The command's side of {@link FullResync}: it makes the request, and waits for the resync. */
 final class FullResyncRun {
@@ -178,11 +178,15 @@ final class FullResyncRun {
               .flatMap(all -> all.site(site.name()))
               .map(Status.Site::closed)
               .filter(it -> site.waitsForClosedTables())
-              .filter(it -> it.tables().stream().anyMatch(each -> each.awaited() && each.needsOperator()));
+              .filter(
+                  it ->
+                      it.tables().stream()
+                          .anyMatch(each -> each.awaited() && each.needsOperator()));
       stuck = closed.isPresent() ? stuck + 1 : 0;
       if (stuck == LOOKS_AT_CLOSED_TABLE) {
         throw new ProblemException(
-            "the tables have been copied, but site %s waits for some that are closed".formatted(site.name()),
+            "the tables have been copied, but site %s waits for some that are closed"
+                .formatted(site.name()),
             String.join("\n", closed.get().details(StatusText.USUAL_ROWS)),
             "Fix or exclude those. The site then opens, without another resync.");
       }

@@ -1,17 +1,17 @@
 package tidemark.node.command.cli;
 
-import tidemark.core.quarantine.PromotionChoice;
-import java.util.Set;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.core.ProblemException;
+import tidemark.core.quarantine.PromotionChoice;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;

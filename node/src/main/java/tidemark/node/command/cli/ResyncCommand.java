@@ -1,6 +1,5 @@
 package tidemark.node.command.cli;
 
-import tidemark.node.status.Status;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +33,7 @@ import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.TableResyncSource;
 import tidemark.node.role.SameReplicatorCheck;
+import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
 
 @Command(
@@ -162,7 +162,9 @@ final class ResyncCommand implements Callable<Integer> {
   /** A site that waits for some other table shows its readers less than this. */
   private static Optional<Lsn> applied(Session copy) throws SQLException {
     Installation installation = new Installation(copy);
-    return installation.consistent().isEmpty() ? Optional.empty() : Optional.of(installation.applied());
+    return installation.consistent().isEmpty()
+        ? Optional.empty()
+        : Optional.of(installation.applied());
   }
 
   private interface CopyQuery<T> {

@@ -1,15 +1,15 @@
 package tidemark.node.command.promote;
 
-import tidemark.core.ProblemException;
-import tidemark.core.quarantine.PromotionChoice;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import tidemark.core.ProblemException;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.PromotionChoice;
 import tidemark.core.quarantine.TableFailureException;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
@@ -23,7 +23,8 @@ import tidemark.node.io.replica.quarantine.QuarantineTable;
 record ClosedTableRecovery(List<SiteServer> copies, Lsn lsn) {
   /**
    * Brings the tables that were closed intact up to the final LSN, and returns the catalog in which
-   * they are open. It can be repeated until the first step has run. Whether a table's rows take its changes shows only here, so the operator may have yet to give it up.
+   * they are open. It can be repeated until the first step has run. Whether a table's rows take its
+   * changes shows only here, so the operator may have yet to give it up.
    */
   Catalog reopenIn(Catalog catalog, PromotionChoice choice) throws SQLException {
     Map<Integer, ClosureReason> closed = new TreeMap<>(catalog.closed());

@@ -1,7 +1,5 @@
 package tidemark.node.command.promote;
 
-import tidemark.core.quarantine.PromotionChoice;
-import tidemark.core.log.TimedLsn;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
@@ -17,6 +15,8 @@ import java.util.TreeMap;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.quarantine.PromotionChoice;
 import tidemark.core.routing.Shard;
 import tidemark.node.bootstrap.load.FormerStateRestorer;
 import tidemark.node.bootstrap.setup.FullResyncRequest;
@@ -155,7 +155,9 @@ final class FormerStates {
     Map<Shard, SiteServer> copies = new LinkedHashMap<>();
     for (SiteServer copy : Sets.union(present.keySet(), former.keySet())) {
       copies.merge(
-          copy.shard(), copy, (a, b) -> stateOf(a).resolved().covers(stateOf(b).resolved()) ? a : b);
+          copy.shard(),
+          copy,
+          (a, b) -> stateOf(a).resolved().covers(stateOf(b).resolved()) ? a : b);
     }
     Map<Shard, FormerState.Range> furthest = Maps.transformValues(copies, this::stateOf);
     int shards = furthest.keySet().iterator().next().count();

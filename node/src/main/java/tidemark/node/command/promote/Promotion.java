@@ -1,6 +1,5 @@
 package tidemark.node.command.promote;
 
-import tidemark.core.quarantine.PromotionChoice;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.PromotionChoice;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
@@ -423,7 +423,8 @@ public final class Promotion {
         former.restore();
       }
     }
-    PromotionDecision decision = earlier.isEmpty() ? reachable.decide(inputs, choiceFor(inputs)) : earlier.get(0);
+    PromotionDecision decision =
+        earlier.isEmpty() ? reachable.decide(inputs, choiceFor(inputs)) : earlier.get(0);
     for (SiteServer server : reachable.servers()) {
       if (server.stored("decision", PromotionDecision.class).isEmpty()) {
         server.record(decision);

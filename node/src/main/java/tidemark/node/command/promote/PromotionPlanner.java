@@ -1,11 +1,11 @@
 package tidemark.node.command.promote;
 
-import tidemark.core.quarantine.PromotionChoice;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.PromotionChoice;
 import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;

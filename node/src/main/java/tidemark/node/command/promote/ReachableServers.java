@@ -1,6 +1,5 @@
 package tidemark.node.command.promote;
 
-import tidemark.core.quarantine.PromotionChoice;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +17,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.election.HeadEpoch;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.quarantine.PromotionChoice;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;

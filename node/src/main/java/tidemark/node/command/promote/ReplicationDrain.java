@@ -322,7 +322,14 @@ final class ReplicationDrain {
    * learn what is missing there. Returns whether either held the site.
    */
   private boolean endPause(Optional<Status> status) throws InterruptedException {
-    if (status.filter(known -> known.state() == Status.State.PAUSED || (passesClosures && knowsTheGate(known) && !siteGate(known).covers(gate(known)))).isEmpty()) {
+    if (status
+        .filter(
+            known ->
+                known.state() == Status.State.PAUSED
+                    || (passesClosures
+                        && knowsTheGate(known)
+                        && !siteGate(known).covers(gate(known))))
+        .isEmpty()) {
       return false;
     }
     PauseClient.resumeForPromotion(config)

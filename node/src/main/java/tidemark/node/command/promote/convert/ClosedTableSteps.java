@@ -3,11 +3,8 @@ package tidemark.node.command.promote.convert;
 import static tidemark.node.command.promote.convert.TableSteps.call;
 
 import java.sql.SQLException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;

@@ -1,14 +1,12 @@
 package tidemark.node.io.replica.ddl;
 
-import tidemark.core.schema.ParentTable;
-import tidemark.core.quarantine.StorageForm;
-import java.util.HashSet;
-import java.util.ArrayList;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,9 +15,10 @@ import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ClosureHistory;
 import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.quarantine.StorageForm;
+import tidemark.core.schema.ParentTable;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /**

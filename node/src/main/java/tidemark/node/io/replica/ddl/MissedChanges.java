@@ -19,8 +19,9 @@ import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 
 /**
- * The changes that tables have missed since they were closed intact, as for a requested resync. They and a table's
- * {@link LastWholeRows} give all its rows at a later LSN, without the source. So no site has to wait for such a table.
+ * The changes that tables have missed since they were closed intact, as for a requested resync.
+ * They and a table's {@link LastWholeRows} give all its rows at a later LSN, without the source. So
+ * no site has to wait for such a table.
  *
  * <p>They are a stream in {@code tidemark_data.stage}. Its row of channel -1 is numbered with the
  * commit that closed the table, and shows that the copy has the stream from its start. Its rows of
@@ -87,7 +88,9 @@ public record MissedChanges(Session session) {
             + " AND stream NOT IN (SELECT stream FROM tidemark_data.stage WHERE channel = -1 AND number > ?)",
         StagedChanges.missedStream(0),
         catalog.closed().keySet().stream()
-            .filter(catalog::isClosedIntact).mapToLong(StagedChanges::missedStream).toArray(),
+            .filter(catalog::isClosedIntact)
+            .mapToLong(StagedChanges::missedStream)
+            .toArray(),
         lsn.bits());
   }
 
@@ -97,9 +100,9 @@ public record MissedChanges(Session session) {
    */
   public void limit(Catalog catalog, long bytes) throws SQLException {
     long[] failing =
-catalog.closed().entrySet().stream()
-                    .filter(each -> each.getValue().cause().needsOperator())
-                    .mapToLong(each -> StagedChanges.missedStream(each.getKey()))
+        catalog.closed().entrySet().stream()
+            .filter(each -> each.getValue().cause().needsOperator())
+            .mapToLong(each -> StagedChanges.missedStream(each.getKey()))
             .toArray();
     if (failing.length > 0
         && session.queryBoolean("SELECT pg_table_size('tidemark_data.stage') > ?", bytes / 2)) {

@@ -1,18 +1,18 @@
 package tidemark.node.io.replica.ddl;
 
-import tidemark.node.io.replica.quarantine.QuarantineTable;
-import tidemark.core.quarantine.QuarantinedRelation;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
 import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
 
@@ -120,13 +120,16 @@ final class ViewDeferral {
       ReaderViews.suspend(session, shown, relations);
       return;
     }
-    Lsn first = new Lsn(session.number("SELECT min(lsn) FROM tidemark_data.catalog WHERE NOT shown"));
+    Lsn first =
+        new Lsn(session.number("SELECT min(lsn) FROM tidemark_data.catalog WHERE NOT shown"));
     List<QuarantinedRelation> quarantined = new QuarantineTable(session).all();
     for (Table table : shown.tables()) {
       if (relations.contains(table.id())) {
         Lsn until =
             quarantined.stream()
-                .filter(each -> each.id() == table.id() && !each.isInForce() && each.until().covers(first))
+                .filter(
+                    each ->
+                        each.id() == table.id() && !each.isInForce() && each.until().covers(first))
                 .map(each -> each.since().lsn())
                 .reduce(first, Lsn::min);
         session.execute(new ShardView(table).endingAt(until));

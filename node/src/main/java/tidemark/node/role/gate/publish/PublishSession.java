@@ -1,6 +1,5 @@
 package tidemark.node.role.gate.publish;
 
-import tidemark.node.io.replica.ddl.LastWholeRows;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -28,6 +27,7 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.CopyMigrator;
+import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.ddl.RestoredCopy;
 import tidemark.node.io.replica.head.ForeignServer;

@@ -257,7 +257,10 @@ final class CopyRebuild {
     Lsn floor = basis.floor();
     if (!built.closed().equals(catalog.closed())) {
       // The other copies must close those tables too, and until then this one shows nothing.
-      floor = resyncSource.orElseThrow().announce(SchemaChange.Close.forRebuild(built.closed().keySet(), built));
+      floor =
+          resyncSource
+              .orElseThrow()
+              .announce(SchemaChange.Close.forRebuild(built.closed().keySet(), built));
     }
     checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
     for (Target target : targets) {

@@ -7,18 +7,17 @@ import java.util.Map;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.PageRanges;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.layout.PrivateObjects;
 
 /**
- * The {@link LastWholeRows} of one table that is closed on a peer, for a copy that is built from it. A column whose type is not built in is copied as text, since that type may be retired.
+ * The {@link LastWholeRows} of one table that is closed on a peer, for a copy that is built from
+ * it. A column whose type is not built in is copied as text, since that type may be retired.
  *
  * @param above the row versions that had ended by this LSN are left out
  * @param schema the new copy's schema for them. Until they are recorded, any sweep drops it.
  */
-record PeersLastWholeRows(
-    Session holder, int table, long storage, Lsn above, String schema) {
+record PeersLastWholeRows(Session holder, int table, long storage, Lsn above, String schema) {
   private static final String COLUMNS =
       "SELECT string_agg(%s, ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped";
 
@@ -36,8 +35,7 @@ record PeersLastWholeRows(
     return all;
   }
 
-  private static PeersLastWholeRows lock(
-      Session holder, int table, long storage, Lsn above)
+  private static PeersLastWholeRows lock(Session holder, int table, long storage, Lsn above)
       throws SQLException {
     String name = holder.text("SELECT ?::oid::regclass", storage);
     holder.execute("LOCK " + name + " IN ACCESS SHARE MODE");
