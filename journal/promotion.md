@@ -26,7 +26,7 @@ would stop apply. Unique indexes and foreign keys are really built and validated
 **One promotion at a time.** A session claims a database by its `application_name`. It was an advisory lock, which any reader could hold.
 
 **Sequences** are not sent by logical decoding, but they do write WAL *records*: at least 96 bytes for every 32 values plus the sequence's cache. So the amount of WAL between Tidemark's last reading of a sequence and the final
-LSN bounds how far it can have advanced, in cases where no index shows that. Writing the readings into the WAL would make an idle source write.
+LSN bounds how far it can have advanced, in cases where no index shows that. Writing the readings into the WAL would make an idle source write. What goes beyond that bound [is marked in the stream](sequences.md).
 
 **Shards** stay shards, behind a head that becomes writable. Gathering them into one server takes time in proportion to the rows, and can be done afterwards
 through that head. `postgres_fdw` does not move an updated row between partitions, so each shard checks the hash of its rows.

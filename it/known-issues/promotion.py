@@ -30,16 +30,6 @@ def lose_source_after(rig, statement, table, known):
     promote(rig, "--source-lost", "--replica", rig.replica.uri)
 
 
-@expected_to_fail("promotion-misses-a-setval-of-the-last-second", fails_with="the sequence has gone back")
-@case()
-def promotion_misses_a_setval_of_the_last_second(rig):
-    """A sequence that no column names is set far ahead just before the source is lost."""
-    rig.follow("CREATE SEQUENCE tickets; SELECT setval('tickets', 987654)")
-    lose_source_after(rig, f"SELECT setval('tickets', {10**15}); INSERT INTO bystander DEFAULT VALUES", "tidemark_data.sequences", "987654")
-    (value,), = rig.replica.sql("SELECT nextval('tickets')")
-    assert value > 10**15, f"the sequence has gone back to {value}"
-
-
 @expected_to_fail("promotion-runs-a-function-whose-name-is-computed", fails_with="ran as a superuser")
 @case()
 def promotion_runs_a_function_whose_name_is_computed(rig):

@@ -20,6 +20,7 @@ public final class SourceMessageCodec implements SourceMessage.Codec {
               SchemaChange.NamesChanged.class,
               SchemaChange.NamesCompared.class,
               SchemaChange.Republished.class,
+              SchemaChange.SequencesMoved.class,
               SchemaChange.LimitsChanged.class,
               SchemaChange.Open.class,
               SchemaChange.End.class,

@@ -20,6 +20,7 @@ import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.SequenceMark;
 import tidemark.core.schema.SiteHold;
 import tidemark.core.schema.SourceSchemaState;
 import tidemark.core.schema.SourceSchemaState.NameDigest;
@@ -55,6 +56,7 @@ final class CatalogDraft {
   final List<Long> definers;
   final List<Long> selectors;
   final Map<ObjectKind, NameDigest> names;
+  Map<Integer, SequenceMark> sequences;
 
   final Set<Integer> created;
 
@@ -76,6 +78,7 @@ final class CatalogDraft {
     typeChangers = new ArrayList<>(before.source().typeChangers());
     droppers = new ArrayList<>(before.source().droppers());
     renamers = new ArrayList<>(before.source().renamers());
+    sequences = before.source().sequences();
     definers = new ArrayList<>(before.source().definers());
     selectors = new ArrayList<>(before.source().selectors());
     names = new TreeMap<>(before.source().names());
@@ -249,7 +252,15 @@ final class CatalogDraft {
     emptied.removeIf(id -> !relations.containsKey(id) || partitioned.contains(id));
     SourceSchemaState source =
         new SourceSchemaState(
-            schemas, tracked, typeChangers, droppers, renamers, definers, selectors, names);
+            schemas,
+            tracked,
+            typeChangers,
+            droppers,
+            renamers,
+            definers,
+            selectors,
+            names,
+            sequences);
     return new SchemaChange.Outcome(
         new Catalog(
             tables,

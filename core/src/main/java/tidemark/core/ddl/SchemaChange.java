@@ -18,6 +18,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.ReadLimit;
+import tidemark.core.schema.SequenceMark;
 import tidemark.core.schema.SiteHold;
 import tidemark.core.schema.SourceSchemaState.NameDigest;
 import tidemark.core.schema.SourceSchemaState.Storage;
@@ -252,6 +253,36 @@ public sealed interface SchemaChange extends SourceMessage {
         }
       }
       return draft.finish();
+    }
+  }
+
+  /** See {@link SequenceMark}. It may come twice, so an older mark replaces no newer one. */
+  record SequencesMoved(Map<Integer, SequenceMark> marks, List<Integer> dropped)
+      implements SchemaChange {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      draft.sequences = applyTo(draft.sequences);
+      return draft.finish();
+    }
+
+    public Map<Integer, SequenceMark> applyTo(Map<Integer, SequenceMark> before) {
+      Map<Integer, SequenceMark> after = new TreeMap<>(before);
+      marks.forEach(
+          (id, mark) -> after.merge(id, mark, (old, now) -> old.lsn() > now.lsn() ? old : now));
+      dropped.forEach(after::remove);
+      return after;
+    }
+
+    /** Both at one commit. */
+    public SequencesMoved and(SequencesMoved later) {
+      return new SequencesMoved(
+          later.applyTo(marks), Stream.concat(dropped.stream(), later.dropped.stream()).toList());
+    }
+
+    @Override
+    public String command() {
+      return "setval";
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  *     reading of the definitions only if that has seen them all.
  * @param selectors the last few transactions that changed the selection of tables
  * @param names for each kind of object whose names some table prints, those names as last compared
+ * @param sequences by OID, the sequences that a promotion cannot set from its reading alone
  */
 public record SourceSchemaState(
     Map<Integer, String> schemas,
@@ -28,11 +29,17 @@ public record SourceSchemaState(
     List<Long> renamers,
     List<Long> definers,
     List<Long> selectors,
-    Map<ObjectKind, NameDigest> names) {
+    Map<ObjectKind, NameDigest> names,
+    Map<Integer, SequenceMark> sequences) {
   /** For a source whose schema never changes. */
   public static final SourceSchemaState NONE =
       new SourceSchemaState(
-          Map.of(), Map.of(), List.of(), List.of(), List.of(), List.of(), List.of(), Map.of());
+          Map.of(), Map.of(), List.of(), List.of(), List.of(), List.of(), List.of(), Map.of(),
+          Map.of());
+
+  public SourceSchemaState {
+    sequences = sequences == null ? Map.of() : sequences;
+  }
 
   /**
    * A hash of the OIDs and names of all objects of one kind, up to and including {@code lastOid}.

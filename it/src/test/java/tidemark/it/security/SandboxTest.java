@@ -84,7 +84,8 @@ class SandboxTest {
         CREATE VIEW bait AS SELECT 1::int8 AS last_value, spring() AS is_called
         """);
     assertThat(new SequenceReader(session).next().values().values())
-        .contains(new SequenceReading.Value(70, true, 0), new SequenceReading.Value(80, false, 0));
+        .contains(
+            new SequenceReading.Value(70, true, 0, 0), new SequenceReading.Value(80, false, 0, 0));
     CompletableFuture<Void> swapping =
         CompletableFuture.runAsync(
             () ->

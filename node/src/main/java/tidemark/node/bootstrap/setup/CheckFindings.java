@@ -32,6 +32,7 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ReplicaSuitability;
 import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.replica.StoredLayout;
+import tidemark.node.io.sequence.SequenceAdvice;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
@@ -142,6 +143,7 @@ public record CheckFindings(
 
     private void source(Scope scope, Session session) throws SQLException {
       warnings.addAll(Source.of(config).advice(scope));
+      warnings.addAll(SequenceAdvice.warnings(session));
       warnings.addAll(PhysicalDecodingAdvice.warnings(session, config.decoding()));
       replicatorsOnSource =
           Optional.of(

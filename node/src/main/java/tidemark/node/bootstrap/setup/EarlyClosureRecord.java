@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tidemark.core.capture.EarlyClosures;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
@@ -47,13 +48,13 @@ public final class EarlyClosureRecord {
   }
 
   public void copyTo(EarlyClosures closures) {
-    byCommit.forEach(
-        (commit, texts) ->
-            closures.add(
-                new Lsn(commit),
-                texts.stream()
-                    .map(text -> (SchemaChange) SourceMessageCodec.CODEC.read(text))
-                    .toList()));
+    byCommit.keySet().stream().map(Lsn::new).forEach(commit -> closures.add(commit, at(commit)));
+  }
+
+  public List<SchemaChange> at(Lsn commit) {
+    return byCommit.getOrDefault(commit.bits(), List.of()).stream()
+        .map(text -> (SchemaChange) SourceMessageCodec.CODEC.read(text))
+        .toList();
   }
 
   boolean has(Lsn commit) {
@@ -67,7 +68,7 @@ public final class EarlyClosureRecord {
 
   /**
    * Returns false if an earlier attempt has taken that commit. Forgets old ones at or below {@code
-   * published}.
+   * published}. Closures replace the commit's earlier closures, and marks of sequences its marks.
    */
   public boolean add(Lsn commit, List<SchemaChange> changes, Lsn published) throws Exception {
     if (inherited.covers(commit)) {
@@ -76,7 +77,13 @@ public final class EarlyClosureRecord {
     while (byCommit.headMap(published.bits(), true).size() > KEPT) {
       byCommit.pollFirstEntry();
     }
-    byCommit.put(commit.bits(), changes.stream().map(SourceMessageCodec.CODEC::write).toList());
+    boolean ofSequences = changes.get(0) instanceof SchemaChange.SequencesMoved;
+    Stream<SchemaChange> others =
+        at(commit).stream()
+            .filter(old -> (old instanceof SchemaChange.SequencesMoved) != ofSequences);
+    byCommit.put(
+        commit.bits(),
+        Stream.concat(others, changes.stream()).map(SourceMessageCodec.CODEC::write).toList());
     leadership.write(PATH, new Stored(slot, byCommit, triggers));
     return true;
   }

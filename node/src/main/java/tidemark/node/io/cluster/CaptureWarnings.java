@@ -25,6 +25,7 @@ public final class CaptureWarnings {
    * @param copying present while the obstacle is the initial sync
    * @param decoding which decoder is at work; the next leader reads it for a failed audit
    * @param layouts for the next leader's physical decoder; null if there is none
+   * @param sequences the warnings of sequences that a promotion could not set
    */
   public record Messages(
       String obstacle,
@@ -32,16 +33,20 @@ public final class CaptureWarnings {
       String resync,
       SyncProgress copying,
       DecoderStatus decoding,
-      LayoutDigest layouts) {
+      LayoutDigest layouts,
+      List<String> sequences) {
     public static final Messages BLANK =
-        new Messages("", "", "", null, DecoderStatus.NOT_ENABLED, null);
+        new Messages("", "", "", null, DecoderStatus.NOT_ENABLED, null, List.of());
 
     public Messages {
       decoding = decoding == null ? DecoderStatus.NOT_ENABLED : decoding;
+      sequences = sequences == null ? List.of() : sequences;
     }
 
     public List<String> warnings() {
-      return Stream.of(mismatchWarning(), warning, resync).filter(text -> !text.isEmpty()).toList();
+      return Stream.concat(Stream.of(mismatchWarning(), warning, resync), sequences.stream())
+          .filter(text -> !text.isEmpty())
+          .toList();
     }
 
     private String mismatchWarning() {
@@ -69,7 +74,14 @@ public final class CaptureWarnings {
   public synchronized void obstacle(String text) {
     page.updateAndGet(
         now ->
-            new Messages(text, now.warning(), now.resync(), null, now.decoding(), now.layouts()));
+            new Messages(
+                text,
+                now.warning(),
+                now.resync(),
+                null,
+                now.decoding(),
+                now.layouts(),
+                now.sequences()));
     changed.raise();
   }
 
@@ -108,7 +120,8 @@ public final class CaptureWarnings {
                 now.resync(),
                 progress,
                 now.decoding(),
-                now.layouts()));
+                now.layouts(),
+                now.sequences()));
     changed.raise();
   }
 
@@ -123,7 +136,13 @@ public final class CaptureWarnings {
     page.updateAndGet(
         now ->
             new Messages(
-                now.obstacle(), text, now.resync(), now.copying(), now.decoding(), now.layouts()));
+                now.obstacle(),
+                text,
+                now.resync(),
+                now.copying(),
+                now.decoding(),
+                now.layouts(),
+                now.sequences()));
     changed.raise();
   }
 
@@ -131,7 +150,28 @@ public final class CaptureWarnings {
     page.updateAndGet(
         now ->
             new Messages(
-                now.obstacle(), now.warning(), text, now.copying(), now.decoding(), now.layouts()));
+                now.obstacle(),
+                now.warning(),
+                text,
+                now.copying(),
+                now.decoding(),
+                now.layouts(),
+                now.sequences()));
+    changed.raise();
+  }
+
+  public void sequences(List<Problem> warnings) {
+    List<String> texts = warnings.stream().map(Problem::toString).toList();
+    page.updateAndGet(
+        now ->
+            new Messages(
+                now.obstacle(),
+                now.warning(),
+                now.resync(),
+                now.copying(),
+                now.decoding(),
+                now.layouts(),
+                texts));
     changed.raise();
   }
 
@@ -144,7 +184,8 @@ public final class CaptureWarnings {
                 now.resync(),
                 now.copying(),
                 status,
-                layouts.orElse(null)));
+                layouts.orElse(null),
+                now.sequences()));
     changed.raise();
   }
 

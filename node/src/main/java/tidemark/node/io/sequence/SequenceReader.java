@@ -17,15 +17,11 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.sequence.SequenceReading.Value;
 
 /**
- * Reads the source's sequences, without running another role's code.
- *
- * <p>Whoever owns a sequence can put a view in its place just before we select from its name. So
- * those of other roles are read by OID. That tells nothing of one that has not been called since it
- * was made or restarted. Such a one is read once, through a view that binds it by OID.
+ * Reads the source's sequences in full. An uncalled one that {@linkplain ListedSequence cannot be
+ * read by OID or name} is read once, through a view that binds it by OID.
  */
 public final class SequenceReader {
-  private static final String LIST = Sql.load(SequenceReader.class, "sequences.sql");
-  private static final int SEQUENCES_PER_QUERY = 200;
+  static final int SEQUENCES_PER_QUERY = 200;
 
   private static final String BOUND =
       """
@@ -33,32 +29,20 @@ public final class SequenceReader {
       WHERE ev_class = 'pg_temp.tidemark_sequences'::regclass AND refclassid = 'pg_class'::regclass AND refobjid <> ev_class
       """;
 
-  /**
-   * One sequence.
-   *
-   * @param file changes when it is restarted
-   * @param trusted whether its owner, and its schema's, have our rights anyway
-   * @param locked whether a transaction is altering it
-   */
-  private record Listed(int id, String name, long file, boolean trusted, boolean locked) {
-    String byName() {
-      return "SELECT %d, last_value, is_called FROM %s".formatted(id, name);
-    }
-
-    String byOid() {
-      return "SELECT %1$d, v, true FROM pg_sequence_last_value((%1$d)::oid) v WHERE v IS NOT NULL"
-          .formatted(id);
-    }
-  }
-
   private final Session source;
-  private SequenceReading latest = SequenceReading.NONE;
+  private SequenceReading latest;
 
   /** The file that each uncalled sequence had when it was read. */
   private final Map<Integer, Long> uncalledFiles = new HashMap<>();
 
   public SequenceReader(Session source) {
+    this(source, SequenceReading.NONE);
+  }
+
+  /** It goes on from a reading on an earlier session. */
+  SequenceReader(Session source, SequenceReading latest) {
     this.source = source;
+    this.latest = latest;
   }
 
   /**
@@ -67,29 +51,22 @@ public final class SequenceReader {
    */
   public SequenceReading next() throws SQLException {
     Lsn now = source.lsn("SELECT pg_current_wal_lsn()::text");
-    List<Listed> all =
-        source.list(
-            LIST,
-            row ->
-                new Listed(
-                    row.getInt(1),
-                    row.getString(2),
-                    row.getLong(3),
-                    row.getBoolean(4),
-                    row.getBoolean(5)));
+    List<ListedSequence> all =
+        ListedSequence.on(source).stream().filter(ListedSequence::readable).toList();
+    boolean showsUncalled = ListedSequence.showsUncalled(source);
     Map<Integer, Value> values = new TreeMap<>();
     List<String> queries =
         all.stream()
             .filter(each -> !each.locked())
-            .map(each -> each.trusted() ? each.byName() : each.byOid())
+            .map(each -> each.trusted() ? each.byName() : each.byOid(showsUncalled))
             .toList();
     for (List<String> some : Lists.partition(queries, SEQUENCES_PER_QUERY)) {
       read(String.join(" UNION ALL ", some), values);
     }
-    List<Listed> unknown = new ArrayList<>();
+    List<ListedSequence> unknown = new ArrayList<>();
     Map<Integer, Long> known = Map.copyOf(uncalledFiles);
     uncalledFiles.clear();
-    for (Listed each : all) {
+    for (ListedSequence each : all) {
       if (values.containsKey(each.id())) {
         continue;
       }
@@ -103,12 +80,31 @@ public final class SequenceReader {
         }
       }
     }
-    for (List<Listed> some : Lists.partition(unknown, SEQUENCES_PER_QUERY)) {
+    for (List<ListedSequence> some : Lists.partition(unknown, SEQUENCES_PER_QUERY)) {
       readThroughView(some, values);
     }
+    noteFallsBack(all, values);
     boolean stale = all.stream().anyMatch(each -> each.locked() && values.containsKey(each.id()));
-    latest = new SequenceReading(stale ? latest.lsn() : now, values);
+    latest = new SequenceReading(stale ? latest.lsn() : now, values, true);
     return latest;
+  }
+
+  private void noteFallsBack(List<ListedSequence> all, Map<Integer, Value> values)
+      throws SQLException {
+    for (ListedSequence each : all) {
+      Optional<Value> before = latest.of(each.id());
+      if (before.isPresent()) {
+        Value now = values.get(each.id());
+        boolean fell =
+            Long.compare(now.last(), before.get().last())
+                == -Long.signum(each.options().increment());
+        long at =
+            fell
+                ? source.lsn("SELECT pg_current_wal_insert_lsn()::text").bits()
+                : before.get().fellBackAt();
+        values.put(each.id(), new Value(now.last(), now.called(), fell ? 0 : now.pace(), at));
+      }
+    }
   }
 
   /** A problem for each sequence that no reading has, because this role may not read it. */
@@ -117,15 +113,17 @@ public final class SequenceReader {
   }
 
   /** Creating a view plans nothing, and the view is never committed. */
-  private void readThroughView(List<Listed> sequences, Map<Integer, Value> values)
+  private void readThroughView(List<ListedSequence> sequences, Map<Integer, Value> values)
       throws SQLException {
     source.execute(
         "BEGIN; %s CREATE TEMP VIEW tidemark_sequences AS %s"
             .formatted(
                 RestrictedTableReader.SILENCE_EVENT_TRIGGERS,
-                sequences.stream().map(Listed::byName).collect(Collectors.joining(" UNION ALL "))));
+                sequences.stream()
+                    .map(ListedSequence::byName)
+                    .collect(Collectors.joining(" UNION ALL "))));
     if (!sequences.stream()
-        .map(Listed::id)
+        .map(ListedSequence::id)
         .toList()
         .containsAll(source.list(BOUND, row -> row.getInt(1)))) {
       source.execute("ROLLBACK");
@@ -142,7 +140,7 @@ public final class SequenceReader {
           long last = row.getLong(2);
           double before = latest.of(row.getInt(1)).map(Value::last).orElse(last);
           return values.put(
-              row.getInt(1), new Value(last, row.getBoolean(3), Math.abs(last - before)));
+              row.getInt(1), new Value(last, row.getBoolean(3), Math.abs(last - before), 0));
         });
   }
 }

@@ -2,9 +2,12 @@ package tidemark.node.io.sequence;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
@@ -19,6 +22,7 @@ import tidemark.node.base.task.Scope;
 public final class SequenceWatch {
   private static final Logger LOG = LoggerFactory.getLogger(SequenceWatch.class);
   private static final long READ_MILLIS = 1000;
+  private static final int READINGS_PER_ADVICE = 5;
   private static final long WRITE_MILLIS = 100;
   private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
 
@@ -26,19 +30,22 @@ public final class SequenceWatch {
     void run(Session session) throws SQLException, InterruptedException;
   }
 
-  private record Values(Map<Integer, SequenceReading.Value> values) {}
+  private record Values(Map<Integer, SequenceReading.Value> values, boolean watched) {}
 
   private final long queues;
+  private final Consumer<List<Problem>> warnings;
   private volatile SequenceReading latest = SequenceReading.NONE;
 
-  private SequenceWatch(long queues) {
+  private SequenceWatch(long queues, Consumer<List<Problem>> warnings) {
     this.queues = queues;
+    this.warnings = warnings;
   }
 
   /** Each server has a thread of its own, so that none waits for another. */
-  public static void start(Scope scope, Config config, long queues) {
+  public static void start(
+      Scope scope, Config config, long queues, Consumer<List<Problem>> warnings) {
     if (config.source() instanceof DatabaseUri source) {
-      SequenceWatch watch = new SequenceWatch(queues);
+      SequenceWatch watch = new SequenceWatch(queues, warnings);
       scope.spawn("reading sequences", () -> keep(source, watch::read));
       config
           .copies()
@@ -49,9 +56,10 @@ public final class SequenceWatch {
   public static SequenceReading stored(Session copy) throws SQLException {
     return copy.first(
             "SELECT lsn, body FROM tidemark_data.sequences",
-            row ->
-                new SequenceReading(
-                    new Lsn(row.getLong(1)), Json.read(row.getString(2), Values.class).values()))
+            row -> {
+              Values body = Json.read(row.getString(2), Values.class);
+              return new SequenceReading(new Lsn(row.getLong(1)), body.values(), body.watched());
+            })
         .orElse(SequenceReading.NONE);
   }
 
@@ -73,9 +81,12 @@ public final class SequenceWatch {
   }
 
   private void read(Session source) throws SQLException, InterruptedException {
-    SequenceReader reader = new SequenceReader(source);
-    while (true) {
+    SequenceReader reader = new SequenceReader(source, latest);
+    for (long readings = 0; ; readings++) {
       latest = reader.next();
+      if (readings % READINGS_PER_ADVICE == 0) {
+        warnings.accept(SequenceAdvice.warnings(source));
+      }
       Thread.sleep(READ_MILLIS);
     }
   }
@@ -83,7 +94,9 @@ public final class SequenceWatch {
   private void write(Session copy) throws SQLException, InterruptedException {
     for (SequenceReading written = SequenceReading.NONE; ; Thread.sleep(WRITE_MILLIS)) {
       SequenceReading reading = latest;
-      if (!reading.equals(written) && !reading.values().isEmpty()) {
+      // Without sequences, one reading says all: whichever comes later is newer.
+      if (!reading.equals(written)
+          && !(written.isWatched() && written.values().isEmpty() && reading.values().isEmpty())) {
         // An unchanged body is not written again.
         copy.call(
             """
@@ -93,7 +106,7 @@ public final class SequenceWatch {
             WHERE excluded.lsn >= old.lsn
             """,
             reading.lsn().bits(),
-            Json.write(new Values(reading.values())),
+            Json.write(new Values(reading.values(), true)),
             queues);
         written = reading;
       }

@@ -22,6 +22,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.sequence.SequenceLook;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
 import tidemark.node.io.source.objects.SourceUpgrade;
@@ -45,6 +46,7 @@ public final class SchemaProbe {
   private final SourceCatalog catalog;
   private final String lookQuery;
   private final SourceNotes notes;
+  private final SequenceLook sequences;
 
   SchemaProbe(Scope scope, Database database, Source.Slot slot) throws SQLException {
     this.database = database;
@@ -57,6 +59,7 @@ public final class SchemaProbe {
     catalog = new SourceCatalog(objectsSchema);
     lookQuery = catalog.lookQuery();
     notes = new SourceNotes(session, slot);
+    sequences = new SequenceLook(session);
   }
 
   /**
@@ -84,6 +87,11 @@ public final class SchemaProbe {
 
   public Lsn flushed() throws SQLException {
     return session.lsn("SELECT pg_current_wal_flush_lsn()");
+  }
+
+  /** {@link #flushed}, and where the sequences stand after that. */
+  public SequenceLook.Result lookAtSequences() throws SQLException {
+    return sequences.take();
   }
 
   /** It differs after each restart or failover. */

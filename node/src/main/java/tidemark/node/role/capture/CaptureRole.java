@@ -141,7 +141,7 @@ public final class CaptureRole {
             : Setup.await(zooKeeper).checkFits(config);
     setup.inForceFor(scope, zooKeeper);
     warnings.copied();
-    SequenceWatch.start(scope, config, setup.queues());
+    SequenceWatch.start(scope, config, setup.queues(), warnings::sequences);
     UnreadDdl unreadDdl = new UnreadDdl(setup.slot().name());
     DefinitionWatch.start(scope, config, setup.queues(), unreadDdl);
     QueueReplacement replacement =

@@ -30,6 +30,7 @@ import tidemark.node.RateLimitedLog;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.EarlyClosureRecord;
+import tidemark.node.io.sequence.SequenceLook;
 import tidemark.node.io.source.SchemaProbe;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;
@@ -80,6 +81,7 @@ final class CatalogWatch {
   private final Source.Slot slot;
   private final CaptureLoop captureLoop;
   private final EarlyClosureRecord record;
+  private final SequenceMarker sequenceMarker;
   private final SettledWal settledWal = new SettledWal();
 
   /** The version at which each relation was last found to match capture's catalog. */
@@ -126,6 +128,7 @@ final class CatalogWatch {
     this.slot = slot;
     this.captureLoop = captureLoop;
     this.record = record;
+    sequenceMarker = new SequenceMarker(captureLoop);
     baseline = new Baseline(record.triggers(), Optional.empty());
     latest = baseline;
   }
@@ -157,20 +160,27 @@ final class CatalogWatch {
     try {
       boolean forCommit = noteHeldCommits(probe);
       long began = System.nanoTime();
-      Lsn flushed = probe.flushed();
-      Set<Integer> plain = staysInvisible(began) ? probe.plainWriters() : Set.of();
+      Set<Integer> plain = new HashSet<>();
+      SequenceLook.Result sequences = probe.lookAtSequences();
+      Lsn flushed = sequences.flushed();
+      if (staysInvisible(began)) {
+        plain.addAll(probe.plainWriters());
+      }
       SourceCatalog.Look look = probe.look();
       long pause = PAUSE_FACTOR * (System.nanoTime() - began);
       Lsn settled = settledWal.observe(flushed, look.oldestRunning(), look.nextXid(), began);
       Lsn scannedBefore = scannedUpTo;
-      Lsn vouched = judge(probe, look).orElse(flushed).min(flushed);
+      Lsn marked = sequenceMarker.mark(sequences, (at, marks) -> addEarly(probe, at, marks));
+      Lsn vouched = judge(probe, look).orElse(flushed).min(flushed).min(marked);
+      // The earlier of the two snapshots counts.
+      XidSnapshot snapshot = sequences.snapshot();
+      plain.removeIf(look.snapshot()::sees);
       if (!scannedUpTo.equals(scannedBefore)) {
         scannedBacklog.set(
-            Optional.of(
-                new ScannedBacklog(slot.name(), probe.sourceStart(), vouched, look.snapshot())));
+            Optional.of(new ScannedBacklog(slot.name(), probe.sourceStart(), vouched, snapshot)));
       }
       if (forCommit) {
-        captureLoop.vouch(vouched.min(commitLimit), look.snapshot()::sees, settled, plain);
+        captureLoop.vouch(vouched.min(commitLimit), snapshot::sees, settled, plain);
       } else {
         // A commit that has come since has no note.
         captureLoop.vouch(vouched, xid -> false, settled, Set.of());
@@ -371,11 +381,19 @@ final class CatalogWatch {
     if (changes.isEmpty()) {
       return true;
     }
+    boolean added = addEarly(probe, commit, changes);
+    if (added) {
+      LOG.info("the source's catalogs have changed without a report; closing tables at {}", commit);
+    }
+    return added;
+  }
+
+  private boolean addEarly(SchemaProbe probe, Lsn commit, List<SchemaChange> changes)
+      throws Exception {
     if (!record.add(commit, changes, captureLoop.durable().consistent())) {
       return false;
     }
-    LOG.info("the source's catalogs have changed without a report; closing tables at {}", commit);
-    captureLoop.closeEarly(commit, changes);
+    captureLoop.closeEarly(commit, record.at(commit));
     // For copies that have passed that LSN, since their queues were lost.
     for (SchemaChange change : changes) {
       probe.announce(change);

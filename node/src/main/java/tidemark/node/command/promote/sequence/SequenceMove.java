@@ -9,33 +9,23 @@ import java.math.BigInteger;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import tidemark.core.capture.SequenceAllowance;
 import tidemark.node.command.promote.convert.Definitions.Sequence;
 import tidemark.node.io.sequence.SequenceReading;
 
 /**
  * Computes the value at which to restart a sequence after the source is lost.
  *
- * @param recorded the last reading of the sequence
- * @param unreadBytes how much WAL lies between that reading and the final LSN
+ * @param recorded the position of its {@link SequenceEvidence}
+ * @param unreadBytes how much WAL lies between the last reading and the final LSN
  * @param used the furthest value that was found in its columns
  */
 record SequenceMove(
-    Sequence sequence,
-    Optional<SequenceReading.Value> recorded,
-    long unreadBytes,
-    Optional<Long> used) {
+    Sequence sequence, SequenceReading.Value recorded, long unreadBytes, Optional<Long> used) {
   /** A margin for values that lost transactions took, and that clients may have seen. */
   private static final long MARGIN_STEPS = 1000;
 
   private static final int MARGIN_READINGS = 10;
-
-  /**
-   * A sequence writes a WAL record of at least this size for every {@link #VALUES_PER_RECORD}
-   * values plus its cache size.
-   */
-  private static final long RECORD_BYTES = 96;
-
-  private static final long VALUES_PER_RECORD = 32;
 
   private static final Map<String, Long> TYPE_LIMITS =
       Map.of("smallint", (long) Short.MAX_VALUE, "integer", (long) Integer.MAX_VALUE);
@@ -53,12 +43,12 @@ record SequenceMove(
 
   /** Whether no value that a row up to the final LSN took can come again, before it cycles. */
   boolean isSafe() {
-    return recorded.isPresent() && loggedSteps().compareTo(maxMargin()) <= 0;
+    return loggedSteps().compareTo(maxMargin()) <= 0;
   }
 
   /** The furthest value that is known to be taken, rounded on to one that the sequence can give. */
   private BigInteger base() {
-    BigInteger anchor = big(recorded.map(SequenceReading.Value::last).orElse(sequence.start()));
+    BigInteger anchor = big(recorded.last());
     if (used.isEmpty() || sequence.cycle() || isOutlier()) {
       return anchor;
     }
@@ -75,10 +65,9 @@ record SequenceMove(
    */
   private boolean isOutlier() {
     return used.isPresent()
-        && recorded.isPresent()
         && stepsFrom(big(used.get())).compareTo(big(MARGIN_STEPS)) < 0
-        && stepsFrom(big(recorded.get().last())).divide(TEN).compareTo(big(MARGIN_STEPS)) > 0
-        && stepsFrom(big(recorded.get().last())).divide(TEN).compareTo(loggedSteps()) > 0;
+        && stepsFrom(big(recorded.last())).divide(TEN).compareTo(big(MARGIN_STEPS)) > 0
+        && stepsFrom(big(recorded.last())).divide(TEN).compareTo(loggedSteps()) > 0;
   }
 
   /**
@@ -86,14 +75,11 @@ record SequenceMove(
    * gone to any column, or to a row that was deleted.
    */
   private BigInteger loggedSteps() {
-    return recorded.isEmpty() || unreadBytes <= 0
-        ? ZERO
-        : big(unreadBytes / RECORD_BYTES + 1)
-            .multiply(big(sequence.cache()).add(big(VALUES_PER_RECORD)));
+    return SequenceAllowance.stepsToPass(unreadBytes, sequence.cache());
   }
 
   private BigInteger margin() {
-    double pace = recorded.map(SequenceReading.Value::pace).orElse(0.0);
+    double pace = recorded.pace();
     return BigDecimal.valueOf(pace * MARGIN_READINGS)
         .toBigInteger()
         .divide(increment().abs())
@@ -105,7 +91,7 @@ record SequenceMove(
     return (sequence.cycle()
             ? big(sequence.max()).subtract(big(sequence.min())).divide(increment().abs())
             : room())
-        .divide(TEN);
+        .divide(SequenceAllowance.PART_OF_ROOM);
   }
 
   private BigInteger room() {

@@ -8,17 +8,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.SequenceMark;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.Definitions.Sequence;
 import tidemark.node.command.promote.convert.PromotedTables;
+import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.sequence.SequenceReading;
 import tidemark.node.io.sequence.SequenceWatch;
 
-/** Finds a safe value for each sequence, from the rows at the final LSN and the last reading. */
+/** Finds a safe value for each sequence, from the last reading, the marks and the rows. */
 public final class SequencePlanner {
   private static final long SMALL_TABLE_BYTES = 8 << 20;
 
@@ -26,6 +28,7 @@ public final class SequencePlanner {
   private final List<Session> shards;
   private final SequenceReading exact;
   private final Lsn finalLsn;
+  private final Map<Integer, SequenceMark> marks;
   private SequenceReading recorded = SequenceReading.NONE;
 
   public SequencePlanner(
@@ -35,6 +38,7 @@ public final class SequencePlanner {
     this.shards = shards;
     this.exact = exact;
     this.finalLsn = finalLsn;
+    marks = new CatalogVersions(shards.get(0)).latest().source().source().sequences();
     for (Session shard : shards) {
       SequenceReading stored = SequenceWatch.stored(shard);
       recorded = stored.lsn().covers(recorded.lsn()) ? stored : recorded;
@@ -52,44 +56,73 @@ public final class SequencePlanner {
       Optional<SequenceReading.Value> known = exact.of(sequence.owner());
       values.put(
           sequence.owner(),
-          "SELECT setval(%s::regclass, %d, %b)"
-              .formatted(
-                  Sql.literal(sequence.name()),
-                  known.isPresent() ? known.get().last() : estimate(sequence, steps),
-                  known.map(SequenceReading.Value::called).orElse(true)));
+          known.isPresent()
+              ? setval(sequence, known.get().last(), known.get().called())
+              : estimate(sequence, steps));
     }
     steps.whenCreated(values); // No client may find one at its start.
   }
 
-  private long estimate(Sequence sequence, ConversionSteps steps) throws SQLException {
-    Optional<SequenceReading.Value> reading = recorded.of(sequence.owner());
+  /** Returns the statements that set it. */
+  private String estimate(Sequence sequence, ConversionSteps steps) throws SQLException {
+    SequenceEvidence evidence = SequenceEvidence.of(sequence, recorded, marks, finalLsn);
+    List<Sequence.Use> columns =
+        promotedTables.usesOf(sequence).stream().filter(SequenceEvidence::isNumber).toList();
+    if (evidence.position().isEmpty()) {
+      return refuse(sequence, furthest(sequence, columns, false), steps);
+    }
+    long unread = finalLsn.bits() - recorded.lsn().bits();
+    SequenceReading.Value position = evidence.position().get();
+    boolean scans =
+        evidence.restsOnRows()
+            || !new SequenceMove(sequence, position, unread, Optional.empty()).isSafe();
+    SequenceMove move =
+        new SequenceMove(sequence, position, unread, furthest(sequence, columns, scans));
+    if (!move.isSafe() && !sequence.cycle()) {
+      steps.note(
+          "Check sequence %s, which is now at %d: the sequence is too near its limit to add the usual margin."
+              .formatted(sequence.name(), move.last()));
+    }
+    return setval(sequence, move.last(), true);
+  }
+
+  /** At its end, a sequence that does not cycle raises an error for {@code nextval}. */
+  private static String refuse(Sequence sequence, Optional<Long> used, ConversionSteps steps) {
+    String name = sequence.name();
+    steps.note(
+        "WARNING: sequence %s refuses nextval, since its position on the source is not known%s. Choose a value N beyond all that it has given, and run: SELECT setval(%s, N);%s"
+            .formatted(
+                name,
+                used.map("; a row has %d"::formatted).orElse(""),
+                Sql.literal(name),
+                sequence.cycle() ? " ALTER SEQUENCE %s CYCLE;".formatted(name) : ""));
+    return (sequence.cycle() ? "ALTER SEQUENCE %s NO CYCLE; ".formatted(name) : "")
+        + setval(sequence, sequence.increment() > 0 ? sequence.max() : sequence.min(), true);
+  }
+
+  private static String setval(Sequence sequence, long value, boolean called) {
+    return "SELECT setval(%s::regclass, %d, %b)"
+        .formatted(Sql.literal(sequence.name()), value, called);
+  }
+
+  /** Unless it {@code scans}, it skips the large tables that have no index on the column. */
+  private Optional<Long> furthest(Sequence sequence, List<Sequence.Use> columns, boolean scans)
+      throws SQLException {
     List<Long> found = new ArrayList<>();
-    for (Sequence.Use use : promotedTables.usesOf(sequence)) {
-      boolean number = use.type().matches("smallint|integer|bigint|numeric(\\(.*\\))?");
+    for (Sequence.Use use : columns) {
       for (Table table : promotedTables.rowsOf(use.table())) {
         for (Session shard : shards) {
-          // With no reading to go by, a scan is better than a collision.
-          if (number && (reading.isEmpty() || isQuick(shard, table, use))) {
+          if (scans || isQuick(shard, table, use)) {
             furthest(shard, table, use, sequence).ifPresent(found::add);
           }
         }
       }
     }
-    Comparator<Long> order =
-        sequence.increment() > 0 ? Comparator.naturalOrder() : Comparator.reverseOrder();
-    long unread = finalLsn.bits() - recorded.lsn().bits();
-    SequenceMove move = new SequenceMove(sequence, reading, unread, found.stream().max(order));
-    if (!move.isSafe() && (reading.isEmpty() || !sequence.cycle())) {
-      steps.note(
-          "Check sequence %s, which is now at %d: %s."
-              .formatted(
-                  sequence.name(),
-                  move.last(),
-                  reading.isEmpty()
-                      ? "the sequence was never read on the source"
-                      : "the sequence is too near its limit to add a safe margin"));
-    }
-    return move.last();
+    return found.stream()
+        .max(
+            sequence.increment() > 0
+                ? Comparator.<Long>naturalOrder()
+                : Comparator.<Long>reverseOrder());
   }
 
   private static boolean isQuick(Session shard, Table table, Sequence.Use use) throws SQLException {

@@ -31,7 +31,6 @@ class SequenceMoveTest {
   void itsOwnRowsDoNotProveThatNothingElseTookValues() {
     assertThat(new SequenceMove(USUAL, reading(100, 0), 99_000, Optional.of(100L)).last())
         .isGreaterThan(100 + 1000 * 33);
-    assertThat(new SequenceMove(USUAL, Optional.empty(), 0, Optional.of(100L)).isSafe()).isFalse();
   }
 
   @Test
@@ -74,8 +73,8 @@ class SequenceMoveTest {
     return new SequenceMove(sequence, reading(recorded, 0), 0, Optional.of(used));
   }
 
-  private static Optional<SequenceReading.Value> reading(long last, double pace) {
-    return Optional.of(new SequenceReading.Value(last, true, pace));
+  private static SequenceReading.Value reading(long last, double pace) {
+    return new SequenceReading.Value(last, true, pace, 0);
   }
 
   private static Sequence sequence(long increment, long min, long max, boolean cycle, String type) {

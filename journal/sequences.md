@@ -1,0 +1,38 @@
+# Sequences after a lost source
+
+## The problem
+No value that a promoted row holds may be given again. Logical decoding carries no sequences, so capture reads them once a second, and a promotion adds all that the WAL since could account for: a
+sequence logs at least 96 bytes for every 32 values plus its cache. That bounds `nextval`. It says nothing of [a `setval`](bugs/promotion-misses-a-setval-of-the-last-second.md), or of
+[a sequence that the role cannot read](bugs/invoice-numbers-repeated-after-a-failover.md).
+
+## The options
+| Option | Outcome |
+|---|---|
+| Go by the promoted rows | Only for columns that name the sequence. An application may draw the numbers itself, and put them anywhere |
+| Hold each commit until a copy has a later reading | [Built](experiments/attempts/promotion-misses-a-setval-of-the-last-second.patch). With the replica down for 15 s, the commit never reached the queues, and was lost with the source |
+| Refuse all sequences if a commit lies above the last reading | Right, and true of every disaster under load |
+| Only ceilings in the stream, raised ahead of need | No estimate at all, but every sequence that turns hot costs barriers. Rejected on paper, for a ledger whose hot tables move |
+| Record a leap in ZooKeeper and on the copies | A copy that was away can apply the commit before it hears of the leap |
+| **Mark only leaps, in the stream** | An ordinary load makes no mark. Chosen |
+
+## The design
+The look at the catalogs began by asking where the WAL ends. That query now also reads every sequence by OID, so it adds no round trip, and its work is for each look and not for each commit
+(on PostgreSQL 18: 0.01 ms for 10 sequences, 0.1 ms for 100, 1.2 ms for 1,000; medians of 101).
+
+`SequenceLeaps` keeps a token bucket for each sequence. The WAL fills it at the rate above, up to 30,000 steps, and each step takes from it. If it runs out, the sequence's value goes into the stream as a mark,
+the way an early closure does: recorded in ZooKeeper, and committed one byte after the last LSN that was vouched for. So every copy that has the commit has the mark, in its catalog.
+The promotion takes the further of mark and reading, and adds the WAL's allowance and three buckets.
+
+- **A new capture needs no memory.** It compares with the catalog's marks, or the sequences' starts. So a start under load costs one barrier.
+- **A sequence that keeps leaping** gets a ceiling of ten minutes at its pace, reached in steps of 64. In the unit test, 100,000 leaps make at most ten marks.
+- **A short sequence** cannot afford the margin, so it is marked whenever it has used a tenth of what is left.
+- **One that cannot be read,** for a lock or for lack of a grant, is marked unknown. The promotion puts it at its end, where `nextval` fails. That needs no object that would have to be removed later.
+- **One that falls back** keeps its ceiling until the commits from before have passed. A reading from after the final LSN notes the fall, and the promotion then scans the sequence's columns.
+
+## Wrong guesses
+- That the WAL up to a look may pay for what the look finds. The final LSN can lie at the start of that WAL, so only WAL before the previous look counts. Hence the buckets in the margin.
+- That 1,000 steps would do for a bucket. Every bulk insert would have been a barrier.
+- That the look could read an uncalled sequence by name, if its owner is trusted. The list is kept between looks, and an owner can change. Before PostgreSQL 18 such a sequence counts as unknown, unless a column shows its values.
+
+## What it does not see
+A sequence that is set ahead and back again between two looks, a few milliseconds apart. The source itself would give those values again.
