@@ -58,40 +58,16 @@ def promotion_plans_a_query_that_is_a_string(rig):
     assert "run as a superuser" not in Path(f"{rig.replica.folder}.log").read_text(), "an ordinary role's code ran as a superuser"
 
 
-@expected_to_fail("ddl-beside-a-long-lock-counts-as-unread", fails_with="accept-old-grants")
+@expected_to_fail("ddl-that-cannot-be-printed-holds-back-the-grants", fails_with="accept-old-grants")
 @case()
-def grant_beside_a_long_lock_counts_as_unread(rig):
-    """The grant is on another table than the lock. No length of waiting helps."""
-    rig.follow("CREATE TABLE busy (id serial PRIMARY KEY); CREATE ROLE clerk")
-    await_text(rig, "tidemark.definitions", "busy")
+def rename_under_a_view_with_a_locked_table(rig):
+    """The view's other table is locked from before the rename until the source is lost."""
+    rig.follow("CREATE TABLE busy (id int PRIMARY KEY); CREATE TABLE rates (id int PRIMARY KEY); CREATE VIEW pairs AS SELECT rates.id FROM rates, busy")
+    await_text(rig, "tidemark.definitions", "pairs")
     with contextlib.closing(left_open(rig, "BEGIN; LOCK busy")):
-        rig.source.sql("GRANT SELECT ON bystander TO clerk")
+        rig.source.sql("ALTER TABLE rates RENAME TO prices")
         rig.goes_on()
-        time.sleep(5)
         rig.kill()
     rig.source.stop()
     said = rig.command("promote", "--yes", "--source-lost", "--replica", rig.replica.uri)[1]
     assert "--accept-old-grants" not in said, said
-
-
-@expected_to_fail("promotion-leaves-out-a-parent-whose-key-was-not-read", fails_with="42P01")
-@case()
-def promotion_leaves_out_a_parent_with_a_new_level(rig):
-    """A partition that is itself partitioned, by a user's function, is created just before the source is lost."""
-    rig.follow("CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1;"
-               "CREATE TABLE postings (day int) PARTITION BY LIST (day); CREATE TABLE monday PARTITION OF postings FOR VALUES IN (1)")
-    lose_source_after(rig, "CREATE TABLE tuesday PARTITION OF postings FOR VALUES IN (2) PARTITION BY LIST (twice(day));"
-                           "CREATE TABLE morning PARTITION OF tuesday DEFAULT; INSERT INTO postings VALUES (1), (2)", "tidemark.definitions", "monday")
-    assert (answer := attempt(rig.replica, "SELECT count(*) FROM postings")) == [(2,)], answer
-
-
-@expected_to_fail("promotion-leaves-out-a-parent-whose-key-was-not-read", fails_with=r"has the bound FOR VALUES IN \('\(open\)'\)")
-@case()
-def promotion_keeps_an_old_bound_of_a_users_type(rig):
-    """A partition is attached again with a wider bound of a composite type just before the source is lost."""
-    rig.follow("""CREATE TYPE stage AS (name text); CREATE TABLE orders (stage stage) PARTITION BY LIST (stage);
-        CREATE TABLE pending PARTITION OF orders FOR VALUES IN ('(open)'); INSERT INTO orders VALUES ('(open)')""")
-    lose_source_after(rig, "ALTER TABLE orders DETACH PARTITION pending; ALTER TABLE orders ATTACH PARTITION pending FOR VALUES IN ('(open)', '(held)')",
-                      "tidemark.definitions", "pending")
-    (bound,), = rig.replica.sql("SELECT pg_get_expr(relpartbound, oid) FROM pg_class WHERE oid = 'pending'::regclass")
-    assert bound == "FOR VALUES IN ('(open)', '(held)')", f"the partition has the bound {bound}"

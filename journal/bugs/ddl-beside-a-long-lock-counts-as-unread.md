@@ -1,16 +1,16 @@
-# DDL beside a long exclusive lock holds back the grants at a promotion
+# DDL beside a long exclusive lock held back the grants at a promotion
 
-Open. Stop.
+Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of an earlier round's fixes; which of them was not recorded.
 
-**How it showed.** A table with a default is locked exclusively, other DDL commits, and the source is lost before the lock ends. `promote --source-lost` then gives no grants
-until it is run again with `--accept-old-grants`. Nothing is granted wrongly.
+**How it showed.** A table with a default was locked exclusively, other DDL committed, and the source was lost before the lock ended. `promote --source-lost` then gave no grants
+until it was run again with `--accept-old-grants`. Nothing was granted wrongly.
 
-**Cause.** A locked table's definitions cannot be printed, and only a complete reading counts as having seen the DDL.
+**Cause.** A locked table's definitions cannot be printed, and only a complete reading counted as having seen the DDL.
 
-**What was tried.** Nothing was built. The plan: keep a reading for its grants, which need no lock, even if some definitions in it are older.
+**Fix.** [Each command prints what it has changed](../definitions-with-the-commit.md), which needs no lock on other tables.
 
-**How to avoid it.** Promote again with that option, and repeat the DDL since the lock began.
+**Cost.** That of the design.
 
-**Test.** `grant_beside_a_long_lock_counts_as_unread` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `LastRevokeTest.soIsAGrantBesideALongLock`

@@ -13,4 +13,4 @@ Without a superuser [it is done in another way](plain-role-undoes-a-lost-change-
 
 **Cost.** If the source's last DDL was lost, an application that connects as its tables' owner waits for the second command, as all others do.
 
-**Test.** `LastRevokeTest.soDoTheOwners`
+**Test.** `LastRevokeTest.afterDdlThatCouldNotBePrintedTheOwnersWaitToo`

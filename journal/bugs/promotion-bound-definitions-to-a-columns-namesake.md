@@ -15,3 +15,5 @@ So PostgreSQL itself binds each name, in subqueries too. The expression of a gen
 **Cost.** Such a step locks those tables exclusively. An index on a dropped column is still built on its namesake, as after any `DROP INDEX` that was not read.
 
 **Test.** `LastRevokeTest.soDoTheOtherDefinitionsThoughNewColumnsTakeTheOldNames` and `aDroppedColumnPassesNothingToItsNamesake`
+
+**Since then.** This fix and its unit tests are gone: [the definitions now travel with their commit](../definitions-with-the-commit.md), and `ReportedDefinitionsTest` covers that.

@@ -13,4 +13,4 @@ Fixed. Wrong answer.
 
 **Cost.** Such a partition is scanned and listed even if its bound is the same again.
 
-**Test.** `LastRevokeTest.anOldBoundThatCannotBeReplacedIsListed`
+**Test.** `LastRevokeTest.aBoundOfACompositeTypeComesWithItsCommit`

@@ -1,19 +1,16 @@
-# After a lost source, a promotion leaves out a table that was partitioned by a user's function or type in the last moments
+# After a lost source, a promotion left out a table that was partitioned by a user's function or type in the last moments
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of an earlier round's fixes; which of them was not recorded.
 
-**How it showed.** A table is created whose partition key has a user's function, operator class or collation, or a user's type other than a plain column's enum, and the source is lost before the definitions are read again. The promoted database denies it and the tables above it with 42P01, and has their partitions as plain tables.
-So it does for a new partition of a table whose key has a user's type other than an enum or a simple domain (or any, if a type was altered then). The report lists the parents. A partition of such a table that was attached again keeps its old bound if its rows fit, and [is listed](promotion-kept-an-old-bound-without-saying-so.md).
+**How it showed.** A table was created whose partition key had a user's function, collation or type, and the source was lost before the definitions were read again. The promoted database denied it
+and the tables above it with 42P01, and had their partitions as plain tables. A partition that was attached again with a bound of a composite type kept its old bound.
 
-**Cause.** Such a key is only in the definitions, and so is a bound whose printing could take a lock or be outdated by a rename.
+**Cause.** Such a key or bound was only in the readings of the definitions, [which could be older than the published LSN](promotion-lost-published-ddl.md).
 
-**What was tried.** [The other bounds](promotion-leaves-out-the-parent-of-a-new-partition.md), also [those of enums and domains](promotion-missed-the-last-bounds-of-an-enum.md), [plain keys](promotion-left-out-a-new-partitioned-table.md) and [all other keys that are built in](promotion-left-out-a-parent-with-a-built-in-key.md) now travel with the schema change.
-What is left can run users' code, and only a reading of the definitions has that code, and says whose rights it needs.
+**Fix.** [The definitions travel with their commit](../definitions-with-the-commit.md). The bounds, keys and defaults that used to travel with a schema change are gone, and so is the code that completed a reading from them.
 
-**Cost.** None beyond that of those fixes.
+**Cost.** That of the design. No promotion makes an operator class, so a table that is partitioned with a user's own is listed, as in a planned one.
 
-**How to avoid it.** Create the parent after the promotion, and attach the partitions. Repeat an `ATTACH` of the last moments. No row is lost.
-
-**Test.** `promotion_leaves_out_a_parent_with_a_new_level` and `promotion_keeps_an_old_bound_of_a_users_type` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `LastRevokeTest.whateverTheirKey`, `aBoundOfACompositeTypeComesWithItsCommit`

@@ -14,3 +14,5 @@ Fixed. Wrong answer.
 **Cost.** A new field in the trigger's message and in the catalog. Such a partition is scanned before its family opens, and its indexes may have other names than on the source.
 
 **Test.** `LastRevokeTest.partitionsThatWereNotReadJoinTheirParentWithItsConstraints`
+
+**Since then.** This fix and its unit tests are gone: [the definitions now travel with their commit](../definitions-with-the-commit.md), and `ReportedDefinitionsTest` covers that.

@@ -13,4 +13,4 @@ The promotion makes the missing levels from the top down. [Other built-in keys](
 
 **Cost.** The trigger's message and the catalog carry the key. The partitions below such a table are scanned.
 
-**Test.** `LastRevokeTest.soDoPartitionedTablesWithAPlainKey`
+**Test.** `LastRevokeTest.soDoPartitionedTables`

@@ -14,4 +14,6 @@ A rename of a column prints it again; if that is missed, the catalog forgets the
 
 **Cost.** The key is printed in the user's DDL, and the message and the catalog carry it. The partitions below such a table are scanned.
 
-**Test.** `LastRevokeTest.andThoseWhoseKeyRunsNobodysCode` and `aTableThatHasPartitionsJoinsItsNewParentWithThem`; `CatalogUpdaterTest.aPrintedKeyIsForgottenIfAColumnWasRenamedUnseen`
+**Test.** `LastRevokeTest.whateverTheirKey` and `aTableThatHasPartitionsJoinsItsNewParentWithThem`; `CatalogUpdaterTest.aPrintedKeyIsForgottenIfAColumnWasRenamedUnseen`
+
+**Since then.** This fix and its unit tests are gone: [the definitions now travel with their commit](../definitions-with-the-commit.md), and `ReportedDefinitionsTest` covers that.

@@ -12,4 +12,4 @@ Fixed. Stop.
 
 **Cost.** The operator has to add it.
 
-**Test.** `LastRevokeTest.aDeferrableConstraintThatWasNotReadIsListedAndNotMadeImmediate`
+**Test.** `LastRevokeTest.aDeferrableConstraintThatWasNotReadIsNotMadeImmediate`

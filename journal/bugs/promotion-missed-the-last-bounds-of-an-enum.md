@@ -14,3 +14,5 @@ A promotion takes such a bound only for an attachment that the reading lacks. [O
 **Cost.** A look-up in `pg_type` for each value of such a bound, in the user's DDL. Such a partition is scanned.
 
 **Test.** `LastRevokeTest.boundsOfEnumsAndDomainsComeWithTheSchemaChange` and `aBoundIsNotTakenFromBeforeItsLabelWasRenamed`; `CatalogUpdaterTest.aBoundOfAUsersTypeIsForgottenIfALabelMayHaveBeenRenamed`
+
+**Since then.** This fix and its unit tests are gone: [the definitions now travel with their commit](../definitions-with-the-commit.md), and `ReportedDefinitionsTest` covers that.

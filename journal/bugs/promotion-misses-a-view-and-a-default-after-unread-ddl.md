@@ -20,4 +20,6 @@ A partition's schema change says for each default whether its tree is the parent
 **Cost.** A few index probes for each default of a partition, in the user's DDL. Such a view prints with the alias. A policy is still listed and left out if a subquery of it uses its own table's new name.
 A generated column is listed, and not computed, if its inputs have other numbers than in the parent, as after a dropped column.
 
-**Test.** `LastRevokeTest.queriesFollowTheirTablesToNewNames` and `aNewPartitionHasTheDefaultsThatItTookFromItsParent`; `SqlTextTest.onlyATableInAQueryGetsAnAlias`
+**Test.** `LastRevokeTest.queriesFollowTheirTablesToNewNames` and `aNewPartitionHasItsDefaults`; `SqlTextTest.onlyATableInAQueryGetsAnAlias`
+
+**Since then.** This fix and its unit tests are gone: [the definitions now travel with their commit](../definitions-with-the-commit.md), and `ReportedDefinitionsTest` covers that.

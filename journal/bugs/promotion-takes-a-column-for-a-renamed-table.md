@@ -17,3 +17,5 @@ Fixed. Wrong answer.
 and an aggregate whose function has its name. All are listed. A planned promotion is not affected.
 
 **Test.** `TableRenamesTest`
+
+**Since then.** This fix and its unit tests are gone: [the definitions now travel with their commit](../definitions-with-the-commit.md), and `ReportedDefinitionsTest` covers that.

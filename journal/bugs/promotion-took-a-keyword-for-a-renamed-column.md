@@ -13,3 +13,5 @@ Fixed. Wrong answer.
 **Cost.** None.
 
 **Test.** `SqlTextTest`
+
+**Since then.** This fix and its unit tests are gone: [the definitions now travel with their commit](../definitions-with-the-commit.md), and `ReportedDefinitionsTest` covers that.

@@ -81,6 +81,9 @@ final class SchemaMessageHandler {
               "The replica stays readable at the last LSN before it. To go on, run \"tidemark resync --all\"."));
     } else if (message instanceof SourceMessage.DefinitionsChanged changed) {
       into.recordDdl(savepoint, changed.transaction());
+    } else if (message instanceof SchemaChange.Redefined redefined) {
+      into.recordDdl(savepoint, redefined.snapshot().transaction());
+      addBarrier(subject.messageCodec().write(redefined), savepoint, nameOf(event), into);
     } else if (message instanceof SourceMessage.Piece piece) {
       into.atCommit(() -> load(piece, into));
     } else if (message instanceof SchemaChange.NamesChanged names) {

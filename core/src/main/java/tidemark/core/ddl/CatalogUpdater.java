@@ -63,10 +63,6 @@ final class CatalogUpdater {
       ddl.dropped().forEach(this::remove);
       ddl.relations().forEach(this::update);
       ddl.relations().forEach(this::updateLimits);
-      if (typesChanged || types.areOutdated()) {
-        // A label may have been renamed.
-        draft.tracked.replaceAll((id, tracked) -> tracked.withoutBoundOfUsersType());
-      }
       types.closeUsersOfBrokenTypes(accepted);
       closeIfRenamesWereMissed();
       resolveNameClashes();
@@ -201,12 +197,7 @@ final class CatalogUpdater {
               known.storage().withParentsVersion(state.storage().parentsVersion()),
               renamed
                   ? union(known.changedBy(), List.of(ddl.snapshot().transaction()))
-                  : known.changedBy(),
-              "",
-              known.partitionKey(),
-              known.uniqueIndexes(),
-              Map.of(),
-              List.of()));
+                  : known.changedBy()));
     }
   }
 
@@ -328,22 +319,14 @@ final class CatalogUpdater {
             named ? state.schemaId() : known.schemaId(),
             union(known.parents(), state.parents()),
             known.storage(),
-            union(known.changedBy(), List.of(ddl.snapshot().transaction())),
-            "",
-            known.partitionKey(),
-            known.uniqueIndexes(),
-            Map.of(),
-            List.of()));
+            union(known.changedBy(), List.of(ddl.snapshot().transaction()))));
     draft.requireResync(state.id(), Cause.CONCURRENT_DDL);
   }
 
   private void accept(RelationState state, List<Long> changedBy, Optional<Table> before) {
     Table table = state.table(schemaOf(state));
-    List<String> unique = state.uniqueIndexes();
     if (before.isPresent()) {
       boolean concurrent = ddl.command().equals("CREATE INDEX");
-      unique =
-          union(concurrent ? draft.tracked.get(state.id()).uniqueIndexes() : List.of(), unique);
       List<String> indexes =
           union(concurrent ? before.get().indexes() : List.of(), table.indexes());
       table = table.with(table.columns(), indexes, before.get().writes());
@@ -352,46 +335,14 @@ final class CatalogUpdater {
       table = placeholder(table);
     }
     draft.relations.put(state.id(), table);
-    Optional<TrackedRelation> attached = knownAttachment(state);
     draft.tracked.put(
         state.id(),
-        new TrackedRelation(
-            state.schemaId(),
-            state.parents(),
-            state.storage(),
-            changedBy,
-            attached.map(TrackedRelation::bound).orElse(state.bound()),
-            partitionKeyOf(state, before),
-            unique,
-            attached.map(TrackedRelation::defaults).orElse(state.defaults()),
-            attached.map(TrackedRelation::notNull).orElse(state.notNull())));
+        new TrackedRelation(state.schemaId(), state.parents(), state.storage(), changedBy));
     if (state.kind() == Kind.PARTITIONED) {
       draft.partitioned.add(state.id());
       draft.expressions.put(state.id(), state.virtualExpressions());
     }
     accepted.add(state.id());
-  }
-
-  /** Only a trigger prints a bound, defaults and NOT NULL. Others leave them as they are. */
-  private Optional<TrackedRelation> knownAttachment(RelationState state) {
-    return Optional.ofNullable(draft.tracked.get(state.id()))
-        .filter(known -> !ddl.isFromTrigger() && known.parents().equals(state.parents()))
-        .filter(known -> known.storage().parentsVersion() == state.storage().parentsVersion());
-  }
-
-  /** It never changes, but its text does if it names a column that is renamed. */
-  private String partitionKeyOf(RelationState state, Optional<Table> before) {
-    if (before.isEmpty() || !state.partitionKey().isEmpty()) {
-      return state.partitionKey().indexOf(Table.SUBSTITUTE) < 0 ? state.partitionKey() : "";
-    }
-    TrackedRelation known = draft.tracked.get(state.id());
-    boolean renamed =
-        state.columns().stream()
-            .anyMatch(
-                now ->
-                    before.get().column(now.number()).stream()
-                        .anyMatch(then -> !then.name().equals(now.name())));
-    return renamed && !known.hasPlainKey() ? "" : known.partitionKey();
   }
 
   private String schemaOf(RelationState state) {

@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.schema.ReadLimit;
 import tidemark.core.schema.SourceSchemaState.Storage;
-import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 
 /**
@@ -21,10 +20,6 @@ import tidemark.core.schema.Table;
  * @param flags what the describing transaction knows beyond the catalogs' contents
  * @param indexes the indexes other than the key's, as in {@link Table#indexes}, but with {@code
  *     UNIQUE} or {@code UNIQUE DEFERRABLE} before those that are
- * @param bound a partition's, if a trigger describes it and can print that; otherwise empty
- * @param partitionKey as in {@link TrackedRelation}, if a trigger describes it
- * @param defaults likewise
- * @param notNull likewise
  * @param limits its own; null in an outline, and in a report of format 5
  */
 public record RelationState(
@@ -39,17 +34,11 @@ public record RelationState(
     List<KeyColumnState> key,
     List<String> indexes,
     long writes,
-    String bound,
-    String partitionKey,
-    Map<Integer, Boolean> defaults,
-    List<Integer> notNull,
     List<ReadLimit> limits) {
   /** The most columns that leave room for the replica's own. */
   static final int MAX_COLUMNS = 1594;
 
   static final String RESERVED_PREFIX = "_tm_";
-
-  private static final String UNIQUE = "UNIQUE ";
 
   public RelationState {
     name = requireNonNullElse(name, "");
@@ -58,10 +47,6 @@ public record RelationState(
     columns = withDistinctNames(requireNonNullElse(columns, List.of()));
     key = requireNonNullElse(key, List.of());
     indexes = requireNonNullElse(indexes, List.of());
-    bound = requireNonNullElse(bound, "");
-    partitionKey = requireNonNullElse(partitionKey, "");
-    defaults = requireNonNullElse(defaults, Map.of());
-    notNull = requireNonNullElse(notNull, List.of());
   }
 
   /**
@@ -170,22 +155,7 @@ public record RelationState(
 
   static RelationState invisible(int id) {
     return new RelationState(
-        id,
-        Kind.INVISIBLE,
-        0,
-        null,
-        List.of(),
-        null,
-        null,
-        null,
-        null,
-        null,
-        0,
-        null,
-        null,
-        null,
-        null,
-        null);
+        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0, null);
   }
 
   boolean has(Flag flag) {
@@ -242,13 +212,6 @@ public record RelationState(
     return columns.stream()
         .filter(column -> column.origin() == Origin.VIRTUAL && column.expression() != null)
         .collect(Collectors.toMap(ColumnState::name, ColumnState::expression));
-  }
-
-  List<String> uniqueIndexes() {
-    return indexes.stream()
-        .filter(index -> index.startsWith(UNIQUE))
-        .map(index -> index.substring(UNIQUE.length()))
-        .toList();
   }
 
   private static String withoutUnique(String index) {

@@ -287,6 +287,34 @@ public sealed interface SchemaChange extends SourceMessage {
   }
 
   /**
+   * The definitions of some objects as a command has left them: defaults, constraints, views,
+   * functions, grants and all else that the catalog does not have. A copy only keeps them.
+   *
+   * @param objects the OIDs of the objects whose earlier definitions no longer count
+   * @param withRest whether the same holds for the definitions that belong to no object
+   * @param renames whether the command may have changed a name that other definitions print
+   * @param oldSnapshot whether the snapshot may be older than the command's locks
+   * @param complete false if the command may have changed other objects too
+   * @param body the JSON of {@code definitions.sql}; empty if it could not be printed
+   * @param printed the result of each query that the body has in place of a statement
+   */
+  record Redefined(
+      TransactionSnapshot snapshot,
+      List<Integer> objects,
+      boolean withRest,
+      boolean renames,
+      boolean oldSnapshot,
+      boolean complete,
+      String body,
+      List<String> printed)
+      implements SchemaChange {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      return new Outcome(catalog, Set.of());
+    }
+  }
+
+  /**
    * The table was out of the publications for one command, in which none of its rows changed.
    *
    * @param from its entry before, as in {@link Storage#publishedAs}
@@ -302,17 +330,7 @@ public sealed interface SchemaChange extends SourceMessage {
         List<Long> changedBy =
             Stream.concat(known.changedBy().stream(), Stream.of(transaction)).distinct().toList();
         draft.tracked.put(
-            table,
-            new TrackedRelation(
-                known.schemaId(),
-                known.parents(),
-                storage,
-                changedBy,
-                known.bound(),
-                known.partitionKey(),
-                known.uniqueIndexes(),
-                known.defaults(),
-                known.notNull()));
+            table, new TrackedRelation(known.schemaId(), known.parents(), storage, changedBy));
       } else {
         draft.requireResync(table, ClosureReason.Cause.UNPUBLISHED);
       }

@@ -20,7 +20,7 @@ public sealed interface SourceMessage
    */
   record Piece(int table, long token, long number) implements SourceMessage {}
 
-  /** The transaction ran DDL that changed no replicated table, such as a {@code REVOKE}. */
+  /** What format 5 wrote in place of {@link SchemaChange.Redefined}. Retained WAL may have it. */
   record DefinitionsChanged(long transaction) implements SourceMessage {}
 
   /** A problem that no resync would fix. */

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  * @param droppers the last few transactions that removed a relation from the catalog
  * @param renamers the last few transactions that may have renamed or dropped an object whose name a
  *     value can print
- * @param definers the last few transactions that ran any DDL. A promotion trusts the grants in a
- *     reading of the definitions only if that has seen them all.
+ * @param definers the last few transactions that ran any DDL. A promotion trusts the grants only if
+ *     it has the definitions that each has changed.
  * @param selectors the last few transactions that changed the selection of tables
  * @param names for each kind of object whose names some table prints, those names as last compared
  * @param sequences by OID, the sequences that a promotion cannot set from its reading alone
@@ -51,51 +51,12 @@ public record SourceSchemaState(
    *
    * @param parents the relations directly above it
    * @param changedBy a description counts only if its snapshot saw all of these transactions
-   * @param bound for a promotion whose definitions lack this partition; empty if it is not known
-   * @param partitionKey likewise. One of plain columns has their numbers, as in {@code RANGE (2,
-   *     1)}; any other is as PostgreSQL prints it
-   * @param uniqueIndexes likewise, those of {@link Table#indexes} that are unique on the source,
-   *     with {@code DEFERRABLE} before those that are
-   * @param defaults likewise, for the number of each column of a partition or a child that has a
-   *     default or is generated, whether its expression is the first parent's
-   * @param notNull likewise, the numbers of a child's columns that are NOT NULL
    */
   public record TrackedRelation(
-      int schemaId,
-      List<Integer> parents,
-      Storage storage,
-      List<Long> changedBy,
-      String bound,
-      String partitionKey,
-      List<String> uniqueIndexes,
-      Map<Integer, Boolean> defaults,
-      List<Integer> notNull) {
-    /** Precedes a bound that has a user's type, and so holds only until a type is changed. */
-    public static final String OF_USERS_TYPE = "~";
-
-    public boolean hasPlainKey() {
-      return partitionKey.matches("[A-Z]+ \\([\\d, ]+\\)");
-    }
-
-    public TrackedRelation withoutBoundOfUsersType() {
-      return bound.startsWith(OF_USERS_TYPE)
-          ? new TrackedRelation(
-              schemaId,
-              parents,
-              storage,
-              changedBy,
-              "",
-              partitionKey,
-              uniqueIndexes,
-              defaults,
-              notNull)
-          : this;
-    }
-
+      int schemaId, List<Integer> parents, Storage storage, List<Long> changedBy) {
     public TrackedRelation alsoChangedBy(long transaction) {
       List<Long> all = Stream.concat(changedBy.stream(), Stream.of(transaction)).toList();
-      return new TrackedRelation(
-          schemaId, parents, storage, all, bound, partitionKey, uniqueIndexes, defaults, notNull);
+      return new TrackedRelation(schemaId, parents, storage, all);
     }
   }
 

@@ -18,7 +18,6 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.ParentTable;
-import tidemark.core.schema.SourceSchemaState;
 import tidemark.core.schema.SourceSchemaState.Storage;
 import tidemark.core.schema.TypeOid;
 import tidemark.core.schema.UserType;
@@ -54,60 +53,6 @@ class CatalogUpdaterTest {
     assertThat(catalog.isClosed(LEAF)).isFalse();
     apply(Origin.TRIGGER, snapshot, new Relation(LEAF).storage(2, 2).flag(Flag.OWN_COLUMNS));
     assertThat(catalog.isClosed(LEAF)).isTrue();
-  }
-
-  @Test
-  void aBoundOfAUsersTypeIsForgottenIfALabelMayHaveBeenRenamed() {
-    String labels = SourceSchemaState.TrackedRelation.OF_USERS_TYPE + "FOR VALUES IN ('a')";
-    start(new Relation(ROOT).partitioned());
-    apply(
-        Origin.TRIGGER,
-        now(),
-        new Relation(LEAF).under(ROOT).bound(labels),
-        new Relation(MIDDLE).under(ROOT).bound("DEFAULT"));
-    assertThat(catalog.source().relations().get(LEAF).bound()).isEqualTo(labels);
-    TransactionSnapshot beforeTheRename = now();
-
-    catalog =
-        new SchemaChange.Ddl(
-                Origin.TRIGGER,
-                "ALTER TYPE",
-                now(),
-                null,
-                null,
-                List.of(MOOD),
-                null,
-                null,
-                null,
-                null,
-                null)
-            .applyTo(catalog)
-            .catalog();
-    assertThat(catalog.source().relations().get(LEAF).bound()).isEmpty();
-
-    apply(Origin.TRIGGER, beforeTheRename, new Relation(4).under(ROOT).bound(labels));
-    assertThat(catalog.source().relations().get(4).bound()).isEmpty();
-    assertThat(catalog.source().relations().get(MIDDLE).bound()).isEqualTo("DEFAULT");
-  }
-
-  @Test
-  void aPrintedKeyIsForgottenIfAColumnWasRenamedUnseen() {
-    start(new Relation(LEAF));
-    apply(
-        Origin.TRIGGER,
-        now(),
-        new Relation(ROOT).partitionedBy("LIST (abs(c2))"),
-        new Relation(MIDDLE).partitionedBy("LIST (2)"));
-    apply(Origin.COMPARISON, now(), new Relation(ROOT).partitioned());
-    assertThat(catalog.source().relations().get(ROOT).partitionKey()).isEqualTo("LIST (abs(c2))");
-
-    apply(
-        Origin.COMPARISON,
-        now(),
-        new Relation(ROOT).partitioned().valueNamed("other"),
-        new Relation(MIDDLE).partitioned().valueNamed("other"));
-    assertThat(catalog.source().relations().get(ROOT).partitionKey()).isEmpty();
-    assertThat(catalog.source().relations().get(MIDDLE).partitionKey()).isEqualTo("LIST (2)");
   }
 
   @Test
@@ -581,8 +526,6 @@ class CatalogUpdaterTest {
     private final List<Flag> flags = new ArrayList<>();
     private Kind kind = Kind.TABLE;
     private String name;
-    private String bound = "";
-    private String partitionKey = "";
     private String valueName = "c2";
     private int valueType = TypeOid.INT4;
     private Storage storage = new Storage(1, 1, 7, 0, 0);
@@ -590,21 +533,6 @@ class CatalogUpdaterTest {
     Relation(int id) {
       this.id = id;
       name = "t" + id;
-    }
-
-    Relation partitionedBy(String key) {
-      partitionKey = key;
-      return partitioned();
-    }
-
-    Relation valueNamed(String text) {
-      valueName = text;
-      return this;
-    }
-
-    Relation bound(String text) {
-      bound = text;
-      return this;
     }
 
     Relation partitioned() {
@@ -647,6 +575,11 @@ class CatalogUpdaterTest {
       return this;
     }
 
+    Relation valueNamed(String other) {
+      valueName = other;
+      return this;
+    }
+
     RelationState state() {
       List<KeyColumnState> key =
           kind == Kind.TABLE ? List.of(new KeyColumnState(1, "pg_catalog", "")) : List.of();
@@ -662,10 +595,6 @@ class CatalogUpdaterTest {
           key,
           List.of(),
           0,
-          bound,
-          partitionKey,
-          null,
-          List.of(),
           List.of());
     }
 

@@ -137,10 +137,6 @@ final class SourceSchema implements SourceMessage.Codec {
         List.of(new RelationState.KeyColumnState(1, "pg_catalog", "")),
         List.of(),
         0,
-        "",
-        "",
-        null,
-        List.of(),
         List.of());
   }
 }

@@ -151,8 +151,9 @@ class TriggerReportsTest {
       source.execute("SET event_triggers = off; ALTER TABLE a ADD fee int NOT NULL DEFAULT 7");
       source.execute("ALTER TABLE a ADD note text");
       List<SourceMessage> messages = source.messages();
-      assertThat(messages).hasSize(1);
-      assertThat(((SchemaChange) messages.get(0)).fills().get(source.oid("a")))
+      assertThat(messages)
+          .hasExactlyElementsOfTypes(SchemaChange.Redefined.class, SchemaChange.Ddl.class);
+      assertThat(((SchemaChange) messages.get(1)).fills().get(source.oid("a")))
           .containsEntry(2, "7");
     }
   }

@@ -10,7 +10,6 @@ import static tidemark.it.promotion.Promotions.promote;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -19,9 +18,7 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.command.promote.PromotionReport;
 
-/**
- * The source's definitions reach the replica outside the WAL, and so may be older than its rows.
- */
+/** The source's definitions reach the replica in readings, and with each command's commit. */
 class DefinitionsTest {
   private static final String SCHEMA =
       """
@@ -86,15 +83,13 @@ class DefinitionsTest {
             promote(
                 replication.cluster(),
                 "--source-lost",
-                "--accept-old-grants",
                 "--without-table=public.unfit",
                 "--replica=" + replica.uri());
 
         assertThat(report.finalTime()).isNull();
         assertThat(report.text())
             .contains("were last seen on the source at", "clock has been ahead")
-            .contains(
-                "public.day_2, public.later, public.month_2, public.months, public.shared, public.swapped, public.week_1.");
+            .doesNotContain("differ from");
         assertThat(replica.value(PRIVILEGES))
             .isEqualTo(source.value(PRIVILEGES))
             .isEqualTo("f|f|f|t|f|t");
@@ -161,17 +156,14 @@ class DefinitionsTest {
         .containsExactly("1");
     assertThat(refusal(promoted, "INSERT INTO loosened VALUES (2, NULL, 1)")).isEmpty();
     assertThat(refusal(promoted, "INSERT INTO strict VALUES (1, NULL)")).isEqualTo("23502");
-    assertThat(promoted.rows("SELECT conname FROM pg_constraint WHERE NOT convalidated"))
-        .containsExactly("positive");
+    assertThat(promoted.rows("SELECT conname FROM pg_constraint WHERE NOT convalidated")).isEmpty();
     assertThat(promoted.rows("TABLE weeks")).isEmpty();
     assertThat(promoted.rows("TABLE week_1")).containsExactly("1");
     assertThat(promoted.rows("TABLE days")).hasSize(2);
-    // Without its new partition's key, the parent would answer with less.
-    assertThat(refusal(promoted, "TABLE months")).isEqualTo("42P01");
-    assertThat(promoted.rows("TABLE month_1 UNION TABLE month_2")).hasSize(2);
+    assertThat(promoted.rows("TABLE months")).hasSize(2);
     assertThat(report.leftOut().toString())
-        .contains(
-            List.of("months", "NOT NULL on public.loosened", "constraint positive", "policy but"))
+        .contains("policy but")
+        .doesNotContain("months", "loosened")
         .containsPattern("public.unfit, why=the table was closed.* cannot be replicated");
   }
 

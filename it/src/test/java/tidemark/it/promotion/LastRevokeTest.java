@@ -24,7 +24,10 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.command.promote.PromotionReport;
 
-/** The source and capture are lost together, before the replica has a new reading of the grants. */
+/**
+ * The source and capture are lost together, before the replica has a new reading of the
+ * definitions. It has those that came with each command's commit.
+ */
 class LastRevokeTest {
   private static final String SCHEMA =
       """
@@ -35,6 +38,10 @@ class LastRevokeTest {
   private static final String BOUNDS =
       "SELECT relname, pg_get_expr(relpartbound, oid) FROM pg_class WHERE relispartition ORDER BY 1";
 
+  /** These commands do not say which objects they have changed. */
+  private static final String UNKNOWN_DDL =
+      "ALTER EXTENSION plpgsql ADD VIEW shown; ALTER EXTENSION plpgsql DROP VIEW shown";
+
   private static final String READ = "SET ROLE pg_monitor; TABLE cards";
 
   @SideBySide
@@ -43,11 +50,44 @@ class LastRevokeTest {
       strings = {
         "REVOKE SELECT ON cards FROM pg_monitor",
         "ALTER TABLE cards ENABLE ROW LEVEL SECURITY",
-        "ALTER VIEW shown SET (security_invoker)"
+        "ALTER VIEW shown SET (security_invoker)",
+        "CREATE OR REPLACE FUNCTION fee() RETURNS int RETURN 2; ALTER TABLE cards ADD CHECK (id > 0)"
       })
-  void afterDdlThatWasNotReadTheGrantsWaitForTheOperator(String ddl) throws SQLException {
-    try (Replication replication = Replication.of(SCHEMA)) {
+  void publishedDdlIsInThePromotedDatabase(String ddl) throws SQLException {
+    try (Replication replication =
+        Replication.of(SCHEMA, "CREATE FUNCTION fee() RETURNS int RETURN 1")) {
       PromotionReport report = promoteAfterUnread(replication, ddl);
+
+      assertThat(report.leftOut()).isEmpty();
+      Promotions.assertSameSchema(replication.replica(), replication.source());
+    }
+  }
+
+  /** No reading is complete while the lock lasts. */
+  @SideBySide
+  @Test
+  void soIsAGrantBesideALongLock() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA, "CREATE TABLE busy (id serial)")) {
+      replication.catchUp();
+      awaitDefinitions(replication, replication.replica());
+      try (OpenTransaction unused = OpenTransaction.on(replication.source(), "BEGIN; LOCK busy")) {
+        replication.source().execute("GRANT SELECT ON again TO pg_monitor");
+        replication.catchUp();
+        replication.run().kill();
+      }
+      String uri = replication.replica().uri();
+
+      assertThat(promote(replication.cluster(), "--source-lost", "--replica=" + uri).leftOut())
+          .isEmpty();
+      assertThat(refusal(replication.replica(), "SET ROLE pg_monitor; TABLE again")).isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void afterDdlThatCouldNotBePrintedTheGrantsWaitForTheOperator() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      PromotionReport report = promoteAfterUnread(replication, UNKNOWN_DDL);
 
       assertThat(refusal(replication.replica(), READ)).isEqualTo("42501");
       assertThat(report.text()).contains("OUT OF DATE", "--accept-old-grants");
@@ -118,8 +158,7 @@ class LastRevokeTest {
       }
       assertThat(refusal(replica, "INSERT INTO postings VALUES ('2020-01-04', 1, 1)"))
           .isEqualTo("23514");
-      assertThat(promote(replication.cluster(), "--source-lost", "--accept-old-grants").leftOut())
-          .isEmpty();
+      assertThat(promote(replication.cluster(), "--source-lost").leftOut()).isEmpty();
       assertThat(replica.rows("SELECT FROM pg_index WHERE NOT indisvalid")).isEmpty();
       assertThat(replica.value("SELECT relowner::regrole FROM pg_class WHERE relname = 'second'"))
           .isEqualTo("pg_monitor");
@@ -129,7 +168,7 @@ class LastRevokeTest {
   /** One is a new level, and one takes an old table for a partition. */
   @SideBySide
   @Test
-  void soDoPartitionedTablesWithAPlainKey() throws SQLException {
+  void soDoPartitionedTables() throws SQLException {
     try (Replication replication =
         Replication.of(
             SCHEMA
@@ -165,10 +204,10 @@ class LastRevokeTest {
               Stream.of("1, 2", "2, 0", "2, 2")
                   .map(row -> refusal(replica, "INSERT INTO postings VALUES (2, " + row + ")")))
           .containsExactly("23505", "23514", "");
-      assertThat(
-              whatIsLeftOut(promote(replication.cluster(), "--source-lost", "--accept-old-grants")))
-          .containsExactlyInAnyOrder(
-              "table \"public\".\"bytewise\"", "table \"public\".\"ordered\"");
+      assertThat(whatIsLeftOut(promote(replication.cluster(), "--source-lost")))
+          .as("no promotion makes an operator class")
+          .isNotEmpty()
+          .allMatch(what -> what.matches(".*(own_ops|bytewise).*"));
       assertThat(replica.rows("SELECT FROM pg_index WHERE NOT indisvalid")).isEmpty();
       assertThat(replica.value("SELECT relowner::regrole FROM pg_class WHERE relname = 'whole'"))
           .isEqualTo("pg_monitor");
@@ -178,14 +217,14 @@ class LastRevokeTest {
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
-  void andThoseWhoseKeyRunsNobodysCode(Pairing pairing) throws SQLException {
+  void whateverTheirKey(Pairing pairing) throws SQLException {
     Database source = Servers.newDatabase(pairing.from);
     source.execute(
         SCHEMA,
         """
         CREATE TABLE postings (day int, at timestamp, name text) PARTITION BY LIST (day); ALTER TABLE postings OWNER TO pg_monitor;
         CREATE TYPE stage AS ENUM ('open', 'done'); CREATE DOMAIN positive AS int CHECK (VALUE > 0);
-        CREATE FUNCTION pg_catalog.twice(int) RETURNS int IMMUTABLE RETURN 2 * $1
+        CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1
         """);
     try (Pairing.Running running = pairing.start(source)) {
       Database replica = running.replication().replica();
@@ -208,23 +247,20 @@ class LastRevokeTest {
               """);
 
       String keys =
-          "SELECT relname, pg_get_partkeydef(oid), pg_get_expr(relpartbound, oid) FROM pg_class WHERE relname ~ '^k_' AND relkind IN ('r', 'p') ORDER BY 1";
+          "SELECT relname, pg_get_partkeydef(oid), pg_get_expr(relpartbound, oid) FROM pg_class WHERE relname ~ '^(k|by)_' AND relkind IN ('r', 'p') ORDER BY 1";
       assertThat(replica.rows(keys)).as(report::text).isEqualTo(source.rows(keys));
       replica.execute("INSERT INTO postings VALUES (1, '2020-01-03', 'de Wit')");
       assertThat(replica.rows("SELECT name FROM postings"))
           .containsExactlyInAnyOrder("De Vries", "de Wit");
       assertThat(replica.rows("TABLE k_stage")).containsExactly("open");
-      assertThat(report.leftOut())
-          .filteredOn(each -> each.what().contains("by_"))
-          .hasSize(4)
-          .allMatch(each -> each.why().contains("unknown"));
+      assertThat(report.leftOut()).isEmpty();
     }
   }
 
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
-  void aNewPartitionHasTheDefaultsThatItTookFromItsParent(Pairing pairing) throws SQLException {
+  void aNewPartitionHasItsDefaults(Pairing pairing) throws SQLException {
     Database source = Servers.newDatabase(pairing.from);
     source.execute(
         SCHEMA,
@@ -250,13 +286,11 @@ class LastRevokeTest {
       String insert =
           "INSERT INTO %s VALUES (%d) RETURNING id > 0, coalesce(fee, 0), remark, twice";
       assertThat(replica.value(insert.formatted("plain", 1))).as(report::text).isEqualTo("t|7|a|2");
-      assertThat(replica.value(insert.formatted("own", 2))).isEqualTo("t|0|a|4");
+      assertThat(replica.value(insert.formatted("own", 2))).isEqualTo("t|8|a|4");
       assertThat(replica.value(insert.formatted("bare", 3))).isEqualTo("t|0|a|6");
       assertThat(replica.value(insert.formatted("level", 4))).isEqualTo("t|7|a|8");
       assertThat(replica.value(insert.formatted("below", 4))).isEqualTo("t|7|a|8");
-      assertThat(whatIsLeftOut(report))
-          .filteredOn(what -> what.contains("default"))
-          .containsExactly("the default of public.own.fee");
+      assertThat(report.leftOut()).isEmpty();
     }
   }
 
@@ -328,7 +362,7 @@ class LastRevokeTest {
           .as(report::text)
           .containsExactlyInAnyOrder("1", "2", "3");
       assertThat(replica.rows("TABLE former")).isEmpty();
-      assertThat(report.leftOut()).allMatch(each -> each.why().contains("grants"));
+      assertThat(report.leftOut()).isEmpty();
       assertThat(replica.rows("TABLE below")).containsExactly("4");
       assertThat(
               Stream.of("5, 0", "5, NULL", "5, 1")
@@ -379,7 +413,8 @@ class LastRevokeTest {
                         "moved VALUES (9, NULL)")
                     .map(row -> refusal(replica, "INSERT INTO " + row)))
             .containsOnly("23502");
-        assertThat(whatIsLeftOut(report)).contains("the default of public.turned.twice");
+        assertThat(replica.value("INSERT INTO turned VALUES (3, 1) RETURNING twice"))
+            .isEqualTo("6");
       }
     }
   }
@@ -429,7 +464,7 @@ class LastRevokeTest {
             .isEqualTo("23514");
         replica.execute("INSERT INTO " + table + " VALUES (5)");
       }
-      assertThat(report.leftOut()).allMatch(each -> each.why().contains("grants"));
+      assertThat(report.leftOut()).isEmpty();
     }
   }
 
@@ -468,9 +503,7 @@ class LastRevokeTest {
         ALTER TABLE whole ATTACH PARTITION part DEFAULT; ALTER TABLE harmless INHERIT plain
         """;
     try (Replication replication = Replication.of(SCHEMA + tables + (read ? joins : ""))) {
-      promoteAfterUnread(replication, read ? "SELECT" : joins);
-      PromotionReport report =
-          promote(replication.cluster(), "--source-lost", "--accept-old-grants");
+      PromotionReport report = promoteAfterUnread(replication, read ? "SELECT" : joins);
 
       assertThat(report.leftOut())
           .as(report::text)
@@ -506,9 +539,7 @@ class LastRevokeTest {
         CREATE MATERIALIZED VIEW of_hers AS SELECT in_hers(1)
         """;
     try (Replication replication = Replication.of(SCHEMA + tables)) {
-      promoteAfterUnread(replication, "SELECT");
-      PromotionReport report =
-          promote(replication.cluster(), "--source-lost", "--accept-old-grants");
+      PromotionReport report = promoteAfterUnread(replication, "SELECT");
 
       assertThat(report.leftOut())
           .as(report::text)
@@ -551,7 +582,7 @@ class LastRevokeTest {
       replica.execute("INSERT INTO again VALUES (1)");
       assertThat(replica.rows("TABLE \"Credits\"")).containsExactly("11");
       assertThat(replica.value("SELECT qual FROM pg_policies WHERE policyname = 'known'"))
-          .contains("FROM b a", "a.id > \"Credits\".id");
+          .contains("FROM b", "b.id > \"Credits\".id");
     }
   }
 
@@ -587,7 +618,7 @@ class LastRevokeTest {
           "SELECT relname, pg_get_expr(relpartbound, oid) FROM pg_class WHERE relname IN ('first', 'second', 'rest', 'whole') ORDER BY 1";
       assertThat(replica.rows(bounds)).isEqualTo(replication.source().rows(bounds));
       assertThat(replica.rows("TABLE postings")).containsExactlyInAnyOrder("-5", "15", "25");
-      assertThat(report.text()).contains("public.rest").doesNotContain("untouched");
+      assertThat(report.leftOut()).isEmpty();
       assertThat(refusal(replica, "INSERT INTO postings VALUES (-5)")).isEqualTo("23505");
       assertThat(replica.rows("SELECT FROM pg_index WHERE NOT indisvalid")).isEmpty();
     }
@@ -649,8 +680,7 @@ class LastRevokeTest {
                   ? ""
                   : "ALTER TABLE entries ADD account int; ALTER TABLE accounts " + additions));
 
-      assertThat(promote(replication.cluster(), "--source-lost", "--accept-old-grants").leftOut())
-          .isEmpty();
+      assertThat(promote(replication.cluster(), "--source-lost").leftOut()).isEmpty();
       String definitions =
           """
           SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype IN ('c', 'f') AND connamespace = 'public'::regnamespace
@@ -705,8 +735,7 @@ class LastRevokeTest {
     try (Replication replication = Replication.of(SCHEMA)) {
       PromotionReport report = promoteAfterUnread(replication, "DROP TABLE again");
 
-      assertThat(whatIsLeftOut(report)).doesNotContain("table public.again");
-      assertThat(report.notes()).anyMatch(note -> note.matches(".* dropped.*: public.again\\."));
+      assertThat(report.leftOut()).isEmpty();
     }
   }
 
@@ -724,20 +753,14 @@ class LastRevokeTest {
                 """)) {
       PromotionReport report = promoteAfterUnread(replication, "DROP TABLE orders, goes");
 
-      assertThat(whatIsLeftOut(report)).noneMatch(what -> what.startsWith("table "));
-      assertThat(report.notes())
-          .filteredOn(note -> note.contains("dropped"))
-          .singleElement()
-          .asString()
-          .contains("public.orders", "public.low,", "public.goes")
-          .doesNotContain("stays");
+      assertThat(report.leftOut()).isEmpty();
       assertThat(replication.replica().rows("TABLE stays")).isEmpty();
     }
   }
 
   @SideBySide
   @Test
-  void anOldBoundThatCannotBeReplacedIsListed() throws SQLException {
+  void aBoundOfACompositeTypeComesWithItsCommit() throws SQLException {
     try (Replication replication =
         Replication.of(
             SCHEMA
@@ -751,9 +774,8 @@ class LastRevokeTest {
               replication,
               "ALTER TABLE orders DETACH PARTITION pending; ALTER TABLE orders ATTACH PARTITION pending FOR VALUES IN ('(open)', '(held)')");
 
-      assertThat(whatIsLeftOut(report))
-          .filteredOn(what -> what.contains("bound"))
-          .containsExactly("the last bound of public.pending");
+      assertThat(report.leftOut()).isEmpty();
+      assertThat(replication.replica().rows(BOUNDS)).isEqualTo(replication.source().rows(BOUNDS));
       assertThat(replication.replica().rows("TABLE orders"))
           .containsExactlyInAnyOrder("(open)", "(done)");
     }
@@ -828,18 +850,22 @@ class LastRevokeTest {
               """);
 
       assertThat(
-              Stream.of("1, 2, 'b', 2", "2, 1, 'b', 2", "2, 2, 'A', 2", "2, 2, 'A', 0, 1")
+              Stream.of(
+                      "1, 2, 'b', 2",
+                      "2, 1, 'b', 2",
+                      "2, 2, 'A', 2",
+                      "2, 2, 'b', 1",
+                      "2, 2, 'A', 0, 1")
                   .map(row -> refusal(replica, "INSERT INTO fresh VALUES (" + row + ")")))
-          .containsExactly("23505", "23505", "23505", "");
-      assertThat(replica.rows("SELECT FROM pg_indexes WHERE tablename = 'fresh'")).hasSize(4);
-      assertThat(whatIsLeftOut(report))
-          .contains("the uniqueness of btree (public.twice(v)) in public.fresh");
+          .containsExactly("23505", "23505", "23505", "23505", "");
+      assertThat(replica.rows("SELECT FROM pg_indexes WHERE tablename = 'fresh'")).hasSize(5);
+      assertThat(report.leftOut()).isEmpty();
     }
   }
 
   @SideBySide
   @Test
-  void aDeferrableConstraintThatWasNotReadIsListedAndNotMadeImmediate() throws SQLException {
+  void aDeferrableConstraintThatWasNotReadIsNotMadeImmediate() throws SQLException {
     try (Replication replication = Replication.of(SCHEMA)) {
       PromotionReport report =
           promoteAfterUnread(
@@ -847,7 +873,8 @@ class LastRevokeTest {
               "CREATE TABLE seats (id int PRIMARY KEY, place int UNIQUE DEFERRABLE); INSERT INTO seats VALUES (1, 1), (2, 2)");
 
       assertThat(refusal(replication.replica(), "UPDATE seats SET place = 3 - place")).isEmpty();
-      assertThat(whatIsLeftOut(report)).contains("the uniqueness of btree (place) in public.seats");
+      assertThat(refusal(replication.replica(), "UPDATE seats SET place = 1")).isEqualTo("23505");
+      assertThat(report.leftOut()).isEmpty();
     }
   }
 
@@ -876,7 +903,7 @@ class LastRevokeTest {
 
   @SideBySide
   @Test
-  void soDoTheOwners() throws SQLException {
+  void afterDdlThatCouldNotBePrintedTheOwnersWaitToo() throws SQLException {
     try (Postgres server = Site.smallServer()) {
       Database source = server.createDatabase("source");
       source.execute(
@@ -891,7 +918,7 @@ class LastRevokeTest {
           """);
       Database replica = server.createDatabase("replica");
       try (Replication replication = Replication.between(source, replica)) {
-        promoteAfterUnread(replication, "ALTER TABLE cards OWNER TO postgres");
+        promoteAfterUnread(replication, UNKNOWN_DDL);
 
         for (String use :
             List.of("TABLE cards", "SELECT nextval('hers.tickets')", "DROP SCHEMA hers CASCADE")) {
@@ -900,7 +927,6 @@ class LastRevokeTest {
         assertThat(refusal(replica, "INSERT INTO hers.notes (card) VALUES (2)")).isEqualTo("23503");
         assertThat(promote(replication.cluster(), "--source-lost", "--accept-old-grants").leftOut())
             .isEmpty();
-        replica.execute("ALTER TABLE cards OWNER TO postgres");
         Promotions.assertSameSchema(replica, source);
         assertThat(replica.rows("SELECT FROM pg_roles WHERE rolname ~ 'stand_in'")).isEmpty();
       }
@@ -927,7 +953,7 @@ class LastRevokeTest {
       String plain = replica.uri().replace("postgres@", "plain@");
       try (Replication replication =
           Replication.between(source, replica, cluster -> cluster.set("replica", plain))) {
-        promoteAfterUnread(replication, "ALTER TABLE cards OWNER TO postgres", plain);
+        promoteAfterUnread(replication, UNKNOWN_DDL, plain);
 
         assertThat(refusal(replica, "SET ROLE clerk; TABLE cards")).isEqualTo("42501");
         assertThat(replica.rows("SELECT FROM pg_proc WHERE proname = 'twice'")).isEmpty();

@@ -220,7 +220,7 @@ class SourceLostTest {
   @ParameterizedTest
   @ValueSource(
       strings = {"REVOKE SELECT ON t FROM PUBLIC", "ALTER TABLE t ENABLE ROW LEVEL SECURITY"})
-  void aRestrictionOfTheLastMomentIsReportedAsMissing(String restriction) throws SQLException {
+  void aRestrictionOfTheLastMomentHolds(String restriction) throws SQLException {
     try (Replication replication =
             Replication.of("CREATE TABLE t (id int PRIMARY KEY); GRANT SELECT ON t TO PUBLIC");
         Connection blocker = replication.source().connect();
@@ -229,23 +229,16 @@ class SourceLostTest {
       replication.catchUp();
       awaitDefinitions(replication, replica);
       blocking.execute("BEGIN; LOCK pg_largeobject_metadata");
-      Lsn before = replication.sourceLsn();
       replication.source().execute(restriction);
-      Lsn after = replication.sourceLsn();
       replication.source().execute("INSERT INTO t VALUES (1)");
       eventually(() -> assertThat(replica.rows("TABLE t")).containsExactly("1"));
-      String missed =
-          "SELECT '0/0'::pg_lsn + missed_ddl FROM tidemark.definitions WHERE missed_ddl > "
-              + before.bits();
-      eventually(() -> assertThat(replica.rows(missed)).hasSize(1));
-      String commit = replica.value(missed);
-      assertThat(Lsn.parse(commit)).isLessThanOrEqualTo(after);
 
       PromotionReport report =
           promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
 
       assertThat(report.definitionsProven()).isFalse();
-      assertThat(report.text()).contains("WARNING", "OUT OF DATE", "committed at LSN " + commit);
+      assertThat(report.leftOut()).isEmpty();
+      Promotions.assertSameSchema(replica, replication.source());
     }
   }
 

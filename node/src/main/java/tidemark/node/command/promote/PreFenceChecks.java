@@ -21,7 +21,6 @@ import tidemark.node.command.promote.convert.PromotedTables;
 import tidemark.node.command.promote.convert.ReservedWords;
 import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.definitions.DefinitionReading;
-import tidemark.node.io.definitions.StoredDefinitions;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.sequence.SequenceReader;
 
@@ -87,8 +86,7 @@ record PreFenceChecks(ReachableServers.Best best) {
 
   private PromotedTables storedTables() throws SQLException {
     Lsn lsn = best.resolved().lsn();
-    List<DefinitionReading> readings = new StoredDefinitions(firstCopy()).around(lsn);
-    return DefinitionChoice.among(reservedWords().quoteIn(readings), lsn, catalog(), lsn).outline();
+    return DefinitionChoice.stored(firstCopy(), reservedWords(), lsn, catalog(), lsn).outline();
   }
 
   private ReservedWords reservedWords() throws SQLException {

@@ -19,7 +19,6 @@ import tidemark.node.command.promote.convert.PromotedTables;
 import tidemark.node.command.promote.convert.ReservedWords;
 import tidemark.node.command.promote.convert.SourceNames;
 import tidemark.node.command.promote.sequence.SequencePlanner;
-import tidemark.node.io.definitions.StoredDefinitions;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 import tidemark.node.io.replica.view.DemotedRole;
@@ -67,11 +66,7 @@ final class PromotionPlanner {
     DefinitionChoice definitions =
         inputs.planned()
             ? DefinitionChoice.exact(catalog, reserved.quoteIn(inputs.definitions()))
-            : DefinitionChoice.among(
-                reserved.quoteIn(new StoredDefinitions(first).around(lsn)),
-                lsn,
-                catalog,
-                catalogNumber.since());
+            : DefinitionChoice.stored(first, reserved, lsn, catalog, catalogNumber.since());
     GatheringPlan gathering = new GatheringPlan(chosen, catalog, lastWhole);
     for (SiteServer server : chosen.all()) {
       if (server.stored("notes", String[].class).isEmpty()) {

@@ -2,10 +2,14 @@ package tidemark.node.io.definitions;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
@@ -19,11 +23,29 @@ import tidemark.node.base.postgres.UnconvertedText;
  * <p>A statement that cannot be carried is replaced by one that fails. So it is reported, and what
  * needs it is left out.
  */
-record DefinitionPrinter(Session source, long maxBytes) {
+public record DefinitionPrinter(Session source, long maxBytes) {
   /** The bounds for one statement. The next is tried if the whole is too large. */
   private static final List<Integer> LONGEST_STATEMENT = List.of(4 << 20, 64 << 10, 4 << 10);
 
   private static final String PROGRAM_LIMIT_EXCEEDED = "54000";
+
+  /** For all objects, each step is best taken once and kept. */
+  private static final Map<String, String> EVERYTHING =
+      Map.of(
+          "partial", "false",
+          "chosen", "IS NOT NULL",
+          "with_rest", "true",
+          "kept", "MATERIALIZED",
+          "probed", "");
+
+  /** For a few, each is looked up when it is needed. */
+  private static final Map<String, String> SOME =
+      Map.of(
+          "partial", "true",
+          "chosen", "= ANY ($1)",
+          "with_rest", "$2",
+          "kept", "NOT MATERIALIZED",
+          "probed", "OFFSET 0");
 
   /** Empty if even the short statements are too many. */
   Optional<ObjectNode> print() throws SQLException {
@@ -43,12 +65,8 @@ record DefinitionPrinter(Session source, long maxBytes) {
   }
 
   private Optional<ObjectNode> print(int longest) throws SQLException {
-    String tooLong = Sql.literal(failing("it is longer than %d kB".formatted(longest >> 10)));
-    String all =
-        Sql.template(
-            DefinitionPrinter.class,
-            "definitions.sql",
-            Map.of("longest", Integer.toString(longest), "too_long", tooLong));
+    String tooLong = tooLong(longest);
+    String all = query(longest, EVERYTHING);
     String json = UnconvertedText.readJson(source, bounded(all, maxBytes, "''"));
     if (json.isEmpty()) {
       return Optional.empty();
@@ -68,11 +86,49 @@ record DefinitionPrinter(Session source, long maxBytes) {
       }
       if (bytes > maxBytes) {
         return Optional.empty();
-      } else if (statement.path("sql").asText().indexOf(Table.SUBSTITUTE) >= 0) {
-        statement.put("sql", failing("it has a byte with no UTF-8 form"));
       }
+      failIfGarbled(statement);
     }
     return Optional.of(body);
+  }
+
+  /**
+   * The query for the objects in the array {@code $1}, and if {@code $2} is true, for what belongs
+   * to no object.
+   */
+  public static String queryForSome() {
+    return query(LONGEST_STATEMENT.get(0), SOME);
+  }
+
+  /** The definitions in a report of the event trigger, in the form of a reading. */
+  static ObjectNode bodyOf(SchemaChange.Redefined report) {
+    ObjectNode body = Json.read(report.body(), ObjectNode.class);
+    Iterator<String> printed = report.printed().iterator();
+    for (JsonNode each : body.path("statements")) {
+      ObjectNode statement = (ObjectNode) each;
+      if (!statement.remove("query").isNull()) {
+        statement.put("sql", Strings.emptyToNull(printed.next()));
+      }
+      failIfGarbled(statement);
+    }
+    return body;
+  }
+
+  private static String query(int longest, Map<String, String> scope) {
+    Map<String, String> values = new HashMap<>(scope);
+    values.put("longest", Integer.toString(longest));
+    values.put("too_long", tooLong(longest));
+    return Sql.template(DefinitionPrinter.class, "definitions.sql", values);
+  }
+
+  private static String tooLong(int longest) {
+    return Sql.literal(failing("it is longer than %d kB".formatted(longest >> 10)));
+  }
+
+  private static void failIfGarbled(ObjectNode statement) {
+    if (statement.path("sql").asText().indexOf(Table.SUBSTITUTE) >= 0) {
+      statement.put("sql", failing("it has a byte with no UTF-8 form"));
+    }
   }
 
   private static String bounded(String query, long bytes, String otherwise) {
@@ -80,7 +136,7 @@ record DefinitionPrinter(Session source, long maxBytes) {
         .formatted(bytes, otherwise, query);
   }
 
-  private static String failing(String reason) {
+  static String failing(String reason) {
     return "DO " + Sql.literal("BEGIN RAISE %s; END".formatted(Sql.literal(reason)));
   }
 }

@@ -56,15 +56,16 @@ public final class DefinitionReader {
       FROM pg_current_snapshot() taken
       """;
 
-  private static final List<String> LISTS =
+  /** The lists of items in a body. */
+  static final List<String> LISTS =
       List.of(
           "authors",
           "names",
           "relations",
-          "placements",
           "indexes",
           "constraints",
           "sequences",
+          "sequence_uses",
           "statements");
 
   /** One look at the catalogs, which were in this state at {@code lsn} or later. */
@@ -124,7 +125,7 @@ public final class DefinitionReader {
           latest.map(
               old ->
                   new DefinitionReading(
-                      old.lsn(), look.lsn(), look.micros(), old.body(), Lsn.ZERO, look.snapshot()));
+                      old.lsn(), look.lsn(), look.micros(), old.body(), look.snapshot()));
     }
     return latest;
   }
@@ -195,16 +196,11 @@ public final class DefinitionReader {
     }
     neverRead = busy;
     return new DefinitionReading(
-        after.lsn(),
-        exact ? after.lsn() : Lsn.ZERO,
-        before.micros(),
-        Json.write(body),
-        Lsn.ZERO,
-        snapshot);
+        after.lsn(), exact ? after.lsn() : Lsn.ZERO, before.micros(), Json.write(body), snapshot);
   }
 
   /** PostgreSQL prints null for an object that was dropped after our snapshot. */
-  private static void removeDropped(ArrayNode items) {
+  static void removeDropped(ArrayNode items) {
     for (int i = items.size() - 1; i >= 0; i--) {
       for (JsonNode field : items.get(i)) {
         if (field.isNull()) {

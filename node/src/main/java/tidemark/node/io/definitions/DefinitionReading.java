@@ -11,33 +11,13 @@ import tidemark.core.log.Lsn;
  *     overlapped with DDL, or passed over a locked table
  * @param seenMicros the source's time when these were last known to be its definitions
  * @param body the JSON of {@code definitions.sql}
- * @param missedDdl the first commit with DDL that the reading is known to lack; zero if none is
- *     known
  * @param snapshot the body has the DDL of every transaction that this sees
  */
 public record DefinitionReading(
-    Lsn lsn,
-    Lsn unchangedUntil,
-    long seenMicros,
-    String body,
-    Lsn missedDdl,
-    TransactionSnapshot snapshot) {
-  DefinitionReading withMissedDdl(Lsn commit) {
-    return new DefinitionReading(lsn, unchangedUntil, seenMicros, body, commit, snapshot);
-  }
-
-  public DefinitionReading withBody(String other) {
-    return new DefinitionReading(lsn, unchangedUntil, seenMicros, other, missedDdl, snapshot);
-  }
-
+    Lsn lsn, Lsn unchangedUntil, long seenMicros, String body, TransactionSnapshot snapshot) {
   /** Whether these are proven to be the definitions at that LSN. */
   public boolean isExactAt(Lsn wanted) {
-    return wanted.covers(lsn) && unchangedUntil.covers(wanted) && !lacksDdlAt(wanted);
-  }
-
-  /** Whether DDL is known to have been committed between the reading and that LSN. */
-  public boolean lacksDdlAt(Lsn wanted) {
-    return !missedDdl.equals(Lsn.ZERO) && wanted.covers(missedDdl);
+    return wanted.covers(lsn) && unchangedUntil.covers(wanted);
   }
 
   public boolean isExact() {

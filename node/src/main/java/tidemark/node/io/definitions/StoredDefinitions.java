@@ -2,13 +2,17 @@ package tidemark.node.io.definitions;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.TransactionSnapshot;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 
-/** The readings of the source's definitions that one copy keeps. */
+/**
+ * The readings of the source's definitions, and the reports of their changes, that one copy keeps.
+ */
 public final class StoredDefinitions {
   /**
    * A copy can be promoted at any LSN for which it has not yet removed old row versions. While it
@@ -23,6 +27,19 @@ public final class StoredDefinitions {
       WHERE lsn NOT IN ((TABLE needed ORDER BY lsn LIMIT 8) UNION (TABLE needed ORDER BY lsn DESC LIMIT 8))
       """;
 
+  /**
+   * A report is needed until the oldest reading has seen its transaction. The last ones stay
+   * longer: a later report may have missed them.
+   */
+  private static final String PRUNE_REPORTS =
+      """
+      DELETE FROM tidemark_data.redefinition
+      USING (SELECT snapshot::jsonb FROM tidemark.definitions ORDER BY lsn LIMIT 1) oldest
+      WHERE lsn < (SELECT lsn FROM tidemark_data.redefinition ORDER BY lsn DESC OFFSET 256 LIMIT 1)
+        AND lsn <= (SELECT collected FROM tidemark_data.shard)
+        AND transaction < (snapshot ->> 'xmax')::int8 AND NOT snapshot -> 'in_progress' @> to_jsonb(transaction)
+      """;
+
   private final Session copy;
 
   public StoredDefinitions(Session copy) {
@@ -31,13 +48,12 @@ public final class StoredDefinitions {
 
   /** The statement that adds a reading to a copy that is being built. */
   public static String insertion(DefinitionReading reading) {
-    return "INSERT INTO tidemark.definitions VALUES (%d, %d, %d, %s, %d, %s) ON CONFLICT DO NOTHING"
+    return "INSERT INTO tidemark.definitions VALUES (%d, %d, %d, %s, %s) ON CONFLICT DO NOTHING"
         .formatted(
             reading.lsn().bits(),
             reading.unchangedUntil().bits(),
             reading.seenMicros(),
             Sql.literal(reading.body()),
-            reading.missedDdl().bits(),
             Sql.literal(Json.write(reading.snapshot())));
   }
 
@@ -48,26 +64,62 @@ public final class StoredDefinitions {
     if (copy.queryBoolean("SELECT true FROM tidemark.definitions WHERE lsn = ?", lsn)) {
       copy.call(
           """
-          UPDATE tidemark.definitions SET unchanged_until = greatest(unchanged_until, ?), seen_micros = ?, missed_ddl = ?,
-            snapshot = ?
+          UPDATE tidemark.definitions SET unchanged_until = greatest(unchanged_until, ?), seen_micros = ?, snapshot = ?
           FROM tidemark_data.setup WHERE queues = ? AND lsn = ?
           """,
           until,
           reading.seenMicros(),
-          reading.missedDdl().bits(),
           Json.write(reading.snapshot()),
           queues,
           lsn);
     } else if (copy.queryBoolean("SELECT queues = ? FROM tidemark_data.setup", queues)) {
       copy.execute(insertion(reading) + "; " + PRUNE);
     }
+    copy.execute(PRUNE_REPORTS);
+  }
+
+  /** Keeps a report, in the transaction that passes its barrier. */
+  public void add(Lsn commit, long position, SchemaChange.Redefined report) throws SQLException {
+    copy.call(
+        "INSERT INTO tidemark_data.redefinition VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING",
+        commit.bits(),
+        position,
+        report.snapshot().transaction(),
+        Json.write(report));
+  }
+
+  /**
+   * Empty if they have never been read.
+   *
+   * @param definers the last transactions up to that LSN that have run DDL
+   */
+  public Optional<KnownDefinitions> at(Lsn lsn, List<Long> definers) throws SQLException {
+    Optional<KnownDefinitions> first = Optional.empty();
+    for (DefinitionReading reading : around(lsn)) {
+      DefinitionReplay replay = new DefinitionReplay(reading);
+      copy.list(
+          "SELECT lsn, report FROM tidemark_data.redefinition WHERE lsn <= ? ORDER BY lsn, position",
+          row -> {
+            replay.apply(
+                new Lsn(row.getLong(1)), Json.read(row.getString(2), SchemaChange.Redefined.class));
+            return true;
+          },
+          lsn.bits());
+      Optional<KnownDefinitions> known =
+          Optional.of(new KnownDefinitions(reading, replay.body(), replay.hasAllDdl(definers)));
+      if (known.get().hasAllDdl()) {
+        return known;
+      }
+      first = first.or(() -> known);
+    }
+    return first;
   }
 
   /** The last reading at or below the LSN and the first above it, if there are any, in order. */
-  public List<DefinitionReading> around(Lsn lsn) throws SQLException {
+  private List<DefinitionReading> around(Lsn lsn) throws SQLException {
     return copy.list(
         """
-        SELECT lsn, unchanged_until, seen_micros, body, missed_ddl, snapshot FROM tidemark.definitions
+        SELECT lsn, unchanged_until, seen_micros, body, snapshot FROM tidemark.definitions
         WHERE lsn IN (SELECT max(lsn) FROM tidemark.definitions WHERE lsn <= ?
                       UNION SELECT min(lsn) FROM tidemark.definitions WHERE lsn > ?) ORDER BY lsn
         """,
@@ -77,8 +129,7 @@ public final class StoredDefinitions {
                 new Lsn(row.getLong(2)),
                 row.getLong(3),
                 row.getString(4),
-                new Lsn(row.getLong(5)),
-                Json.read(row.getString(6), TransactionSnapshot.class)),
+                Json.read(row.getString(5), TransactionSnapshot.class)),
         lsn.bits(),
         lsn.bits());
   }

@@ -2,9 +2,9 @@
  * Keeps the source's definitions on every copy, for a promotion after the source is lost: defaults,
  * constraints, views, functions, grants and all else that replication itself does not need.
  *
- * <p>They do not travel through the WAL. {@code DefinitionWatch} looks at a fingerprint of the
- * source's catalogs from its own connection, at intervals and whenever there is {@code UnreadDdl};
- * {@code DefinitionReader} reads the definitions when that changes, and {@code StoredDefinitions}
- * keeps the readings that a promotion may still need.
+ * <p>The event trigger prints those that a command has changed, and they travel with its commit.
+ * {@code DefinitionWatch} reads all of them from its own connection whenever a fingerprint of the
+ * catalogs has changed. {@code StoredDefinitions} keeps both, and {@code DefinitionReplay} adds the
+ * reports up to an LSN to the last reading before it.
  */
 package tidemark.node.io.definitions;

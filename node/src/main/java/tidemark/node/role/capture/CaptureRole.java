@@ -31,7 +31,6 @@ import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.NodeLinkServer;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.definitions.DefinitionWatch;
-import tidemark.node.io.definitions.UnreadDdl;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.sequence.SequenceWatch;
@@ -142,8 +141,7 @@ public final class CaptureRole {
     setup.inForceFor(scope, zooKeeper);
     warnings.copied();
     SequenceWatch.start(scope, config, setup.queues(), warnings::sequences);
-    UnreadDdl unreadDdl = new UnreadDdl(setup.slot().name());
-    DefinitionWatch.start(scope, config, setup.queues(), unreadDdl);
+    DefinitionWatch.start(scope, config, setup.queues());
     QueueReplacement replacement =
         new QueueReplacement(() -> bootstrap.discard(setup, zooKeeper, leadership));
     ResyncRecord resyncRecord = new ResyncRecord(zooKeeper, leadership, setup, replacement);
@@ -191,8 +189,7 @@ public final class CaptureRole {
     Source own = source.limitedTo(setup.plan(), setup.partition(electionId.partitionNumber()));
     // With several captures, each knows only its own watermarks, not the gate. So it confirms the
     // slot's flush LSN only up to the consistent LSN, as with a replication factor of one.
-    new SourceReader(
-            own, setup, attempt.captureLoop(), divergenceCheck, warnings, unreadDdl, rowLimits)
+    new SourceReader(own, setup, attempt.captureLoop(), divergenceCheck, warnings, rowLimits)
         .start(
             scope,
             new CatalogWatch(

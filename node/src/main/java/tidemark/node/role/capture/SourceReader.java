@@ -26,7 +26,6 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.CaptureWarnings;
-import tidemark.node.io.definitions.UnreadDdl;
 import tidemark.node.io.source.Source;
 
 /**
@@ -47,7 +46,6 @@ final class SourceReader {
   private final CaptureLoop captureLoop;
   private final SourceDivergenceCheck divergenceCheck;
   private final CaptureWarnings notes;
-  private final UnreadDdl unreadDdl;
   private final RowLimits rowLimits;
   private final RateLimitedLog throttled = new RateLimitedLog(LOG);
   private final RateLimitedLog warnings = new RateLimitedLog(LOG);
@@ -69,7 +67,6 @@ final class SourceReader {
       CaptureLoop captureLoop,
       SourceDivergenceCheck divergenceCheck,
       CaptureWarnings notes,
-      UnreadDdl unreadDdl,
       RowLimits rowLimits) {
     this.rowLimits = rowLimits;
     this.source = source;
@@ -77,7 +74,6 @@ final class SourceReader {
     this.captureLoop = captureLoop;
     this.divergenceCheck = divergenceCheck;
     this.notes = notes;
-    this.unreadDdl = unreadDdl;
   }
 
   /**
@@ -171,7 +167,6 @@ final class SourceReader {
       byte[] message, PgOutput decoder, Source.Stream stream, WalReleasePolicy walRelease)
       throws IOException, SQLException, InterruptedException {
     Optional<WalEvent> decoded = decoder.decode(message);
-    decoded.ifPresent(unreadDdl::observe);
     Optional<WalEvent> event =
         stream
             .admitted(decoded)

@@ -1,6 +1,10 @@
 -- All that a promoted replica needs beside the rows, as the JSON of a Definitions record. Run it with search_path =
 -- pg_catalog, so that every name comes out qualified.
 --
+-- Each item has the OID of the object that it belongs to, or 0. The event trigger runs this too, inside users' DDL, with
+-- "partial" true: for the objects that are "chosen", and "with_rest" for what belongs to none. Then nothing may scan a
+-- catalog that grows with the schema.
+--
 -- Printing a definition takes a share lock on the tables that it mentions. So whatever is locked exclusively is
 -- skipped, and listed as "busy". A statement that is too long is replaced by one that fails.
 WITH locked AS MATERIALIZED (
@@ -8,6 +12,8 @@ WITH locked AS MATERIALIZED (
   WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
     AND relation IN (SELECT oid FROM pg_class WHERE relpersistence <> 't')
     AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+    -- Whoever holds a lock on a table goes ahead of those who wait for it.
+    AND relation NOT IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation')
 ), busy AS MATERIALIZED (
   SELECT oid FROM locked
   UNION
@@ -26,7 +32,7 @@ WITH locked AS MATERIALIZED (
   SELECT oid, nspname, nspowner, nspacl FROM pg_namespace
   WHERE nspname !~ '^(pg_|information_schema$|tidemark$|tidemark_data$|tidemark_[0-9a-f]+_[0-9]+$|tidemark_grants_|tidemark_stop_[0-9a-f]+$)'
     AND nspname !~ '^tidemark_(retired_|portions$|[0-9a-f]+_[0-9]+_notes$)'
-), rel AS MATERIALIZED (
+), any_rel AS NOT MATERIALIZED (
   SELECT c.oid, c.oid::regclass::text AS name, relkind, relpersistence, relowner, relacl, relispartition, relpartbound,
     relrowsecurity, relforcerowsecurity, relreplident, relispopulated, reltype,
     (SELECT string_agg(format('%s = %L', option_name, option_value), ', ')
@@ -36,6 +42,8 @@ WITH locked AS MATERIALIZED (
   FROM pg_class c
   WHERE relkind IN ('r', 'p', 'v', 'm', 'S') AND relnamespace IN (SELECT oid FROM space)
     AND c.oid NOT IN (SELECT oid FROM foreign_to_us)
+), rel AS MATERIALIZED (
+  SELECT * FROM any_rel WHERE oid {chosen}
 ), col AS MATERIALIZED (
   SELECT r.oid, r.name AS of, r.relkind, attnum, quote_ident(attname) AS name, attnotnull, attgenerated, attacl,
     atttypid,
@@ -51,12 +59,27 @@ WITH locked AS MATERIALIZED (
   FROM rel r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped
   JOIN pg_type y ON y.oid = atttypid
   WHERE relkind <> 'S'
-), typ AS MATERIALIZED (
+), column_list AS MATERIALIZED (
+  SELECT oid,
+    json_agg(
+      json_build_object(
+        'number', attnum, 'name', name, 'type', type,
+        'not_null', attnotnull
+          AND (
+            SELECT true FROM pg_constraint
+            WHERE conrelid = col.oid AND conkey[1] = attnum AND contype = 'n' AND NOT convalidated LIMIT 1) IS NULL,
+        'generated', CASE attgenerated WHEN '' THEN '' ELSE coalesce(expression, '') END,
+        'virtual', attgenerated = 'v')
+      ORDER BY attnum) AS columns
+  FROM col GROUP BY oid
+), any_typ AS NOT MATERIALIZED (
   SELECT y.*, y.oid::regtype::text AS name, CASE typtype WHEN 'd' THEN 'DOMAIN' ELSE 'TYPE' END AS word
   FROM pg_type y
   WHERE typnamespace IN (SELECT oid FROM space) AND y.oid NOT IN (SELECT oid FROM foreign_to_us)
     AND (typtype IN ('e', 'd', 'r') OR typtype = 'c' AND (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c')
-), routine AS MATERIALIZED (
+), typ AS MATERIALIZED (
+  SELECT * FROM any_typ WHERE oid {chosen}
+), any_routine AS NOT MATERIALIZED (
   SELECT p.oid, prokind, proowner, proacl, prosqlbody IS NOT NULL AS parsed, pronargdefaults > 0 AS has_defaults,
     prosecdef, oidvectortypes(proargtypes) AS arguments,
     (prokind <> 'a' AND NOT (SELECT lanpltrusted FROM pg_language WHERE oid = prolang)
@@ -79,20 +102,32 @@ WITH locked AS MATERIALIZED (
   FROM pg_proc p
   WHERE p.oid >= 16384 AND pronamespace IN (SELECT oid FROM space) AND p.oid NOT IN (SELECT oid FROM foreign_to_us)
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i')
+), routine AS MATERIALIZED (
+  SELECT * FROM any_routine WHERE oid {chosen}
 ), seq AS MATERIALIZED (
   SELECT r.oid, r.name, r.relpersistence, s.*, d.deptype, d.refobjid AS of, quote_ident(a.attname) AS owning_column,
     a.attidentity,
     format(
       'INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s%s', seqincrement, seqmin, seqmax, seqstart, seqcache,
       CASE WHEN seqcycle THEN ' CYCLE' END) AS options
-  FROM rel r JOIN pg_sequence s ON seqrelid = r.oid
+  FROM (
+    SELECT oid, name, relpersistence FROM rel WHERE relkind = 'S'
+    UNION
+    SELECT owned.* FROM rel t,
+      LATERAL (
+        SELECT s.oid, s.name, s.relpersistence FROM pg_depend, LATERAL (SELECT * FROM any_rel WHERE oid = objid OFFSET 0) s
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = t.oid AND refobjsubid > 0
+          AND classid = 'pg_class'::regclass AND relkind = 'S'
+        OFFSET 0) owned
+    WHERE {partial}) r
+  JOIN pg_sequence s ON seqrelid = r.oid
   LEFT JOIN pg_depend d ON classid = 'pg_class'::regclass AND objid = r.oid AND refclassid = 'pg_class'::regclass
     AND deptype IN ('a', 'i')
   LEFT JOIN pg_attribute a ON (attrelid, attnum) = (refobjid, refobjsubid)
 ), owned(owner, word, grant_word, name, role, acl, initial) AS (
   SELECT oid, 'SCHEMA', 'SCHEMA', quote_ident(nspname), nspowner, coalesce(nspacl, acldefault('n', nspowner)),
     acldefault('n', nspowner)
-  FROM space
+  FROM space WHERE oid {chosen}
   UNION ALL SELECT oid, word, CASE relkind WHEN 'S' THEN word ELSE 'TABLE' END, name, relowner, relacl,
     acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)
   FROM rel
@@ -118,19 +153,31 @@ WITH locked AS MATERIALIZED (
     WHERE lanacl IS NOT NULL
     UNION ALL SELECT tableoid, oid, 'SCHEMA', 'n', nspname, nspowner, nspacl, 'USAGE' FROM pg_namespace
     WHERE nspname IN ('pg_catalog', 'information_schema')) listed(catalog, id, word, letter, name, role, acl, standard)
-  WHERE id < 16384 OR id IN (TABLE foreign_to_us) AND id NOT IN (SELECT oid FROM busy WHERE oid IS NOT NULL)
-), object(catalog, id, role, name, word, signature, has_code, takes_code) AS MATERIALIZED (
-  SELECT 'pg_class'::regclass::oid, oid, relowner, name, word, name, relkind = 'v', true FROM rel
-  UNION ALL SELECT 'pg_type'::regclass, oid, typowner, name, word, name, oid IN (SELECT contypid FROM pg_constraint),
-    true
-  FROM typ
-  UNION ALL SELECT 'pg_proc'::regclass, oid, proowner, bare_name, 'ROUTINE', name, true, parsed OR has_defaults
-  FROM routine WHERE NOT by_superuser
-), called_by_name(caller, catalog, id) AS MATERIALIZED (
+  WHERE {with_rest}
+    AND (id < 16384 OR id IN (TABLE foreign_to_us) AND id NOT IN (SELECT oid FROM busy WHERE oid IS NOT NULL))
+), object(catalog, id, role, name, word, signature, has_code, takes_code) AS {kept} (
+  SELECT 'pg_class'::regclass::oid, oid, relowner, name, word, name, relkind = 'v', true FROM any_rel
+  UNION ALL SELECT 'pg_type'::regclass::oid, oid, typowner, name, word, name,
+    (SELECT true FROM pg_constraint WHERE contypid = y.oid LIMIT 1) IS TRUE, true
+  FROM any_typ y
+  UNION ALL SELECT 'pg_proc'::regclass::oid, oid, proowner, bare_name, 'ROUTINE', name, true, parsed OR has_defaults
+  FROM any_routine WHERE NOT by_superuser
+), chosen(catalog, id, role, name) AS MATERIALIZED (
+  SELECT 'pg_class'::regclass::oid, oid, relowner, name FROM rel
+  UNION ALL SELECT 'pg_type'::regclass, oid, typowner, name FROM typ
+  UNION ALL SELECT 'pg_proc'::regclass, oid, proowner, bare_name FROM routine WHERE NOT by_superuser
+), trusted_routine AS NOT MATERIALIZED (
+  SELECT oid, prosrc, proconfig FROM pg_proc p
+  WHERE oid >= 16384 AND prosqlbody IS NULL AND prokind <> 'a' AND pg_has_role(proowner, current_user, 'USAGE')
+    AND pronamespace IN (SELECT oid FROM space) AND oid NOT IN (SELECT oid FROM foreign_to_us)
+    AND (SELECT lanpltrusted FROM pg_language WHERE oid = prolang)
+), trusted_body AS MATERIALIZED (
+  SELECT oid, lower(prosrc) AS folded FROM trusted_routine
+), called_by_name(caller, catalog, id) AS {kept} (
   -- PostgreSQL records no dependency for a body in a string. So this takes each name in a trusted function's body for a
   -- call, with its schema or in one that the function's own search_path has.
   SELECT DISTINCT p.oid, named.catalog, named.id
-  FROM routine JOIN pg_proc p USING (oid),
+  FROM trusted_routine p,
     regexp_matches(prosrc, '(?:("[^"]+"|[\w$]+)\s*\.\s*)?("[^"]+"|[\w$]+)', 'g') word,
     LATERAL (
       SELECT CASE WHEN word[1] ^@ '"' THEN btrim(word[1], '"') ELSE lower(word[1]) END,
@@ -142,16 +189,42 @@ WITH locked AS MATERIALIZED (
       UNION ALL SELECT tableoid, oid, typnamespace FROM pg_type WHERE typname = used.name::name AND typtype = 'd')
       named(catalog, id, space_id)
     JOIN space ON space.oid = space_id
-  WHERE NOT parsed AND p.prokind <> 'a' AND pg_has_role(p.proowner, current_user, 'USAGE')
-    AND (SELECT lanpltrusted FROM pg_language WHERE oid = prolang)
-    AND EXISTS (SELECT FROM object WHERE has_code AND NOT pg_has_role(role, current_user, 'USAGE'))
-    AND (nspname = used.schema
-      OR used.schema IS NULL
-        AND EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting ^@ 'search_path=' AND strpos(setting, nspname) > 0))
+  WHERE nspname = used.schema
+    OR used.schema IS NULL
+      AND EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting ^@ 'search_path=' AND strpos(setting, nspname) > 0)
+), needed AS (
+  -- What each chosen object is made of, by the steps of used_code taken backward. With all objects that adds nothing.
+  WITH RECURSIVE below(top_catalog, top, catalog, id) AS (
+    SELECT catalog, id, catalog, id FROM chosen
+    UNION
+    SELECT top_catalog, top, next.*
+    FROM below,
+      LATERAL (
+        SELECT refclassid, refobjid FROM pg_depend
+        WHERE classid = catalog AND objid = id AND (deptype = 'n' OR classid = 'pg_type'::regclass)
+          AND (classid <> 'pg_trigger'::regclass OR refclassid = 'pg_type'::regclass)
+          AND (classid <> 'pg_constraint'::regclass OR refclassid <> 'pg_class'::regclass)
+          AND refclassid NOT IN ('pg_namespace'::regclass, 'pg_extension'::regclass, 'pg_publication'::regclass)
+        UNION ALL
+        SELECT classid, objid FROM pg_depend
+        WHERE refclassid = catalog AND refobjid = id AND deptype IN ('a', 'i') AND catalog <> 'pg_proc'::regclass
+          AND classid <> 'pg_publication_rel'::regclass
+        UNION ALL
+        SELECT unnest(ARRAY['pg_class'::regclass, tableoid]::oid[]), inhrelid FROM pg_inherits
+        WHERE inhparent = id AND catalog = 'pg_inherits'::regclass
+        UNION ALL
+        SELECT unnest(ARRAY[c.catalog, 'pg_inherits'::regclass]::oid[]), c.id FROM called_by_name c
+        WHERE below.catalog = 'pg_proc'::regclass AND caller = below.id
+        OFFSET 0) next
+    WHERE {partial}
+  )
+  TABLE below
 ), used_code AS (
   -- Each object that may run a function, a view or a domain's check of a less privileged role, however indirectly.
   WITH RECURSIVE reached(catalog, id, role) AS (
-    SELECT catalog, id, role FROM object WHERE has_code AND NOT pg_has_role(role, current_user, 'USAGE')
+    SELECT top_catalog, top, role
+    FROM needed n, LATERAL (SELECT * FROM object o WHERE o.catalog = n.catalog AND o.id = n.id {probed}) o
+    WHERE has_code AND NOT pg_has_role(role, current_user, 'USAGE')
     UNION
     SELECT next.*, role
     FROM reached,
@@ -168,15 +241,30 @@ WITH locked AS MATERIALIZED (
         SELECT tableoid, inhparent FROM pg_inherits WHERE inhrelid = id AND catalog IN ('pg_class'::regclass, tableoid)
         UNION ALL
         SELECT 'pg_proc'::regclass, caller FROM called_by_name c
-        WHERE c.id = reached.id AND reached.catalog IN (c.catalog, 'pg_inherits'::regclass)
+        WHERE c.id = reached.id AND reached.catalog IN (c.catalog, 'pg_inherits'::regclass) AND NOT {partial}
+        UNION ALL
+        -- The same, but it splits only the bodies that have the name somewhere.
+        SELECT 'pg_proc'::regclass, t.oid
+        FROM trusted_body t,
+          LATERAL (SELECT * FROM called_by_name WHERE caller = t.oid OFFSET 0) c
+        WHERE c.id = reached.id AND reached.catalog IN (c.catalog, 'pg_inherits'::regclass) AND {partial}
+          AND strpos(
+            folded,
+            lower(
+              coalesce(
+                (SELECT relname FROM pg_class WHERE oid = reached.id LIMIT 1),
+                (SELECT proname FROM pg_proc WHERE oid = reached.id LIMIT 1),
+                (SELECT typname FROM pg_type WHERE oid = reached.id LIMIT 1)))) > 0
         OFFSET 0) next
   )
   TABLE reached
 ), author AS (
-  SELECT id AS owner, role, name, true AS owns, '' AS target, role AS owning_role FROM object
+  SELECT id AS owner, role, name, true AS owns, '' AS target, role AS owning_role FROM chosen
   WHERE NOT pg_has_role(role, current_user, 'USAGE')
   UNION ALL
-  SELECT id, u.role, name, false, word || ' ' || signature, o.role FROM used_code u JOIN object o USING (catalog, id)
+  -- These can be of objects that are not chosen, but use one that is.
+  SELECT u.id, u.role, name, false, word || ' ' || signature, o.role
+  FROM used_code u, LATERAL (SELECT * FROM object o WHERE o.catalog = u.catalog AND o.id = u.id {probed}) o
   WHERE (u.role <> o.role OR word = 'TABLE') AND takes_code
 ), printed_routine AS (
   -- Until its owner and its grants are right, a function is SECURITY INVOKER. That is not enough for one in an
@@ -189,7 +277,7 @@ WITH locked AS MATERIALIZED (
 ), statement(stage, owner, rank, subject, sql) AS (
   SELECT 'FOUNDATION', oid, 0::oid, 'schema ' || quote_ident(nspname),
     format('CREATE SCHEMA IF NOT EXISTS %I', nspname)
-  FROM space
+  FROM space WHERE oid {chosen}
   UNION ALL
   SELECT DISTINCT 'FOUNDATION', 0::oid, 0::oid, 'role ' || role::regrole,
     format(
@@ -203,7 +291,7 @@ WITH locked AS MATERIALIZED (
   UNION ALL
   SELECT 'FOUNDATION', 0, oid, 'extension ' || extname,
     format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
-  FROM pg_extension WHERE extname <> 'plpgsql'
+  FROM pg_extension WHERE {with_rest} AND extname <> 'plpgsql'
   UNION ALL
   -- The column with the locale has another name in each version.
   SELECT 'FOUNDATION', 0, oid, 'collation ' || oid::regcollation,
@@ -217,7 +305,7 @@ WITH locked AS MATERIALIZED (
         'RULES = ' || quote_literal(fields ->> 'collicurules'),
         'LC_COLLATE = ' || quote_literal(collcollate), 'LC_CTYPE = ' || quote_literal(collctype)))
   FROM pg_collation c, to_jsonb(c) fields
-  WHERE collnamespace IN (SELECT oid FROM space) AND oid NOT IN (TABLE foreign_to_us)
+  WHERE {with_rest} AND collnamespace IN (SELECT oid FROM space) AND oid NOT IN (TABLE foreign_to_us)
   UNION ALL
   SELECT 'FOUNDATION', y.oid, y.oid, 'type ' || name,
     CASE typtype
@@ -247,7 +335,7 @@ WITH locked AS MATERIALIZED (
     format(
       'CREATE %sSEQUENCE %s AS %s %s', CASE relpersistence WHEN 'u' THEN 'UNLOGGED ' END, name, seqtypid::regtype,
       options)
-  FROM seq WHERE deptype IS DISTINCT FROM 'i'
+  FROM seq WHERE oid {chosen} AND deptype IS DISTINCT FROM 'i'
   UNION ALL
   SELECT stage, oid, oid, 'function ' || name, pg_get_functiondef(oid) || suffix FROM printed_routine WHERE NOT parsed
   UNION ALL
@@ -390,7 +478,7 @@ WITH locked AS MATERIALIZED (
   UNION ALL
   SELECT 'COMMENT', s.oid, s.oid, 'the persistence of ' || s.name,
     format('ALTER SEQUENCE %s SET %s', s.name, CASE s.relpersistence WHEN 'u' THEN 'UNLOGGED' ELSE 'LOGGED' END)
-  FROM seq s JOIN rel r ON r.oid = of WHERE deptype = 'i' AND s.relpersistence <> r.relpersistence
+  FROM seq s JOIN pg_class r ON r.oid = of WHERE s.oid {chosen} AND deptype = 'i' AND s.relpersistence <> r.relpersistence
   UNION ALL
   SELECT 'TUNING', oid, oid, 'the replica identity of ' || name,
     format(
@@ -436,7 +524,8 @@ WITH locked AS MATERIALIZED (
       ELSE format('COMMENT ON %s %s IS %L', word, name, description) END
   FROM pg_description d
   JOIN (
-    SELECT 'pg_namespace'::regclass, oid, 0, oid, 'SCHEMA', quote_ident(nspname) FROM space WHERE oid >= 16384
+    SELECT 'pg_namespace'::regclass, oid, 0, oid, 'SCHEMA', quote_ident(nspname) FROM space
+    WHERE oid >= 16384 AND oid {chosen}
     UNION ALL SELECT 'pg_class', oid, 0, oid, word, name FROM rel
     UNION ALL SELECT 'pg_class', oid, attnum, oid, 'COLUMN', of || '.' || name FROM col
     UNION ALL SELECT 'pg_type', oid, 0, oid, word, name FROM typ
@@ -482,55 +571,59 @@ WITH locked AS MATERIALIZED (
     UNION ALL SELECT 'pg_class'::regclass, ftrelid FROM pg_foreign_table
     UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname !~ '^tidemark_'
     UNION ALL SELECT tableoid, oid FROM pg_publication WHERE pubname !~ '^tidemark_') other(class, oid)
-  WHERE oid NOT IN (SELECT oid FROM foreign_to_us)
+  WHERE {with_rest} AND oid NOT IN (SELECT oid FROM foreign_to_us)
   UNION ALL
   SELECT 'UNSUPPORTED', 0, 0, format('the revocation of %s on the database from PUBLIC', privilege), ''
   FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege
-  WHERE NOT has_database_privilege('public', current_database(), privilege)
+  WHERE {with_rest} AND NOT has_database_privilege('public', current_database(), privilege)
     AND (privilege, current_setting('tidemark.revoked_connect', true)) IS DISTINCT FROM ('CONNECT', 'true')
   UNION ALL
   SELECT DISTINCT 'UNSUPPORTED', 0::oid, 0::oid,
     format('the grant of %s on the database to %s', privilege_type, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), ''
   FROM pg_database, aclexplode(datacl)
-  WHERE datname = current_database() AND grantee <> datdba AND pg_get_userbyid(grantee) <> current_user
+  WHERE {with_rest} AND datname = current_database() AND grantee <> datdba AND pg_get_userbyid(grantee) <> current_user
     AND (privilege_type = 'CREATE' OR privilege_type = 'TEMPORARY' AND grantee <> 0)
   UNION ALL
-  SELECT 'UNSUPPORTED', 0, 0, concat(what, pg_describe_object(class, id, part)), ''
+  SELECT 'UNSUPPORTED', owner, 0, concat(what, pg_describe_object(class, id, part)), ''
   FROM (
-    SELECT 'the options of ', 'pg_proc'::regclass::oid, p.oid, 0
+    SELECT 'the options of ', p.oid, 'pg_proc'::regclass::oid, p.oid, 0
     FROM routine JOIN pg_proc p USING (oid) JOIN pg_aggregate ON aggfnoid = p.oid
     WHERE greatest(aggcombinefn::oid, aggmtransfn::oid, aggsortop) <> 0 OR aggtransspace <> 0 OR proparallel <> 'u'
       OR aggfinalmodify <> CASE aggkind WHEN 'n' THEN 'r' ELSE 'w' END::"char"
-    UNION ALL SELECT 'the options of ', 'pg_type'::regclass, y.oid, 0
+    UNION ALL SELECT 'the options of ', y.oid, 'pg_type'::regclass, y.oid, 0
     FROM typ y JOIN pg_range ON rngtypid = y.oid JOIN pg_opclass c ON c.oid = rngsubopc
     WHERE greatest(rngcanonical::oid, rngsubdiff::oid) <> 0 OR NOT opcdefault
-    UNION ALL SELECT 'the disabling of the triggers of ', tableoid, oid, 0 FROM pg_constraint
-    WHERE contype = 'f' AND conrelid IN (SELECT oid FROM rel)
-      AND oid IN (SELECT tgconstraint FROM pg_trigger WHERE tgenabled IN ('D', 'R'))
-    UNION ALL SELECT 'the comment on ', classoid, objoid, objsubid FROM pg_description
-    WHERE objoid >= 16384
-      AND (classoid IN ('pg_collation'::regclass, 'pg_rewrite'::regclass, 'pg_statistic_ext'::regclass)
-        OR classoid = 'pg_constraint'::regclass AND objoid IN (SELECT oid FROM pg_constraint WHERE contypid IN (SELECT oid FROM typ))
-        OR classoid = 'pg_class'::regclass AND objoid IN (SELECT typrelid FROM typ))
-    UNION ALL SELECT 'the privileges on ', 'pg_class'::regclass, attrelid, attnum FROM pg_attribute
-    WHERE attrelid < 16384 AND attacl IS NOT NULL
+    UNION ALL SELECT 'the disabling of the triggers of ', conrelid, c.tableoid, c.oid, 0
+    FROM rel r JOIN pg_constraint c ON conrelid = r.oid
+    WHERE contype = 'f' AND (SELECT true FROM pg_trigger WHERE tgconstraint = c.oid AND tgenabled IN ('D', 'R') LIMIT 1)
+    UNION ALL SELECT 'the comment on ', 0, classoid, objoid, objsubid FROM pg_description
+    WHERE {with_rest} AND objoid >= 16384
+      AND classoid IN ('pg_collation'::regclass, 'pg_rewrite'::regclass, 'pg_statistic_ext'::regclass)
+    UNION ALL SELECT 'the comment on ', y.oid, classoid, objoid, objsubid
+    FROM typ y,
+      LATERAL (
+        SELECT tableoid, oid FROM pg_constraint WHERE contypid = y.oid
+        UNION ALL SELECT 'pg_class'::regclass, y.typrelid) part(class, id)
+      JOIN pg_description ON classoid = class AND objoid = id
+    UNION ALL SELECT 'the privileges on ', 0, 'pg_class'::regclass, attrelid, attnum FROM pg_attribute
+    WHERE {with_rest} AND attrelid < 16384 AND attacl IS NOT NULL
       AND attacl IS DISTINCT FROM (
         SELECT initprivs FROM pg_init_privs WHERE (objoid, classoid, objsubid) = (attrelid, 'pg_class'::regclass, attnum)))
-    detail(what, class, id, part)
+    detail(what, owner, class, id, part)
   WHERE id NOT IN (SELECT oid FROM foreign_to_us)
   UNION ALL
-  SELECT 'UNSUPPORTED', 0, 0, 'the large objects', '' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
+  SELECT 'UNSUPPORTED', 0, 0, 'the large objects', '' WHERE {with_rest} AND EXISTS (SELECT FROM pg_largeobject_metadata)
   UNION ALL
-  SELECT 'UNSUPPORTED', 0, 0, 'the security labels', '' WHERE EXISTS (SELECT FROM pg_seclabel)
+  SELECT 'UNSUPPORTED', 0, 0, 'the security labels', '' WHERE {with_rest} AND EXISTS (SELECT FROM pg_seclabel)
   UNION ALL
   SELECT 'UNSUPPORTED', 0, 0, format('the rows of %s, a table of an extension', oid::regclass), '' FROM pg_class c
-  WHERE relkind = 'r' AND (tableoid, oid) IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
+  WHERE {with_rest} AND relkind = 'r' AND (tableoid, oid) IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
   UNION ALL
   -- Only its name, since a value may be a secret.
   SELECT 'UNSUPPORTED', 0, 0,
     concat('the database''s setting ', split_part(setting, '=', 1), ' for ' || nullif(setrole, 0)::regrole), ''
   FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
-  WHERE datname = current_database() AND NOT setting ^@ 'default_transaction_read_only='
+  WHERE {with_rest} AND datname = current_database() AND NOT setting ^@ 'default_transaction_read_only='
   UNION ALL
   SELECT 'UNSUPPORTED', oid, 0, format('the %s of %s', what, name), ''
   FROM rel JOIN pg_class c USING (oid),
@@ -579,7 +672,7 @@ WITH locked AS MATERIALIZED (
   FROM rel r JOIN pg_policy p ON polrelid = r.oid
 )
 SELECT json_build_object(
-  'busy', ARRAY(SELECT oid::int4 FROM busy WHERE oid IS NOT NULL),
+  'busy', ARRAY(SELECT oid::int4 FROM busy WHERE oid {chosen}),
   'authors', ARRAY(
     SELECT json_build_object(
       'owner', owner::int4, 'role', pg_get_userbyid(role), 'name', name, 'owns', owns,
@@ -589,7 +682,7 @@ SELECT json_build_object(
     SELECT json_build_object(
       'owner', owner::int4, 'kind', kind, 'name', name, 'role', pg_get_userbyid(role), 'arguments', arguments)
     FROM (
-      SELECT oid, 'SCHEMA', quote_ident(nspname), nspowner, '' FROM space
+      SELECT oid, 'SCHEMA', quote_ident(nspname), nspowner, '' FROM space WHERE oid {chosen}
       UNION ALL SELECT oid, 'RELATION', name, relowner, '' FROM rel
       UNION ALL SELECT oid, 'TYPE', name, typowner, '' FROM typ
       UNION ALL SELECT oid, 'TYPE', rngmultitypid::regtype::text, typowner, '' FROM typ JOIN pg_range ON rngtypid = oid
@@ -616,28 +709,8 @@ SELECT json_build_object(
       'parents', ARRAY(SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = oid ORDER BY inhseqno),
       'bound', coalesce(pg_get_expr(relpartbound, 0), ''))
     FROM rel
-    LEFT JOIN (
-      SELECT oid,
-        json_agg(
-          json_build_object(
-            'number', attnum, 'name', name, 'type', type,
-            'not_null', attnotnull
-              AND (oid, attnum) NOT IN (
-                SELECT conrelid, conkey[1] FROM pg_constraint WHERE contype = 'n' AND NOT convalidated),
-            'generated', CASE attgenerated WHEN '' THEN '' ELSE coalesce(expression, '') END,
-            'virtual', attgenerated = 'v')
-          ORDER BY attnum) AS columns
-      FROM col GROUP BY oid) listed USING (oid)
+    LEFT JOIN column_list USING (oid)
     WHERE relkind IN ('r', 'p') ORDER BY oid),
-  'placements', ARRAY(
-    SELECT json_build_object(
-      'owner', oid::int4,
-      -- As in parents-version.sql.
-      'parents_version', (
-        SELECT coalesce(sum(xmin::text::int8), 0) FROM pg_inherits WHERE inhrelid = rel.oid AND NOT inhdetachpending),
-      'published', oid IN (
-        SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname ~ '^tidemark_'))
-    FROM rel WHERE relkind IN ('r', 'p') ORDER BY oid),
   'indexes', ARRAY(
     SELECT json_build_object(
       'owner', r.oid::int4, 'table', r.name, 'name', quote_ident(x.relname),
@@ -688,26 +761,25 @@ SELECT json_build_object(
   'sequences', ARRAY(
     SELECT json_build_object(
       'owner', oid::int4, 'name', name, 'start', seqstart, 'increment', seqincrement,
-      'min', seqmin, 'max', seqmax, 'cache', seqcache, 'cycle', seqcycle, 'uses', coalesce(uses, '[]'))
-    FROM seq
-    LEFT JOIN (
-      SELECT sequence AS oid,
-        json_agg(
-          json_build_object('table', col.oid::int4, 'column', col.name, 'type', col.type)
-          ORDER BY col.oid, attnum) AS uses
-      FROM (
-        SELECT objid, refobjid, refobjsubid FROM pg_depend
-        WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND objid IN (SELECT oid FROM seq)
+      'min', seqmin, 'max', seqmax, 'cache', seqcache, 'cycle', seqcycle, 'owned_by', coalesce(of::int4, 0),
+      'identity', deptype IS NOT DISTINCT FROM 'i')
+    FROM seq WHERE oid {chosen} ORDER BY oid),
+  'sequence_uses', ARRAY(
+    SELECT json_build_object('owner', col.oid::int4, 'sequence', sequence::int4, 'column', name, 'type', type)
+    FROM col,
+      LATERAL (
+        SELECT objid FROM pg_depend
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = col.oid AND refobjsubid = attnum
+          AND classid = 'pg_class'::regclass
         UNION
-        SELECT refobjid, adrelid, adnum
-        FROM pg_attrdef a JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = a.oid
-        WHERE refclassid = 'pg_class'::regclass AND refobjid <> adrelid) used(sequence, oid, attnum)
-      JOIN col USING (oid, attnum)
-      WHERE relkind IN ('r', 'p') GROUP BY sequence) listed USING (oid)
-    ORDER BY oid),
+        SELECT refobjid FROM pg_depend
+        WHERE expression IS NOT NULL AND classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass
+          AND objid = (SELECT oid FROM pg_attrdef WHERE adrelid = col.oid AND adnum = attnum LIMIT 1)) used(sequence)
+    WHERE relkind IN ('r', 'p') AND (SELECT true FROM pg_sequence WHERE seqrelid = sequence LIMIT 1)
+    ORDER BY col.oid, attnum),
   'statements', ARRAY(
     SELECT json_build_object(
-      'stage', stage, 'owner', owner::int4, 'subject', subject, 'query', query,
+      'stage', stage, 'owner', owner::int4, 'rank', rank::int8, 'subject', subject, 'query', query,
       'sql', CASE WHEN octet_length(sql) > {longest} THEN {too_long} ELSE sql END,
       'creates', CASE
         WHEN stage IN ('FOUNDATION', 'FUNCTION', 'CODE') THEN owner::int4

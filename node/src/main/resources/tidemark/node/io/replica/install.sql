@@ -171,7 +171,12 @@ ALTER TABLE tidemark_data.inserted ALTER keys SET STORAGE EXTERNAL;
 -- DefinitionReading).
 CREATE TABLE tidemark.definitions (
   lsn int8 PRIMARY KEY, unchanged_until int8 NOT NULL, seen_micros int8 NOT NULL, body text NOT NULL,
-  missed_ddl int8 NOT NULL, snapshot text NOT NULL);
+  snapshot text NOT NULL);
+
+-- The definitions that each DDL command has changed, which came with its commit (see SchemaChange.Redefined).
+-- "position" is the report's place in the WAL.
+CREATE TABLE tidemark_data.redefinition (
+  lsn int8, position int8, transaction int8 NOT NULL, report text NOT NULL, PRIMARY KEY (lsn, position));
 
 -- Also for promotion: the values of the source's sequences when its WAL had reached "lsn". At most one row.
 CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int8 NOT NULL, body text NOT NULL);

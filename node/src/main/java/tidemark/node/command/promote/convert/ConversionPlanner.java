@@ -22,15 +22,6 @@ import tidemark.node.io.replica.layout.SafeDrop;
 /** Plans the steps that give the promoted database the source's definitions. */
 public final class ConversionPlanner {
   private static final int VIRTUAL_COLUMNS_SINCE = 18;
-  private static final Set<Stage> NAME_NO_COLUMN =
-      Set.of(
-          Stage.FOUNDATION,
-          Stage.FUNCTION,
-          Stage.OWNER,
-          Stage.LATE_OWNER,
-          Stage.REVOCATION,
-          Stage.SECURITY_DEFINER,
-          Stage.REFRESH);
 
   private final Session session;
   private final PromotedTables promotedTables;
@@ -44,7 +35,6 @@ public final class ConversionPlanner {
   private final GrantReach reach;
   private final QueryReach queries;
   private final StandIns standIns;
-  private final FormerColumnNames formerNames;
 
   public ConversionPlanner(Session session, PromotedTables promotedTables, ConversionSteps steps)
       throws SQLException {
@@ -55,7 +45,6 @@ public final class ConversionPlanner {
     sharedSchemas = new SharedSchemas(session, promotedTables);
     ownObjects = new OwnObjects(session, promotedTables);
     standIns = new StandIns(session, promotedTables, steps);
-    formerNames = new FormerColumnNames(promotedTables);
     reach = new GrantReach(promotedTables);
     queries = new QueryReach(promotedTables);
     proofs = RowProofs.on(session, promotedTables);
@@ -183,11 +172,7 @@ public final class ConversionPlanner {
       } else {
         ConversionPhase phase =
             stage == Stage.REFRESH ? ConversionPhase.REFRESH : ConversionPhase.CONVERT;
-        String sql = withTheRightRole(statement);
-        if (!NAME_NO_COLUMN.contains(stage)) {
-          sql = formerNames.around(sql, statement.owner(), statement.sql());
-        }
-        relate(ownObjects.addStep(phase, statement, sql, steps), statement);
+        relate(ownObjects.addStep(phase, statement, withTheRightRole(statement), steps), statement);
       }
     }
   }
@@ -294,10 +279,7 @@ public final class ConversionPlanner {
   /** A partition may have the constraint already, from its parent. */
   private ConversionStep addConstraint(ConversionPhase phase, Constraint constraint, String sql) {
     return steps
-        .add(
-            phase,
-            constraint.subject(),
-            formerNames.around(sql, constraint.owner(), constraint.definition()))
+        .add(phase, constraint.subject(), sql)
         .of(constraint.owner())
         .uses(constraint.definition())
         .onFailure(OnFailure.ACCEPT_DUPLICATE);
@@ -344,9 +326,6 @@ public final class ConversionPlanner {
   private void reportWhatCannotBe() {
     promotedTables.omissions().forEach(steps::leaveOut);
     promotedTables.emptied().ifPresent(steps::note);
-    noteAny(
-        "These tables were dropped, or ceased to be replicated, after the definitions were read: %s.",
-        promotedTables.dropped().map(Relation::name));
     noteAny(
         "These domains have a check in the place of NOT NULL: %s.",
         promotedTables.all(Constraint.class).stream()

@@ -1,21 +1,22 @@
 package tidemark.node.command.promote.convert;
 
+import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
-import tidemark.node.command.promote.convert.PromotedTables.Age;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.io.definitions.DefinitionReading;
+import tidemark.node.io.definitions.KnownDefinitions;
+import tidemark.node.io.definitions.StoredDefinitions;
 
 /**
  * The definitions that a promotion goes by, and how far the rows are known to obey them.
  *
- * @param hasAllDdl whether they were read after all the DDL up to the final LSN. If not, they may
- *     have a grant that was revoked.
+ * @param hasAllDdl whether they have all the DDL up to the final LSN. If not, they may have a grant
+ *     that was revoked.
  * @param caveat what the operator has to know about their age
  */
 public record DefinitionChoice(
@@ -32,62 +33,53 @@ public record DefinitionChoice(
   /** For definitions that were read from a source which had stopped writing. */
   public static DefinitionChoice exact(Catalog catalog, String body) {
     return new DefinitionChoice(
-        new PromotedTables(catalog, Definitions.parse(body), Age.EXACT),
+        new PromotedTables(catalog, Definitions.parse(body)),
         Certainty.EXACT,
         true,
         Optional.empty());
   }
 
   /**
-   * Chooses the reading that is proven for the final LSN. If none is, chooses the one whose tables
-   * best match the catalog's. On a tie it takes the later one, unless both have the same contents.
+   * For a source that is lost: what a copy has stored.
    *
-   * @param readings those next to the final LSN, in order
    * @param catalogSince the commit that made the catalog of the final LSN
    */
-  public static DefinitionChoice among(
-      List<DefinitionReading> readings, Lsn finalLsn, Catalog catalog, Lsn catalogSince) {
-    DefinitionChoice best =
-        new DefinitionChoice(
-            new PromotedTables(catalog, new Definitions(List.of()), Age.UNPROVEN),
-            Certainty.UNKNOWN,
-            true,
-            Optional.of(
-                "The source's definitions had never been read, so the tables have only their"
-                    + " columns, rows and indexes."));
-    Set<String> bodies = new HashSet<>();
-    int fewest = Integer.MAX_VALUE;
-    for (DefinitionReading reading : readings) {
-      boolean hasAllDdl =
-          readings.stream()
-              .filter(each -> each.body().equals(reading.body()))
-              .anyMatch(each -> !each.snapshot().missesAny(catalog.source().definers()));
-      if (reading.isExactAt(finalLsn) && hasAllDdl) {
-        return exact(catalog, reading.body());
-      } else if (!bodies.add(reading.body())) {
-        continue;
-      }
-      Age age =
-          reading.snapshot().missesAny(catalog.source().droppers())
-              ? Age.BEFORE_A_DROP
-              : Age.UNPROVEN;
-      PromotedTables promotedTables =
-          new PromotedTables(catalog, Definitions.parse(reading.body()), age);
-      if (promotedTables.mismatches().size() <= fewest) {
-        fewest = promotedTables.mismatches().size();
-        boolean sameTables =
-            fewest == 0
-                && reading.isExactAt(catalogSince.max(reading.lsn()))
-                && finalLsn.covers(reading.lsn());
-        best =
-            new DefinitionChoice(
-                promotedTables,
-                sameTables ? Certainty.SAME_TABLES : Certainty.UNKNOWN,
-                hasAllDdl,
-                Optional.of(caveat(reading, finalLsn, hasAllDdl, promotedTables.mismatches())));
-      }
+  public static DefinitionChoice stored(
+      Session copy, ReservedWords reserved, Lsn finalLsn, Catalog catalog, Lsn catalogSince)
+      throws SQLException {
+    return new StoredDefinitions(copy)
+        .at(finalLsn, catalog.source().definers())
+        .map(known -> of(known, reserved.quoteIn(known.body()), finalLsn, catalog, catalogSince))
+        .orElseGet(() -> neverRead(catalog));
+  }
+
+  private static DefinitionChoice neverRead(Catalog catalog) {
+    return new DefinitionChoice(
+        new PromotedTables(catalog, new Definitions(List.of())),
+        Certainty.UNKNOWN,
+        true,
+        Optional.of(
+            "The source's definitions had never been read, so the tables have only their"
+                + " columns, rows and indexes."));
+  }
+
+  static DefinitionChoice of(
+      KnownDefinitions known, String body, Lsn finalLsn, Catalog catalog, Lsn catalogSince) {
+    DefinitionReading reading = known.reading();
+    if (reading.isExactAt(finalLsn) && known.areAsRead() && known.hasAllDdl()) {
+      return exact(catalog, body);
     }
-    return best;
+    PromotedTables tables = new PromotedTables(catalog, Definitions.parse(body));
+    boolean hasAllDdl = known.hasAllDdl() && !tables.hasOutdatedNames();
+    boolean sameTables =
+        tables.mismatches().isEmpty()
+            && reading.isExactAt(catalogSince.max(reading.lsn()))
+            && finalLsn.covers(reading.lsn());
+    return new DefinitionChoice(
+        tables,
+        sameTables ? Certainty.SAME_TABLES : Certainty.UNKNOWN,
+        hasAllDdl,
+        Optional.of(caveat(reading, finalLsn, hasAllDdl, tables.mismatches())));
   }
 
   private static String caveat(
@@ -96,7 +88,7 @@ public record DefinitionChoice(
         + age(reading, finalLsn, hasAllDdl)
         + (mismatches.isEmpty()
             ? ""
-            : " These tables differ from that reading, so check their definitions: %s."
+            : " These tables differ from their definitions, so check them: %s."
                 .formatted(String.join(", ", mismatches)));
   }
 
@@ -105,19 +97,12 @@ public record DefinitionChoice(
       return "were read at LSN %s, above the final LSN. They may include changes from in between."
           .formatted(reading.lsn());
     }
-    boolean outOfDate = reading.lacksDdlAt(finalLsn);
     Lsn seenAt = reading.unchangedUntil().max(reading.lsn());
     Instant seen = Instant.EPOCH.plus(reading.seenMicros(), ChronoUnit.MICROS);
     return "were last seen on the source at %s (LSN %s). ".formatted(seen, seenAt)
-        + (outOfDate
-            ? "THEY ARE OUT OF DATE: they lack the DDL that was committed at LSN %s, and any after it."
-                .formatted(reading.missedDdl())
-            : hasAllDdl
-                ? "Changes to them after that, if there were any, are missing."
-                : "THEY ARE OUT OF DATE: DDL was committed after that.")
-        + (reading.isExact()
-            ? ""
-            : " Tables were locked or altered during that reading, and may have older definitions still.")
+        + (hasAllDdl
+            ? "They have the DDL since then too, but not what fires no event trigger, such as REASSIGN OWNED."
+            : "THEY ARE OUT OF DATE: DDL was committed after that, and not all that it changed could be printed.")
         + " Check privileges and policies before you let clients in.";
   }
 }

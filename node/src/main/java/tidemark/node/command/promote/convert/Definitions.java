@@ -1,7 +1,8 @@
 package tidemark.node.command.promote.convert;
 
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Sql;
@@ -52,12 +53,6 @@ public record Definitions(List<Item> items) {
       TYPE,
       ROUTINE
     }
-
-    Name renamed(UnaryOperator<String> tables) {
-      return kind == Namespace.RELATION
-          ? new Name(owner, kind, tables.apply(name), role, arguments)
-          : this;
-    }
   }
 
   /** Where else a partition key or a check is sure to judge a row as it does on the source. */
@@ -87,14 +82,6 @@ public record Definitions(List<Item> items) {
     }
   }
 
-  /**
-   * What ties a table to the catalog.
-   *
-   * @param parentsVersion as in the catalog
-   * @param published whether it is in a publication of Tidemark's
-   */
-  record Placement(int owner, long parentsVersion, boolean published) implements Item {}
-
   /** A column; {@code generated} is its expression. */
   record Column(
       int number, String name, String type, boolean notNull, String generated, boolean virtual) {
@@ -104,10 +91,6 @@ public record Definitions(List<Item> items) {
 
     String plain() {
       return name + " " + type;
-    }
-
-    Column asNotNull() {
-      return new Column(number, name, type, true, generated, virtual);
     }
 
     String declaration() {
@@ -136,21 +119,7 @@ public record Definitions(List<Item> items) {
       String constraint,
       String parent,
       boolean parsesOwnType)
-      implements Item {
-    Index renamed(UnaryOperator<String> tables) {
-      return new Index(
-          owner,
-          tables.apply(table),
-          name,
-          qualifiedName,
-          unique,
-          exclusion,
-          method,
-          constraint,
-          parent,
-          parsesOwnType);
-    }
-  }
+      implements Item {}
 
   /**
    * A constraint without an index of its own.
@@ -222,20 +191,6 @@ public record Definitions(List<Item> items) {
     String validate() {
       return "ALTER %s %s VALIDATE CONSTRAINT %s".formatted(targetKind(), target, Sql.name(name));
     }
-
-    Constraint renamed(UnaryOperator<String> tables) {
-      return new Constraint(
-          owner,
-          kind,
-          tables.apply(target),
-          name,
-          tables.apply(definition),
-          valid,
-          index,
-          referenced,
-          portability,
-          callsVolatile);
-    }
   }
 
   /** A sequence, and the columns that own it or name it in their default. */
@@ -259,11 +214,7 @@ public record Definitions(List<Item> items) {
    * @param creates the OID of the object that it creates; 0 if there is none
    */
   record Statement(Stage stage, int owner, int creates, String subject, String sql)
-      implements Item {
-    Statement renamed(UnaryOperator<String> tables) {
-      return new Statement(stage, owner, creates, tables.apply(subject), tables.apply(sql));
-    }
-  }
+      implements Item {}
 
   /** When a statement is run. */
   enum Stage {
@@ -297,16 +248,52 @@ public record Definitions(List<Item> items) {
     UNSUPPORTED
   }
 
+  /** It is printed with its table, which may be one of thousands that share the sequence. */
+  private record SequenceUse(int owner, int sequence, String column, String type) {}
+
   private record Body(
       Server server,
       List<Author> authors,
       List<Name> names,
       List<Relation> relations,
-      List<Placement> placements,
       List<Index> indexes,
       List<Constraint> constraints,
       List<Sequence> sequences,
-      List<Statement> statements) {}
+      List<SequenceUse> sequenceUses,
+      List<Statement> statements) {
+    /** Format 5 had the uses in each sequence. */
+    List<Sequence> sequencesWithUses() {
+      if (sequenceUses == null) {
+        return sequences;
+      }
+      Map<Integer, List<Sequence.Use>> uses =
+          sequenceUses.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      SequenceUse::sequence,
+                      Collectors.mapping(
+                          it -> new Sequence.Use(it.owner(), it.column(), it.type()),
+                          Collectors.toList())));
+      return sequences.stream()
+          .map(
+              it ->
+                  new Sequence(
+                      it.owner(),
+                      it.name(),
+                      it.start(),
+                      it.increment(),
+                      it.min(),
+                      it.max(),
+                      it.cache(),
+                      it.cycle(),
+                      Stream.concat(
+                              Stream.ofNullable(it.uses()).flatMap(List::stream),
+                              uses.getOrDefault(it.owner(), List.of()).stream())
+                          .distinct()
+                          .toList()))
+          .toList();
+    }
+  }
 
   static Definitions parse(String json) {
     Body body = Json.read(json, Body.class);
@@ -316,17 +303,12 @@ public record Definitions(List<Item> items) {
                 body.authors(),
                 body.names(),
                 body.relations(),
-                body.placements(),
                 body.indexes(),
                 body.constraints(),
-                body.sequences(),
+                body.sequencesWithUses(),
                 body.statements())
             .<Item>flatMap(List::stream)
             .toList());
-  }
-
-  Definitions with(List<? extends Item> more) {
-    return new Definitions(Stream.<Item>concat(items.stream(), more.stream()).toList());
   }
 
   <T extends Item> List<T> all(Class<T> kind) {

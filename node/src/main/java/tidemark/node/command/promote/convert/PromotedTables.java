@@ -1,9 +1,7 @@
 package tidemark.node.command.promote.convert;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,12 +19,10 @@ import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.Definitions.Author;
 import tidemark.node.command.promote.convert.Definitions.Column;
-import tidemark.node.command.promote.convert.Definitions.Constraint;
-import tidemark.node.command.promote.convert.Definitions.Index;
 import tidemark.node.command.promote.convert.Definitions.Item;
 import tidemark.node.command.promote.convert.Definitions.Name;
-import tidemark.node.command.promote.convert.Definitions.Placement;
 import tidemark.node.command.promote.convert.Definitions.Portability;
 import tidemark.node.command.promote.convert.Definitions.Relation;
 import tidemark.node.command.promote.convert.Definitions.Sequence;
@@ -38,17 +34,6 @@ import tidemark.node.command.promote.convert.Definitions.Statement;
  * unlogged ones, which a crash of the source would have emptied as well.
  */
 public final class PromotedTables {
-  /** How the reading of the definitions stands to the catalog. */
-  enum Age {
-    EXACT,
-    UNPROVEN,
-    /** It has not seen a transaction that removed a relation from the catalog. */
-    BEFORE_A_DROP
-  }
-
-  private final Age age;
-  private final Map<Integer, Relation> read;
-  private final Set<Integer> oldBounds;
   private final Catalog catalog;
   private final Definitions definitions;
   private final Map<Integer, Table> tables = new HashMap<>();
@@ -57,26 +42,20 @@ public final class PromotedTables {
   private final Map<Integer, List<Relation>> children = new HashMap<>();
   private final Map<Integer, Set<Integer>> members = new HashMap<>();
   private final Set<String> mismatches = new TreeSet<>();
-  private final Set<Integer> newPartitions;
   private final Set<Integer> newTables;
   private final Set<Integer> withRows;
 
   /** The children that have a parent which they lack in the reading. */
   private final Set<Integer> newHeirs = new HashSet<>();
 
-  private final List<String> notRead = new ArrayList<>();
+  /** The tables in whose definitions a name means something else than in the catalog. */
+  private final Set<Integer> outdated = new TreeSet<>();
 
-  PromotedTables(Catalog catalog, Definitions reading, Age age) {
+  PromotedTables(Catalog catalog, Definitions reading) {
     this.catalog = catalog;
-    this.age = age;
     withRows = catalog.tablesById().keySet();
-    NewPartitions completed = new NewPartitions(catalog, reading, age == Age.EXACT);
-    oldBounds = completed.oldBounds();
-    Definitions definitions = completed.definitions();
-    newPartitions = completed.added();
-    newPartitions.forEach(id -> mismatches.add(catalog.nameOf(id)));
-    definitions.all(Relation.class).forEach(relation -> leftOut.put(relation.owner(), relation));
-    read = Map.copyOf(leftOut);
+    reading.all(Relation.class).forEach(relation -> leftOut.put(relation.owner(), relation));
+    Map<Integer, Relation> read = Map.copyOf(leftOut);
     catalog.parents().forEach(parent -> members.put(parent.id(), Set.copyOf(parent.members())));
     for (ParentTable parent : catalog.parents()) {
       if (catalog.table(parent.id()).isPresent()) {
@@ -111,21 +90,14 @@ public final class PromotedTables {
         kept.put(relation.owner(), leftOut.remove(relation.owner()));
       }
     }
-    // What was added for a new table has its present name, which another may have had then.
-    Set<Integer> unread = new HashSet<>(newPartitions);
-    reading.all(Relation.class).forEach(relation -> unread.remove(relation.owner()));
-    Definitions renamed =
-        TableRenames.between(read, kept)
-            .applyTo(ColumnRenames.applyToIndexes(definitions, read, kept), unread);
     newTables = new TreeSet<>(tables.keySet());
-    reading.all(Relation.class).forEach(relation -> newTables.remove(relation.owner()));
-    newHeirs.stream().filter(newTables::contains).forEach(unread::add);
-    InheritedDefaults defaults = new InheritedDefaults(catalog, renamed, read, kept, unread);
-    defaults.tables().forEach(table -> kept.put(table.owner(), table));
-    notRead.addAll(defaults.missing());
-    this.definitions =
-        withUniqueIndexesOfNewTables(
-            renamed.with(defaults.statements()).with(checksOfFormerParents(reading, renamed)));
+    newTables.removeAll(read.keySet());
+    newTables.forEach(id -> mismatches.add(catalog.nameOf(id)));
+    definitions =
+        new Definitions(
+            reading.items().stream()
+                .filter(item -> item instanceof Author || !outdated.contains(item.owner()))
+                .toList());
     for (Relation relation : kept.values()) {
       parents(relation)
           .forEach(
@@ -134,70 +106,7 @@ public final class PromotedTables {
     }
   }
 
-  /** A table keeps the checks of a parent that it leaves. The reading has them on that one only. */
-  private List<Constraint> checksOfFormerParents(Definitions reading, Definitions renamed) {
-    Map<Integer, Relation> then = new HashMap<>();
-    reading.all(Relation.class).forEach(relation -> then.put(relation.owner(), relation));
-    List<Constraint> checks = new ArrayList<>();
-    for (Relation table : kept.values()) {
-      int id = table.owner();
-      TrackedRelation now = catalog.source().relations().get(id);
-      if (now == null
-          || !then.containsKey(id)
-          || now.parents().containsAll(then.get(id).parents())) {
-        continue;
-      }
-      // It has a check of that name anyway from itself, or from a parent that it has now.
-      Set<String> names =
-          renamed.all(Constraint.class).stream()
-              .filter(
-                  it ->
-                      it.owner() == id || (it.isInheritedCheck() && isBelow(id, it.owner(), kept)))
-              .map(Constraint::name)
-              .collect(Collectors.toCollection(HashSet::new));
-      for (Constraint check : renamed.all(Constraint.class)) {
-        if (check.isInheritedCheck()
-            && isBelow(id, check.owner(), then)
-            && names.add(check.name())) {
-          checks.add(check.on(table));
-        }
-      }
-    }
-    return checks;
-  }
-
-  /** Only a reading says whose rights a user's function needs, and when a constraint is checked. */
-  private Definitions withUniqueIndexesOfNewTables(Definitions known) {
-    List<Item> items = new ArrayList<>(known.items());
-    Set<List<Object>> made =
-        known.all(Index.class).stream()
-            .filter(Index::unique)
-            .map(
-                index ->
-                    List.<Object>of(index.owner(), SqlText.withoutNeedlessQuotes(index.method())))
-            .collect(Collectors.toSet());
-    for (int id : newTables) {
-      Table table = tables.get(id);
-      TrackedRelation now = catalog.source().relations().get(id);
-      for (String index : now == null ? List.<String>of() : now.uniqueIndexes()) {
-        String method = index.replaceFirst("^DEFERRABLE ", "");
-        if (made.contains(List.of(id, SqlText.withoutNeedlessQuotes(method)))) {
-          continue;
-        } else if (!method.equals(index) || !SqlText.qualifiedNames(method).isEmpty()) {
-          notRead.add("the uniqueness of %s in %s".formatted(method, table.qualifiedName()));
-          continue;
-        }
-        String name = "table_%s_unique_%d".formatted(table.oid(), items.size());
-        String qualified = Sql.name(table.schema()) + "." + name;
-        items.add(
-            new Index(
-                id, kept.get(id).name(), name, qualified, true, false, method, "", "", false));
-      }
-    }
-    return new Definitions(List.copyOf(items));
-  }
-
-  static boolean isBelow(int relation, int ancestor, Map<Integer, Relation> read) {
+  private static boolean isBelow(int relation, int ancestor, Map<Integer, Relation> read) {
     return relation == ancestor
         || (read.containsKey(relation)
             && read.get(relation).parents().stream().anyMatch(id -> isBelow(id, ancestor, read)));
@@ -216,18 +125,17 @@ public final class PromotedTables {
             .orElse(
                 new Relation(
                     id, name, false, List.of(), "", Portability.ANY_SERVER, List.of(), ""));
-    ColumnRenames renames = ColumnRenames.between(defined.columns(), columns);
-    List<Column> merged = columns.stream().map(column -> merge(column, defined, renames)).toList();
+    boolean sameName = bare(defined.name()).equals(bare(name));
+    if (!sameName || columns.stream().anyMatch(column -> isConfusable(column, defined))) {
+      outdated.add(id);
+    }
+    List<Column> merged = columns.stream().map(column -> merge(column, defined)).toList();
     List<Integer> parents = inheritedFrom(id);
     if (parents.isEmpty()) {
       parents = defined.parents().stream().filter(each -> !hasLeft(id, each)).toList();
     } else if (!defined.parents().containsAll(parents)) {
       newHeirs.add(id);
-      List<Integer> notNull = catalog.source().relations().get(id).notNull();
-      merged =
-          merged.stream().map(it -> notNull.contains(it.number()) ? it.asNotNull() : it).toList();
     }
-    boolean sameName = bare(defined.name()).equals(bare(name));
     if (!sameName
         || !parents.equals(defined.parents())
         || !names(merged).equals(names(defined.columns()))) {
@@ -240,7 +148,7 @@ public final class PromotedTables {
             sameName ? defined.name() : name,
             false,
             merged,
-            renames.applyTo(defined.partitionKey()),
+            defined.partitionKey(),
             defined.keyPortability(),
             parents,
             defined.bound()));
@@ -253,8 +161,21 @@ public final class PromotedTables {
     return now == null ? List.of() : now.parents().stream().filter(withRows::contains).toList();
   }
 
+  /** Whether the definitions have the column under another name, or its name for another column. */
+  private static boolean isConfusable(Column column, Relation defined) {
+    return defined.columns().stream()
+        .anyMatch(
+            each ->
+                (each.number() == column.number()) != each.unquoted().equals(column.unquoted()));
+  }
+
+  /** Whether DDL that was not reported has renamed a table or a column. */
+  boolean hasOutdatedNames() {
+    return !outdated.isEmpty();
+  }
+
   /** Columns are matched by number, which outlasts a rename. */
-  private static Column merge(Column column, Relation defined, ColumnRenames renames) {
+  private static Column merge(Column column, Relation defined) {
     return defined.columns().stream()
         .filter(each -> each.number() == column.number())
         .findAny()
@@ -265,9 +186,7 @@ public final class PromotedTables {
                     column.name(),
                     column.type(),
                     each.notNull(),
-                    column.generated().isEmpty()
-                        ? renames.applyTo(each.generated())
-                        : column.generated(),
+                    column.generated().isEmpty() ? each.generated() : column.generated(),
                     each.virtual()))
         .orElse(column);
   }
@@ -321,24 +240,16 @@ public final class PromotedTables {
   /** What the source has and no promotion makes, each with the reason. */
   public Map<String, String> omissions() {
     Map<String, String> omissions = new LinkedHashMap<>();
-    Set<Relation> dropped = dropped().collect(Collectors.toSet());
-    String why =
-        "the table was not replicated" + (age == Age.BEFORE_A_DROP ? ", or has been dropped" : "");
     absent()
-        .filter(table -> !dropped.contains(table))
-        .forEach(table -> omissions.put("table " + table.name(), why));
-    oldBounds.stream()
-        .flatMap(id -> relation(id).stream())
-        .forEach(
-            partition ->
-                omissions.put(
-                    "the last bound of " + partition.name(),
-                    "the partition was attached again, and that bound was not read. The promotion goes by another: "
-                        + partition.bound()));
+        .forEach(table -> omissions.put("table " + table.name(), "the table was not replicated"));
     all(Statement.class).stream()
         .filter(statement -> statement.stage() == Stage.UNSUPPORTED)
         .forEach(each -> omissions.put(each.subject(), "promotion does not make such objects"));
-    notRead.forEach(each -> omissions.put(each, "its definition had not been read"));
+    outdated.forEach(
+        id ->
+            omissions.put(
+                "the definitions of " + catalog.nameOf(id),
+                "they were read while the table or a column had another name"));
     return omissions;
   }
 
@@ -350,43 +261,16 @@ public final class PromotedTables {
         .filter(each -> !catalog.isClosed(each.owner()) && !names.contains(bare(each.name())));
   }
 
-  /** The tables that were replicated when the definitions were read, and have gone since. */
-  Stream<Relation> dropped() {
-    Set<Integer> published =
-        definitions.all(Placement.class).stream()
-            .filter(Placement::published)
-            .map(Placement::owner)
-            .collect(Collectors.toCollection(HashSet::new));
-    // A partitioned table is published through its partitions.
-    for (Deque<Integer> below = new ArrayDeque<>(published); !below.isEmpty(); ) {
-      Relation each = read.get(below.remove());
-      if (each != null && !each.bound().isEmpty()) {
-        each.parents().stream().filter(published::add).forEach(below::add);
-      }
-    }
-    return absent()
-        .filter(each -> age == Age.BEFORE_A_DROP && published.contains(each.owner()))
-        .filter(each -> !catalog.source().relations().containsKey(each.owner()));
-  }
-
-  List<Column> columnsAsRead(int table) {
-    return read.containsKey(table) ? read.get(table).columns() : List.of();
-  }
-
-  /** The columns that use the sequence, as they are at the final LSN. */
+  /** The columns that use the sequence, as far as the promoted database has them. */
   public List<Sequence.Use> usesOf(Sequence sequence) {
-    List<Sequence.Use> uses = new ArrayList<>();
-    for (Sequence.Use use : sequence.uses()) {
-      for (Column then : columnsAsRead(use.table())) {
-        if (then.name().equals(use.column())) {
-          relation(use.table()).stream()
-              .flatMap(table -> table.columns().stream())
-              .filter(now -> now.number() == then.number())
-              .forEach(now -> uses.add(new Sequence.Use(use.table(), now.name(), now.type())));
-        }
-      }
-    }
-    return uses;
+    return sequence.uses().stream()
+        .filter(
+            use ->
+                !outdated.contains(use.table())
+                    && relation(use.table()).stream()
+                        .flatMap(table -> table.columns().stream())
+                        .anyMatch(it -> it.unquoted().equals(SqlText.unquoted(use.column()))))
+        .toList();
   }
 
   /** A sentence that names the tables which come without their rows, if there are any. */
@@ -416,11 +300,6 @@ public final class PromotedTables {
         .filter(parent -> !kept.containsKey(parent.id()))
         .map(Sql::name)
         .toList();
-  }
-
-  /** Whether the reading of the definitions did not have it as a partition with this bound. */
-  boolean isNewPartition(int id) {
-    return newPartitions.contains(id);
   }
 
   /** Whether the reading of the definitions did not have the table at all. */

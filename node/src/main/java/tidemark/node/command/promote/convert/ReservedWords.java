@@ -10,7 +10,6 @@ import java.util.Set;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.definitions.DefinitionReader;
-import tidemark.node.io.definitions.DefinitionReading;
 
 /**
  * The words that the replica's release does not take for a name. A source of another release may
@@ -41,10 +40,6 @@ public record ReservedWords(Set<String> words) {
       }
     }
     return Json.write(body);
-  }
-
-  public List<DefinitionReading> quoteIn(List<DefinitionReading> readings) {
-    return readings.stream().map(each -> each.withBody(quoteIn(each.body()))).toList();
   }
 
   private static void quote(String list, JsonNode items, Set<String> newer) {

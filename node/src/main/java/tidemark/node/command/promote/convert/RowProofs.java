@@ -26,9 +26,8 @@ record RowProofs(PromotedTables promotedTables, boolean sameLocale) {
 
   /** Whether a partition's rows are sure to lie within its bound and those of its ancestors. */
   boolean boundsHold(Relation partition) {
-    return !promotedTables.isNewPartition(partition.owner())
-        && promotedTables
-            .partitionedAbove(partition.owner())
-            .allMatch(parent -> carryOver(parent.keyPortability()));
+    return promotedTables
+        .partitionedAbove(partition.owner())
+        .allMatch(parent -> carryOver(parent.keyPortability()));
   }
 }

@@ -256,14 +256,8 @@ record TableSteps(
       return false;
     }
     Set<String> nullable = nullableBelow(statement.owner(), family);
-    List<Integer> numbers =
-        family.get(0).columns().stream()
-            .filter(it -> nullable.contains(it.name()))
-            .map(Column::number)
-            .toList();
-    return outline.columnsAsRead(statement.owner()).stream()
-        .filter(then -> numbers.contains(then.number()))
-        .anyMatch(then -> statement.sql().contains(" ALTER " + then.name() + " SET NOT NULL;"));
+    return nullable.stream()
+        .anyMatch(name -> statement.sql().contains(" ALTER " + name + " SET NOT NULL;"));
   }
 
   /** A parent keeps such a column's NOT NULL to itself. A partition cannot do without it. */

@@ -31,6 +31,7 @@ public record FormerState(Session session) {
           "tidemark_data.inserted",
           "tidemark_data.last_whole",
           "tidemark_data.quarantine",
+          "tidemark_data.redefinition",
           "tidemark_data.sequences");
 
   /**

@@ -27,6 +27,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.definitions.StoredDefinitions;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.FragmentTable;
 import tidemark.node.io.replica.layout.TableLayout;
@@ -206,15 +207,18 @@ public final class SchemaChangeBarriers {
     }
     List<StagedChanges.Barrier> run =
         step.run().stream().limit(Math.min(arrivals.commonRunLength(), groupLimit.get())).toList();
-    rememberName(read(first));
-    currentChange = Optional.of(displayName);
-    Scope evicting = eviction.clearWayFor(session);
-    inProgress = first.name();
-    int made;
-    try (evicting) {
-      made = migrate(session, run);
-    } finally {
-      inProgress = 0;
+    int made = keepDefinitions(session, run, 0);
+    if (made < run.size()) {
+      List<StagedChanges.Barrier> rest = run.subList(made, run.size());
+      rememberName(read(rest.get(0)));
+      currentChange = Optional.of(displayName);
+      Scope evicting = eviction.clearWayFor(session);
+      inProgress = first.name();
+      try (evicting) {
+        made += keepDefinitions(session, rest, migrate(session, rest));
+      } finally {
+        inProgress = 0;
+      }
     }
     // If none is finished, the channels stay at the barrier, and the worker asks for the schema
     // change again.
@@ -226,12 +230,31 @@ public final class SchemaChangeBarriers {
     }
   }
 
+  /**
+   * Stores the definitions among the {@code made} first barriers, and those that follow them
+   * directly, since they change nothing else. Returns how many barriers are finished then.
+   */
+  private static int keepDefinitions(Session session, List<StagedChanges.Barrier> run, int made)
+      throws SQLException {
+    int next = 0;
+    for (; next < run.size(); next++) {
+      StagedChanges.Barrier barrier = run.get(next);
+      if (read(barrier) instanceof SchemaChange.Redefined report) {
+        new StoredDefinitions(session).add(barrier.commit(), barrier.name(), report);
+      } else if (next >= made) {
+        break;
+      }
+    }
+    return next;
+  }
+
   private static SchemaChange read(StagedChanges.Barrier barrier) {
     return (SchemaChange) SourceMessageCodec.CODEC.read(barrier.encodedChange());
   }
 
   private void rememberName(SchemaChange schemaChange) {
-    if (!(schemaChange instanceof SchemaChange.End)) {
+    if (!(schemaChange instanceof SchemaChange.End
+        || schemaChange instanceof SchemaChange.Redefined)) {
       displayName = name(schemaChange);
     }
   }

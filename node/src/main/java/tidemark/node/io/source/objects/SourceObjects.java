@@ -23,6 +23,7 @@ import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.definitions.DefinitionPrinter;
 
 /**
  * One installation of Tidemark's objects on a source: a slot, a pool of publications, and a schema
@@ -60,6 +61,9 @@ public final class SourceObjects {
   /** A table that stays locked for so many tries at the first start is closed until it is free. */
   private static final int PUBLISHING_ATTEMPTS = 5;
 
+  /** The bytes of definitions in one report. Capture and each worker hold it in memory. */
+  private static final int LONGEST_DEFINITIONS_REPORT = 5 << 20;
+
   /** Those of {@code install.sql} whose bodies are files of their own. */
   private static final List<String> FUNCTIONS =
       List.of(
@@ -74,6 +78,7 @@ public final class SourceObjects {
           "suspend_publishing",
           "resume_publishing",
           "report_objects",
+          "report_definitions",
           "set_identity",
           "restore_identity",
           "lock_briefly",
@@ -278,7 +283,16 @@ public final class SourceObjects {
         catalog.query(
             "is-selected.sql",
             Map.of("relation", "$1", "included", "%1$L::text[]", "excluded", "%2$L::text[]"));
-    Map<String, String> parts = Map.of("is_selected_format", Sql.literal(selected), "among", "$1");
+    values.put(
+        "print_definitions",
+        Sql.literal(
+            "#variable_conflict use_column\nBEGIN RETURN (%s); END"
+                .formatted(DefinitionPrinter.queryForSome())));
+    Map<String, String> parts =
+        Map.of(
+            "is_selected_format", Sql.literal(selected),
+            "among", "$1",
+            "longest_report", Integer.toString(LONGEST_DEFINITIONS_REPORT));
     for (String function : FUNCTIONS) {
       values.put(function, Sql.literal(catalog.query(function.replace('_', '-') + ".sql", parts)));
     }

@@ -41,6 +41,7 @@ final class PeerSnapshot {
           "tidemark_data.arrival",
           "tidemark_data.quarantine",
           "tidemark_data.catalog",
+          "tidemark_data.redefinition",
           "tidemark.definitions");
 
   private static final String COLUMNS =

@@ -131,22 +131,15 @@ BEGIN
   IF _privileges OR tg_tag = 'DROP OWNED' AND tg_event <> 'sql_drop' THEN
     PERFORM {name}.announce('LimitsChanged', report) FROM {report_grants} granted(report) WHERE {is_installed};
   END IF;
+  _installed := {is_installed}; -- If not, the triggers only keep the tables updatable.
+  IF _installed AND _lasting THEN
+    PERFORM {name}.report_definitions(tg_event, tg_tag);
+  END IF;
   IF _named = '{}' AND num_nonnulls(_types, _schemas, _dropped, _dropped_types, _dropped_schemas) = 0
     AND _publication IS NOT TRUE THEN
-    -- No table has changed, but a grant, a policy or a function may have. The first message makes capture read those
-    -- definitions (see UnreadDdl), and the second tells the replica that an earlier reading is out of date.
-    IF _lasting THEN
-      PERFORM pg_logical_emit_message(true, '{name}', 'ddl'),
-        {name}.announce('DefinitionsChanged', json_build_object('transaction', pg_current_xact_id()::text::int8))
-      WHERE {is_installed};
-    END IF;
     RETURN;
-  END IF;
-
-  _installed := {is_installed}; -- If not, the triggers only keep the tables updatable.
-  IF _installed THEN
-    -- For UnreadDdl. It also gives the savepoint a transaction id.
-    PERFORM pg_logical_emit_message(true, '{name}', 'ddl');
+  ELSIF _installed THEN
+    PERFORM pg_logical_emit_message(true, '{name}', ''); -- Gives the savepoint a transaction id.
   END IF;
 
   -- A command does not say which partitions, children or typed tables it went through, nor whose index it dropped.
@@ -279,8 +272,5 @@ BEGIN
             SELECT json_object_agg(id::int4, (parse_ident(id::regnamespace::text))[1]) FROM unnest(_schemas) id),
           'dropped', _dropped::int4[], 'dropped_types', _dropped_types::int4[],
           'dropped_schemas', _dropped_schemas::int4[])));
-  ELSIF _lasting THEN
-    PERFORM {name}.write_message(
-      _savepoint, 'DefinitionsChanged', json_build_object('transaction', pg_current_xact_id()::text::int8));
   END IF;
 END

@@ -40,70 +40,6 @@ SELECT id,
         CASE WHEN c.relhassubclass THEN 'HAS_CHILDREN' END,
         CASE WHEN c.relreplident = 'f' THEN 'IDENTITY_FULL' END],
       NULL),
-    -- Only of types that print no names: printing another may take a lock, or be outdated by a rename. Enums and simple
-    -- domains come with the mark TrackedRelation.OF_USERS_TYPE.
-    'bound', CASE
-      WHEN {in_trigger} AND described AND c.relkind IN ('r', 'p') AND length(c.bound::text) < 100000
-          AND c.bound::text !~ ':consttype (24|220[2-6]|22(0[7-9]|1[01])|37(34|35|69|70)|40(89|90|96|97)|419[12]|1008) '
-          AND current_setting('standard_conforming_strings')::bool
-        THEN CASE
-          WHEN c.bound::text !~ ':consttype \d\d\d\d\d' THEN pg_get_expr(c.bound, 0)
-          WHEN {thorough} AND NOT EXISTS (
-              SELECT FROM regexp_matches(c.bound::text, ':consttype (\d\d\d\d\d+)', 'g') used
-              WHERE (
-                SELECT typtype = 'e' OR typbasetype = ANY ('{16,20,21,23,25,1042,1043,1082,1114,1184,1700,2950}')
-                FROM pg_type WHERE oid = used[1]::oid LIMIT 1) IS NOT TRUE)
-            THEN '~' || pg_get_expr(c.bound, 0) END END,
-    -- A copy of the parent's default has the same tree, but for the places in the statement. A tree has its columns'
-    -- numbers, which may mean other columns in the parent.
-    'defaults', CASE
-      WHEN {in_trigger} AND described AND first_parent IS NOT NULL THEN (
-        SELECT json_object_agg(
-          adnum,
-          regexp_replace(adbin::text, ':location \d+', ':location -1', 'g') IS NOT DISTINCT FROM (
-              SELECT (
-                SELECT regexp_replace(adbin::text, ':location \d+', ':location -1', 'g') FROM pg_attrdef
-                WHERE adrelid = attrelid AND adnum = attnum LIMIT 1)
-              FROM pg_attribute
-              WHERE attrelid = first_parent
-                AND attname = (SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum = own.adnum LIMIT 1)
-              LIMIT 1)
-            AND NOT EXISTS (
-              SELECT FROM regexp_matches(adbin::text, ':varattno (\d+)', 'g') used
-              WHERE (SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum = used[1]::int2 LIMIT 1)
-                <> (SELECT attname FROM pg_attribute WHERE attrelid = first_parent AND attnum = used[1]::int2 LIMIT 1)))
-        FROM pg_attrdef own WHERE adrelid = id) END,
-    'not_null', CASE
-      WHEN {in_trigger} AND described AND first_parent IS NOT NULL AND c.bound IS NULL THEN ARRAY(
-        SELECT attnum FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND attnotnull) END,
-    -- Only one that runs nobody's code. Plain columns that are compared in the usual way go by their numbers. Any other
-    -- key is printed, which locks the table, and may have nothing that is not built in but a plain column's enum.
-    'partition_key', CASE
-      WHEN {in_trigger} AND described AND c.relkind = 'p' THEN (
-        SELECT CASE
-          WHEN NOT EXISTS (
-              SELECT FROM generate_series(0, partnatts - 1) i
-              WHERE (
-                SELECT partclass[i] < 16384 AND attcollation = partcollation[i] AND (
-                  SELECT opcdefault AND opcintype = CASE atttypid WHEN 1043 THEN 25 ELSE atttypid END FROM pg_opclass
-                  WHERE oid = partclass[i] LIMIT 1)
-                FROM pg_attribute WHERE attrelid = id AND attnum = partattrs[i] LIMIT 1) IS NOT TRUE)
-            THEN format(
-              '%s (%s)', CASE partstrat WHEN 'r' THEN 'RANGE' WHEN 'l' THEN 'LIST' ELSE 'HASH' END,
-              array_to_string(partattrs::int2[], ', '))
-          WHEN id = ANY ({locked_exclusively}) AND 16384 > ALL (partclass::oid[] || partcollation::oid[])
-              AND coalesce(length(partexprs::text), 0) < 100000 AND current_setting('standard_conforming_strings')::bool
-              AND NOT EXISTS (
-                SELECT FROM regexp_matches(
-                  regexp_replace(partexprs::text, ':(\w*typmod|location) \d+', '', 'g'), '\d{5,}', 'g') used
-                WHERE used[1]::numeric >= 16384)
-              AND NOT EXISTS (
-                SELECT FROM pg_attribute
-                WHERE attrelid = id AND attnum = ANY (partattrs) AND atttypid >= 16384
-                  AND (SELECT typtype = 'e' FROM pg_type WHERE oid = atttypid LIMIT 1) IS NOT TRUE)
-            -- Such a literal names an object, and that function opens any table.
-            THEN regexp_replace(pg_get_partkeydef(id), '.*(::"?(reg|aclitem)|satisfies_hash_partition).*', '') END
-        FROM pg_partitioned_table WHERE partrelid = id LIMIT 1) END,
     'limits', c.limits, 'columns', columns.list, 'key', indexes.key, 'indexes', indexes.others, 'writes', {writes}) AS state,
   {thorough}
     OR (
@@ -119,16 +55,15 @@ SELECT id,
 FROM unnest({among}) id
 LEFT JOIN LATERAL (
     SELECT c.xmin, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
-      relpartbound AS bound, {kind} AS kind, {published_as} AS published_as,
+      {kind} AS kind, {published_as} AS published_as,
       {read_limits} AS limits, {key_version} AS key_version, {parents_version} AS parents_version,
       {thorough} AND {in_trigger} AND {is_superseded} AS superseded
     FROM pg_class c WHERE c.oid = id AND (NOT {thorough} OR NOT {in_trigger} OR {has_latest_name})
     ORDER BY {thorough} AND NOT {is_own_row} LIMIT 1) c ON true,
   LATERAL (
     SELECT c.kind <> 'NOT_REPLICATED',
-      CASE WHEN id = ANY ({locked_exclusively}) THEN pg_relation_size(id) = 0 ELSE false END,
-      (SELECT inhparent FROM pg_inherits WHERE inhrelid = id ORDER BY inhseqno LIMIT 1)
-    OFFSET 0) facts(described, is_empty, first_parent),
+      CASE WHEN id = ANY ({locked_exclusively}) THEN pg_relation_size(id) = 0 ELSE false END
+    OFFSET 0) facts(described, is_empty),
   LATERAL (
     SELECT json_agg(
         json_build_array(

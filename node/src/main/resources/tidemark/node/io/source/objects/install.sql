@@ -200,6 +200,14 @@ CREATE FUNCTION {name}.not_yet_reported(oid[]) RETURNS oid[]
 CREATE FUNCTION {name}.report_objects(text, text) RETURNS void
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {report_objects};
 
+CREATE FUNCTION {name}.report_definitions(text, text) RETURNS void
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' AS {report_definitions};
+-- Joins are probes, whatever the statistics say. A hash table takes its estimated size up front, within work_mem.
+CREATE FUNCTION {name}.print_definitions(oid[], boolean) RETURNS text LANGUAGE plpgsql
+  SET search_path = pg_catalog, pg_temp SET enable_hashjoin = off SET enable_mergejoin = off
+  SET enable_hashagg = off SET enable_memoize = off SET work_mem = '256kB' SET hash_mem_multiplier = 1
+  SET max_parallel_workers_per_gather = 0 AS {print_definitions};
+
 CREATE FUNCTION {name}.describe_common(oid[], oid[], {described})
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {describe_common};
 CREATE FUNCTION {name}.describe_thoroughly(oid[], oid[], {described})

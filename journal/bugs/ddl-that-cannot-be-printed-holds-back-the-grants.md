@@ -1,0 +1,21 @@
+# DDL whose changes cannot all be printed holds back the grants at a promotion
+
+Open. Stop.
+
+**Found by.** The design of [the definitions that travel with their commit](../definitions-with-the-commit.md).
+
+**How it showed.** A table is renamed while another table of a view on it is locked exclusively, and the source is lost before that lock ends. `promote --source-lost` says that the definitions are out of date,
+lists the view as left out, and gives no grants until it is run again with `--accept-old-grants`. It says and withholds the same if the source is lost before the next reading, at most 5 s after:
+- `ALTER EXTENSION`;
+- a `GRANT` or `COMMENT` on an object that is locked exclusively, or whose table is;
+- a rename beside another transaction's DDL, or DDL in a snapshot that has missed other DDL on the same object;
+- a change to an object with over 5 MB of definitions;
+- DDL that the functions of format 5 reported, just before an upgrade.
+
+**Cause.** Printing a definition takes a share lock on its tables, for which a user's command must not wait. A rename takes no lock on what prints the name, so a concurrent transaction can print the former one.
+
+**What was tried.** Two transactions that change one object at once are merged item by item. Holding the commit until a reading has it would stop all tables for as long as the lock lasts.
+
+**How to avoid it.** Promote again with that option, and repeat the last DDL.
+
+**Test.** `rename_under_a_view_with_a_locked_table` in [it/known-issues](../../it/known-issues), expected to fail.

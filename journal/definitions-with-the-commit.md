@@ -1,0 +1,46 @@
+# Definitions that travel with their commit
+
+## The problem
+Defaults, constraints, views, functions and grants were [read from outside](definitions-from-outside.md), after the DDL had been passed on. So a promotion after a lost source
+[could lack DDL that readers had been given](bugs/promotion-lost-published-ddl.md). Some 900 lines guessed at what was missing: they renamed tables and columns in printed SQL, made up
+partitions' indexes and defaults, and had bounds and keys sent along with the schema changes. Each guess had corners, and a dozen bugs came from them.
+
+## The options
+Only the last was built. The others were dropped on paper, for the reasons given.
+
+| Option | Against |
+|---|---|
+| A site publishes no DDL commit until it has stored a later reading | A full reading of 2,000 tables takes 0.4 to 0.6 s. A copy that is away when capture and the source are lost never gets it, and would have to end at the first DDL, although the queues have hours more |
+| Capture holds the commit, reads only what has changed, and queues that with it | All commits wait for a scan of the catalogs (40 to 80 ms). In a backlog the reading is from the future: a partition may have been dropped since. A table that the next migration has locked cannot be printed. What capture emits would no longer follow from the WAL |
+| Capture announces its reading through the WAL, and nothing is published in between | In a backlog that is all of it |
+| The trigger prints the whole schema | This was the first design, and wrote 731 MB for one schema load |
+| **The trigger prints the objects that the command has changed** | The user's command pays for it. It has to find out what has changed |
+
+The last is the only one that is exact at every LSN, also in a backlog, and no commit waits for it. It is also what views and grants need if they are to follow the source live.
+
+## How it works
+`definitions.sql` is one query for both uses. Each item has the OID of the schema, relation, type or routine that it belongs to, so a report replaces all items of the objects that it names.
+Readings remain as the base, and for what fires no trigger. A promotion takes the last one at or below its LSN, and replays the reports that its snapshot did not see.
+
+`report-definitions.sql` finds the objects:
+
+| The command | How |
+|---|---|
+| Most | PostgreSQL names them. An index, trigger or constraint stands for its table |
+| On a parent; dropping an index | Among the tables that the transaction has locked, those whose catalog rows differ from when it last looked |
+| `GRANT`, `REVOKE` | PostgreSQL names nothing. The catalog rows with privileges that the transaction wrote |
+| With `RENAME` or `SET SCHEMA` in its text | Also what depends on the object, since that prints the name |
+
+Printing runs in a subtransaction that is rolled back, which releases its locks. It passes over what others have locked, and waits 1 ms at most. What it could not print [is known](bugs/ddl-that-cannot-be-printed-holds-back-the-grants.md).
+
+Whose code an object may run is a closure over the whole schema. For a few objects the query first goes down from them to the code, and then up to all that uses them. The replay only ever adds such items to other objects, which errs on the careful side.
+
+`ReportedDefinitionsTest` compares the replay with a fresh reading after each of some 150 steps.
+
+## What went wrong on the way
+- The first version took 40 ms for one table, of which 10 were spent running. The rest went into allocating hash tables for the planner's estimates. With `work_mem = 256kB` it takes 3 ms.
+- With nested loops forced, the columns of 100 tables were aggregated 100 times, until that step was materialized.
+- A sequence listed all columns that use it, so each new partition would have printed all its siblings. A use now belongs to its table.
+- `DROP IDENTITY` drops its sequence without an event, and `OWNED BY` does not name the table that a sequence leaves. The replay tidies up after both.
+- `CREATE EXTENSION` runs `ALTER EXTENSION` in its update scripts, and so counted as unprintable.
+- The setting that remembers what a long transaction has printed was a list with commas, and so is a `ctid`. Twenty grants then printed 210 tables.

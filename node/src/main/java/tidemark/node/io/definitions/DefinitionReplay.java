@@ -1,0 +1,270 @@
+package tidemark.node.io.definitions;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.core.ddl.SchemaChange.Redefined;
+import tidemark.core.ddl.TransactionSnapshot;
+import tidemark.core.log.Lsn;
+import tidemark.node.Json;
+
+/**
+ * Brings a reading of the definitions up to date with the event trigger's reports, which it has to
+ * be given in the order of their commits. A report replaces all the items of the objects that it
+ * names.
+ */
+public final class DefinitionReplay {
+  /** The owner of what belongs to no object. */
+  private static final int REST = 0;
+
+  private static final Comparator<JsonNode> BY_OWNER =
+      Comparator.comparingLong(item -> Integer.toUnsignedLong(item.get("owner").asInt()));
+
+  /** As {@code definitions.sql} sorts them, where it matters. Format 5 stored no rank. */
+  private static final Map<String, Comparator<JsonNode>> ORDER =
+      Map.of(
+          "statements",
+          Comparator.<JsonNode>comparingLong(item -> item.path("rank").asLong(-1))
+              .thenComparing(item -> item.has("rank") ? item.get("subject").asText() : ""),
+          "authors",
+          BY_OWNER
+              .thenComparing(item -> !item.get("owns").asBoolean())
+              .thenComparing(item -> item.get("role").asText()));
+
+  private record Item(String list, JsonNode fields) {
+    int owner() {
+      return fields.get("owner").asInt();
+    }
+
+    boolean isStatement(String stage) {
+      return list.equals("statements") && fields.get("stage").asText().equals(stage);
+    }
+
+    /** A report has only the roles of its own objects, so none is ever taken away. */
+    boolean makesRole() {
+      return isStatement("FOUNDATION") && fields.get("subject").asText().startsWith("role ");
+    }
+  }
+
+  /** What a report has done to the items of one object. */
+  private record Edit(Set<Item> removed, Set<Item> added) {}
+
+  /**
+   * A report that has been taken in.
+   *
+   * @param edits empty if the reading had its changes already
+   */
+  private record Past(Set<Integer> owners, boolean renames, Map<Integer, Edit> edits) {}
+
+  private final DefinitionReading reading;
+  private final ObjectNode body;
+  private final Set<Item> original;
+  private final Set<Item> items = new LinkedHashSet<>();
+  private final Map<Integer, Set<Item>> byOwner = new HashMap<>();
+  private final NavigableMap<Long, List<Past>> byTransaction = new TreeMap<>();
+
+  /** The objects that have changed, and could not be printed since. */
+  private final Set<Integer> unprinted = new HashSet<>();
+
+  private boolean inDoubt;
+
+  public DefinitionReplay(DefinitionReading reading) {
+    this.reading = reading;
+    body = Json.read(reading.body(), ObjectNode.class);
+    itemsOf(body).forEach(this::add);
+    original = Set.copyOf(items);
+  }
+
+  public void apply(Lsn commit, Redefined report) {
+    long transaction = report.snapshot().transaction();
+    Set<Integer> owners = new HashSet<>(report.objects());
+    if (report.withRest()) {
+      owners.add(REST);
+    }
+    boolean unread = reading.snapshot().missesAny(List.of(transaction));
+    // A reading's snapshot moves on while the catalogs look the same, and so past a change that is
+    // undone again.
+    Map<Integer, Edit> edits =
+        unread || !reading.lsn().covers(commit) ? replace(owners, report, unread) : Map.of();
+    byTransaction
+        .computeIfAbsent(transaction, unused -> new ArrayList<>())
+        .add(new Past(owners, report.renames(), edits));
+  }
+
+  private Map<Integer, Edit> replace(Set<Integer> owners, Redefined report, boolean unread) {
+    List<Past> concurrent = missedBy(report.snapshot());
+    Set<Integer> printed = new HashSet<>();
+    List<Item> news = List.of();
+    if (!report.body().isEmpty()) {
+      ObjectNode part = DefinitionPrinter.bodyOf(report);
+      printed.addAll(owners);
+      part.path("busy").forEach(id -> printed.remove(id.asInt()));
+      news = itemsOf(part);
+    }
+    unprinted.removeAll(printed);
+    if (unread) {
+      unprinted.addAll(Sets.difference(owners, printed));
+      if (report.renames() || report.body().isEmpty()) {
+        Sets.difference(owners, printed).forEach(this::withdrawCode);
+      }
+      inDoubt |=
+          !report.complete()
+              || concurrent.stream().anyMatch(other -> !canMerge(report, owners, other));
+    }
+    Map<Integer, Set<Item>> wanted = new HashMap<>();
+    printed.forEach(owner -> wanted.put(owner, new LinkedHashSet<>()));
+    for (Item item : news) {
+      if (printed.contains(item.owner())) {
+        wanted.get(item.owner()).add(item);
+      } else if (item.makesRole() || item.list().equals("authors")) {
+        add(item);
+      }
+    }
+    Map<Integer, Edit> edits = new HashMap<>();
+    wanted.forEach((owner, after) -> edits.put(owner, replace(owner, after, concurrent)));
+    return edits;
+  }
+
+  /** A function or view that is listed as left out is better than one with a former meaning. */
+  private void withdrawCode(int owner) {
+    for (Item item : List.copyOf(byOwner.getOrDefault(owner, Set.of()))) {
+      if (item.isStatement("FUNCTION") || item.isStatement("CODE")) {
+        ObjectNode failing = item.fields().deepCopy();
+        failing.put("sql", DefinitionPrinter.failing("its last change could not be printed"));
+        remove(item);
+        add(new Item(item.list(), failing));
+      }
+    }
+  }
+
+  /** What the report's snapshot has missed is done again, such as a second new index. */
+  private Edit replace(int owner, Set<Item> after, List<Past> concurrent) {
+    for (Past other : concurrent) {
+      Edit edit = other.edits().getOrDefault(owner, new Edit(Set.of(), Set.of()));
+      after.removeAll(edit.removed());
+      after.addAll(edit.added());
+    }
+    Set<Item> before = byOwner.getOrDefault(owner, Set.of());
+    before.stream().filter(Item::makesRole).forEach(after::add);
+    Edit edit =
+        new Edit(
+            Sets.difference(before, after).immutableCopy(),
+            Sets.difference(after, before).immutableCopy());
+    edit.removed().forEach(this::remove);
+    edit.added().forEach(this::add);
+    return edit;
+  }
+
+  /**
+   * A rename takes no lock on what prints the name, so the other may have the former one. An old
+   * snapshot can see a catalog row twice.
+   */
+  private static boolean canMerge(Redefined report, Set<Integer> owners, Past other) {
+    Set<Integer> shared = Sets.intersection(owners, other.owners());
+    return !report.renames()
+        && !other.renames()
+        && (shared.isEmpty()
+            || (!report.oldSnapshot() && other.edits().keySet().containsAll(shared)));
+  }
+
+  private List<Past> missedBy(TransactionSnapshot snapshot) {
+    return Stream.concat(
+            snapshot.inProgress().stream(),
+            byTransaction.tailMap(snapshot.xmax()).keySet().stream())
+        .filter(other -> other != snapshot.transaction())
+        .flatMap(other -> byTransaction.getOrDefault(other, List.of()).stream())
+        .toList();
+  }
+
+  /**
+   * Whether the result has all that was reported, and the DDL of these transactions too, which may
+   * have reported no definitions.
+   */
+  public boolean hasAllDdl(List<Long> transactions) {
+    return !inDoubt
+        && unprinted.isEmpty()
+        && !reading
+            .snapshot()
+            .missesAny(transactions.stream().filter(it -> !byTransaction.containsKey(it)).toList());
+  }
+
+  public boolean differsFromReading() {
+    return !items.equals(original);
+  }
+
+  /** The JSON of {@code definitions.sql}. */
+  public String body() {
+    if (!differsFromReading()) {
+      return reading.body();
+    }
+    ObjectNode result = body.deepCopy();
+    Set<Integer> gone =
+        items.stream()
+            .filter(this::isSequenceOfFormerIdentity)
+            .map(Item::owner)
+            .collect(Collectors.toSet());
+    for (String list : DefinitionReader.LISTS) {
+      List<JsonNode> kept = new ArrayList<>();
+      items.stream()
+          .filter(item -> item.list().equals(list) && !gone.contains(item.owner()))
+          .filter(item -> !tiesSequenceThatHasLeft(item))
+          .forEach(item -> kept.add(item.fields()));
+      kept.sort(ORDER.getOrDefault(list, BY_OWNER));
+      result.putArray(list).addAll(kept);
+    }
+    return Json.write(result);
+  }
+
+  /** PostgreSQL drops it without an event. */
+  private boolean isSequenceOfFormerIdentity(Item item) {
+    return item.list().equals("sequences")
+        && item.fields().path("identity").asBoolean()
+        && byOwner.getOrDefault(item.fields().get("owned_by").asInt(), Set.of()).stream()
+            .filter(it -> it.isStatement("IDENTITY"))
+            .noneMatch(it -> it.fields().get("creates").asInt() == item.owner());
+  }
+
+  /** The statement is the table's, and no report names the table that a sequence leaves. */
+  private boolean tiesSequenceThatHasLeft(Item item) {
+    return item.isStatement("OWNED_BY")
+        && item.fields().has("rank")
+        && byOwner.getOrDefault((int) item.fields().get("rank").asLong(), Set.of()).stream()
+            .filter(it -> it.list().equals("sequences"))
+            .noneMatch(it -> it.fields().path("owned_by").asInt(item.owner()) == item.owner());
+  }
+
+  private static List<Item> itemsOf(ObjectNode body) {
+    List<Item> found = new ArrayList<>();
+    for (String list : DefinitionReader.LISTS) {
+      if (body.get(list) instanceof ArrayNode array) {
+        DefinitionReader.removeDropped(array);
+        array.forEach(fields -> found.add(new Item(list, fields)));
+      }
+    }
+    return Collections.unmodifiableList(found);
+  }
+
+  private void add(Item item) {
+    items.add(item);
+    byOwner.computeIfAbsent(item.owner(), unused -> new LinkedHashSet<>()).add(item);
+  }
+
+  private void remove(Item item) {
+    items.remove(item);
+    byOwner.get(item.owner()).remove(item);
+  }
+}
