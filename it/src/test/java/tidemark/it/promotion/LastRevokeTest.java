@@ -160,8 +160,8 @@ class LastRevokeTest {
           .isEqualTo("23514");
       assertThat(promote(replication.cluster(), "--source-lost").leftOut()).isEmpty();
       assertThat(replica.rows("SELECT FROM pg_index WHERE NOT indisvalid")).isEmpty();
-      assertThat(replica.value("SELECT relowner::regrole FROM pg_class WHERE relname = 'second'"))
-          .isEqualTo("pg_monitor");
+      String owner = "SELECT relowner::regrole FROM pg_class WHERE relname = 'second'";
+      assertThat(replica.value(owner)).isEqualTo(replication.source().value(owner));
     }
   }
 
@@ -209,8 +209,8 @@ class LastRevokeTest {
           .isNotEmpty()
           .allMatch(what -> what.matches(".*(own_ops|bytewise).*"));
       assertThat(replica.rows("SELECT FROM pg_index WHERE NOT indisvalid")).isEmpty();
-      assertThat(replica.value("SELECT relowner::regrole FROM pg_class WHERE relname = 'whole'"))
-          .isEqualTo("pg_monitor");
+      String owner = "SELECT relowner::regrole FROM pg_class WHERE relname = 'whole'";
+      assertThat(replica.value(owner)).isEqualTo(replication.source().value(owner));
     }
   }
 

@@ -231,7 +231,7 @@ class SourceLostTest {
       blocking.execute("BEGIN; LOCK pg_largeobject_metadata");
       replication.source().execute(restriction);
       replication.source().execute("INSERT INTO t VALUES (1)");
-      eventually(() -> assertThat(replica.rows("TABLE t")).containsExactly("1"));
+      replication.awaitRows(replica, "TABLE t", "1");
 
       PromotionReport report =
           promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
