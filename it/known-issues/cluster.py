@@ -150,7 +150,7 @@ class Cluster(Rig):
     def configure(self, sites):
         nodes = "".join(f"[nodes.{name}]\n{text}\nport = {7100 + 10 * i}\n" for i, (name, text) in enumerate(self.nodes.items()))
         uris = {name: json.dumps(server.uri) for name, server in self.servers.items()}
-        self.config.write_text(f'source = "{self.source.uri}"\n{sites.format(**uris)}\n{self.more}\n{nodes}')
+        self.config.write_text(f'accept = {ACCEPTED}\nsource = "{self.source.uri}"\n{sites.format(**uris)}\n{self.more}\n{nodes}')
 
     def start(self, *names, group=None):
         """Without nodes, it is "tidemark run"."""

@@ -1,23 +1,6 @@
 from runner import *
 
 
-@expected_to_fail("verify-does-not-read-indexes", fails_with="verify has found no difference")
-@case()
-def verify_misses_a_damaged_brin_index(rig):
-    """An index of the replica is not kept up to date for one row."""
-    rig.follow("CREATE TABLE cards (id int PRIMARY KEY, holder int); INSERT INTO cards VALUES (1, 1); CREATE INDEX ON cards USING brin (holder)")
-    ready = "UPDATE pg_index SET indisready = %s WHERE indisvalid AND pg_get_indexdef(indexrelid) ~ 'current_cards.*holder' RETURNING indrelid::regclass"
-    deadline = time.monotonic() + 30
-    while not rig.replica.sql(ready % "false"):
-        assert time.monotonic() < deadline, "the replica has no such index"
-        time.sleep(0.1)
-    rig.source.sql("INSERT INTO cards VALUES (2, 7)")
-    rig.goes_on()
-    (storage,), = rig.replica.sql(ready % "true")
-    assert not rig.replica.sql(f"SET enable_seqscan = off; SELECT * FROM {storage} WHERE holder = 7"), "the index is whole"
-    assert rig.command("verify")[0] == 1, "verify has found no difference"
-
-
 @expected_to_fail("without-tls-another-user-can-pose-as-a-stopped-node", fails_with="has asked another user's process for a session")
 @case()
 def another_user_poses_as_a_stopped_node(rig):

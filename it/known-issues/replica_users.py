@@ -43,24 +43,6 @@ def sources_user_takes_a_name_on_the_replica(rig):
     assert answer == [("alice",)], answer
 
 
-@expected_to_fail("a-resync-drops-some-indexes-of-users", fails_with="the index is gone")
-@case()
-def resync_drops_an_index_with_a_users_function(rig):
-    """An index on a table's storage calls a function that is not built in."""
-    rig.follow("CREATE TABLE reports (id int PRIMARY KEY); INSERT INTO reports VALUES (1)")
-    storage = "SELECT oid, oid::regclass FROM pg_class WHERE relname ~ '^current_reports_[0-9]+$' AND relnamespace = 'tidemark_data'::regnamespace"
-    (old, name), = rig.replica.sql(storage)
-    rig.replica.sql(f"CREATE FUNCTION twice(v int) RETURNS int IMMUTABLE RETURN v * 2; CREATE INDEX mine ON {name} (twice(id))")
-    code, said = rig.command("resync", "reports", "--yes")
-    assert not code, f"the set-up has failed: {said}"
-    deadline = time.monotonic() + 120
-    while rig.replica.sql(storage)[0][0] == old:
-        assert time.monotonic() < deadline, "the set-up has failed: the table has its old storage"
-        time.sleep(0.1)
-    rig.same("TABLE reports", 120)
-    assert rig.replica.sql("SELECT 1 FROM pg_indexes WHERE (schemaname, indexname) = ('tidemark_data', 'mine')"), "the index is gone"
-
-
 @expected_to_fail("update-from-the-widest-table-fails-on-a-head", fails_with="the update gives 42703")
 @case(shards=2)
 def update_from_the_widest_table_fails(rig):

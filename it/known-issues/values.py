@@ -8,17 +8,6 @@ def copy_of_release(version):
     return f"{folder}/bin"
 
 
-@expected_to_fail("types-kept-as-text-compare-as-text", fails_with=r"the source sorts")
-@case()
-def kept_as_text_sorts_as_text(rig):
-    """A regclass column is text on the replica, so it sorts by name and not by OID."""
-    rig.follow("""CREATE TABLE zebra (); CREATE TABLE ant (); CREATE TABLE named (id int PRIMARY KEY, t regclass);
-                  INSERT INTO named VALUES (1, 'zebra'), (2, 'ant')""")
-    query = "SELECT id FROM public.named ORDER BY t"
-    wanted, got = rig.source.sql(query), rig.replica.sql(query)
-    assert got == wanted, f"the source sorts {wanted}, and the replica {got}"
-
-
 @expected_to_fail("a-generated-column-outlives-what-proved-it", fails_with=r"the source has")
 @case(rig=lambda: Rig(source={"binaries": copy_of_release("17")}, replica={"binaries": release("17")}))
 def stop_words_change_on_the_source(rig):
@@ -59,23 +48,6 @@ def default_collation_conflicts_on_a_head(rig):
     """The head's copy of the default collation does not give way to another."""
     rig.follow("""CREATE TABLE a (id int PRIMARY KEY, x name COLLATE "default", y text COLLATE "POSIX"); INSERT INTO a VALUES (1, 'a', 'b')""")
     rig.same("SELECT (x < y)::int FROM a", seconds=120)
-
-
-@expected_to_fail("xml-loses-its-declaration", fails_with=r"source .*<\?xml.*, replica \[\('<a/>',\)\]")
-@case()
-def xml_keeps_its_declaration(rig):
-    """pgoutput sends what xml_out prints."""
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY, doc xml)")
-    rig.source.sql("""INSERT INTO a VALUES (1, '<?xml version="1.0" encoding="UTF-8"?><a/>')""")
-    rig.same("SELECT doc::text FROM a", seconds=120)
-
-
-@expected_to_fail("xml-loses-its-declaration", fails_with=r"source \[\(1,\)\], replica \[\(0,\)\]")
-@case()
-def tsquery_keeps_its_grouping(rig):
-    """It is printed without the parentheses, and read as another tree."""
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY, q tsquery); INSERT INTO a VALUES (1, 'a & (b & c)')")
-    rig.same("SELECT count(*) FROM a WHERE q = 'a & (b & c)'", seconds=120)
 
 
 @expected_to_fail("queries-that-need-a-table-are-refused", fails_with=r"replica .*42803")

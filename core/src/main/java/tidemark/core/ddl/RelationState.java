@@ -64,7 +64,7 @@ public record RelationState(
     TABLE,
     PARTITIONED,
     /**
-     * A selected table below a replicated parent that cannot be replicated itself: it is unlogged,
+     * A table below a replicated parent that cannot be replicated itself: it is excluded, unlogged,
      * foreign, an extension's, or in a system schema.
      */
     UNREPLICABLE_CHILD,
@@ -94,6 +94,10 @@ public record RelationState(
     CURRENT,
     /** A generated column is a plain one in some ancestor, which only PostgreSQL 15 allows. */
     ASSIGNABLE_GENERATED,
+    /** It is left out by {@code exclude}, but a parent of it is not. */
+    EXCLUDED,
+    /** An extension keeps its rows otherwise than in its own heap, or may come to. */
+    ROWS_ELSEWHERE,
     /** It has or once had partitions or children. */
     HAS_CHILDREN,
     /** Its replica identity is {@code FULL}. */
@@ -227,7 +231,15 @@ public record RelationState(
 
   /** What rules the relation out, apart from the schemas that it and its types are in. */
   Optional<Unsupported> unsupported() {
-    if (kind == Kind.UNREPLICABLE_CHILD) {
+    if (has(Flag.EXCLUDED)) {
+      return because(
+          "The table is excluded, so its rows would be missing from its parent on the replica.",
+          "Exclude the parent too, or add \"partial:\" and the parent's schema.table to \"accept\"");
+    } else if (has(Flag.ROWS_ELSEWHERE)) {
+      return because(
+          "An extension keeps the table's rows where the WAL does not show them as its own: compressed, on other servers, or in another access method.",
+          "Make it an ordinary heap table");
+    } else if (kind == Kind.UNREPLICABLE_CHILD) {
       return because(
           "The table is unlogged or foreign, or belongs to an extension or a system schema, so its rows would be missing from its parent on the replica.",
           "Make it a plain, logged table of your own");

@@ -16,6 +16,7 @@ import tidemark.core.log.TimedLsn;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.InexactTypes;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.ReadLimit;
 import tidemark.core.schema.SequenceMark;
@@ -58,6 +59,8 @@ public sealed interface SchemaChange extends SourceMessage {
    * @param alteredTypes the types that may differ from what is known of them
    * @param schemas by OID, the names of the schemas that may be new or renamed
    * @param tokens the relations that are to be resynced from here on, each with its token
+   * @param accepted the entries of {@code accept} that concern tables; null if the types are not to
+   *     be judged, as in an outline
    */
   record Ddl(
       Origin origin,
@@ -70,7 +73,8 @@ public sealed interface SchemaChange extends SourceMessage {
       List<Integer> dropped,
       List<Integer> droppedTypes,
       List<Integer> droppedSchemas,
-      Map<Integer, Long> tokens)
+      Map<Integer, Long> tokens,
+      List<String> accepted)
       implements SchemaChange {
 
     public Ddl {
@@ -82,6 +86,34 @@ public sealed interface SchemaChange extends SourceMessage {
       droppedTypes = requireNonNullElse(droppedTypes, List.of());
       droppedSchemas = requireNonNullElse(droppedSchemas, List.of());
       tokens = requireNonNullElse(tokens, Map.of());
+    }
+
+    /** A description whose types are not judged. */
+    public Ddl(
+        Origin origin,
+        String command,
+        TransactionSnapshot snapshot,
+        List<RelationState> relations,
+        List<UserType> types,
+        List<Integer> alteredTypes,
+        Map<Integer, String> schemas,
+        List<Integer> dropped,
+        List<Integer> droppedTypes,
+        List<Integer> droppedSchemas,
+        Map<Integer, Long> tokens) {
+      this(
+          origin,
+          command,
+          snapshot,
+          relations,
+          types,
+          alteredTypes,
+          schemas,
+          dropped,
+          droppedTypes,
+          droppedSchemas,
+          tokens,
+          null);
     }
 
     @Override
@@ -99,6 +131,24 @@ public sealed interface SchemaChange extends SourceMessage {
     /** The ids of the relations that it describes or drops. */
     public List<Integer> examined() {
       return Stream.concat(relations.stream().map(RelationState::id), dropped.stream()).toList();
+    }
+
+    /** The entries that {@code accept} lacks for the inexact types in its tables. */
+    public List<String> refusedTypes() {
+      Map<Integer, UserType> byId = new HashMap<>();
+      types.forEach(type -> byId.put(type.id(), type));
+      return relations.stream()
+          .flatMap(state -> state.columns().stream())
+          .flatMap(column -> refusedIn(column, new InexactTypes(byId::get)))
+          .map(InexactTypes.Inexact::entry)
+          .distinct()
+          .toList();
+    }
+
+    Stream<InexactTypes.Inexact> refusedIn(RelationState.ColumnState column, InexactTypes inexact) {
+      return accepted == null
+          ? Stream.empty()
+          : inexact.in(column.column()).filter(type -> !accepted.contains(type.entry()));
     }
 
     /** This description, with a token that begins the resync of a relation. */
@@ -157,7 +207,8 @@ public sealed interface SchemaChange extends SourceMessage {
           dropped,
           droppedTypes,
           droppedSchemas,
-          tokens);
+          tokens,
+          accepted);
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import tidemark.core.ddl.RelationState.Unsupported;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason.Cause;
+import tidemark.core.schema.InexactTypes;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.StandInTypes;
 import tidemark.core.schema.Table;
@@ -202,7 +203,25 @@ final class TypeUpdater {
                             new Unsupported(
                                 "The column %s can name a role or a database. Renaming those fires no event trigger, so the replica would show the old name."
                                     .formatted(column.name()),
-                                "Store the name as text, or the OID as oid")));
+                                "Store the name as text, or the OID as oid")))
+        .or(() -> inexact(state));
+  }
+
+  private Optional<Unsupported> inexact(RelationState state) {
+    InexactTypes inexact = new InexactTypes(id -> described.getOrDefault(id, draft.types.get(id)));
+    return state.columns().stream()
+        .filter(column -> state.kind() == RelationState.Kind.TABLE)
+        .flatMap(
+            column ->
+                ddl.refusedIn(column, inexact)
+                    .map(
+                        type ->
+                            new Unsupported(
+                                "The column %s holds values of type %s. Such a value %s."
+                                    .formatted(column.name(), type.name(), type.difference()),
+                                "Make the column text, or add \"%s\" to \"accept\""
+                                    .formatted(type.entry()))))
+        .findFirst();
   }
 
   private boolean printsRoleOrDatabase(int id, boolean isKeptAsText) {

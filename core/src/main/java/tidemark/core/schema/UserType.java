@@ -52,6 +52,11 @@ public record UserType(
     return !own && !collation && statement.contains("CREATE EXTENSION ");
   }
 
+  /** Whether it is a multirange whose statement checks how the server sorts its bounds. */
+  public boolean isSortedByLocale() {
+    return !own && !collation && statement.contains(" sorts its bounds by a locale");
+  }
+
   public boolean isDomain() {
     return own && labels.isEmpty() && statement.contains("CREATE DOMAIN " + name + " AS ");
   }

@@ -61,7 +61,8 @@ class FreshStartTest {
           "CREATE ROLE limited LOGIN CONNECTION LIMIT 0; ALTER DATABASE copy OWNER TO limited");
       String uri = replica.uri().replace("postgres@", "limited@");
       try (Replication replication =
-          Replication.between(source(), replica, cluster -> cluster.set("replica", uri))) {
+          Replication.between(
+              source(), replica, cluster -> cluster.set("replica", uri).accept("plain-role"))) {
         eventually(() -> assertThat(replication.run().log()).contains("too many connections"));
         replica.execute("ALTER ROLE limited CONNECTION LIMIT -1");
         replication.assertSame();

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Schemas;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
@@ -33,7 +34,7 @@ class LossyValuesTest {
   @SideBySide
   @Test
   void aSyncKeepsXmlAsItIsStoredAndVerifyNamesWhatTheStreamHasLost() {
-    try (Replication replication = Replication.of(SCHEMA)) {
+    try (Replication replication = Replication.accepting(Schemas.INEXACT_TYPES, SCHEMA)) {
       replication.awaitOpen();
       String stored = "SELECT concat(id, doc::text, docs::text[]) FROM messages ORDER BY id";
       assertThat(replication.replica().rows(stored)).isEqualTo(replication.source().rows(stored));
@@ -43,13 +44,14 @@ class LossyValuesTest {
           .source()
           .execute("UPDATE messages SET id = 3, doc = '<b/>' WHERE id = 2; DELETE FROM loose");
       replication.assertSame();
-      assertThat(outcome(replication.cluster().command("verify"), 0))
+      assertThat(outcome(replication.cluster().command("verify"), 1))
           .contains(
-              "No difference in what was checked",
+              "No difference was found, but not all could be checked",
               "column q of public.others",
               "column s of",
               "column p of")
           .doesNotContain("column t of", "column doc");
+      outcome(replication.cluster().command("verify", "--rows"), 0);
 
       replication
           .source()
@@ -61,14 +63,17 @@ class LossyValuesTest {
 
   @SideBySide
   @Test
-  void checkSaysSoBeforehand() {
+  void checkRefusesThemWithTheLineThatAcceptsThem() {
     Database source = Servers.newDatabase();
     source.execute(SCHEMA);
     try (Scratch scratch = Scratch.create("lossy")) {
       List<String> arguments =
           List.of("check", "--source", source.uri(), "--replica", Servers.newDatabase().uri());
-      assertThat(outcome(Commands.start(scratch, "check", arguments), 0))
-          .contains("xml, tsquery and seg", "public.messages.doc,", "and 2 more");
+      assertThat(outcome(Commands.start(scratch, "check", arguments), 2))
+          .contains(
+              "cannot replicate table public.messages",
+              "loses its declaration",
+              "accept = [\"type:public.seg\", \"type:tsquery\", \"type:xml\"]");
     }
   }
 }

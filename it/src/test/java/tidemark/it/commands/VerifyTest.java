@@ -71,10 +71,18 @@ class VerifyTest {
       source.execute("ALTER TABLE items ADD half int GENERATED ALWAYS AS (v / 2) VIRTUAL");
     }
     Database replica = newDatabaseThatDiffers(pairing);
-    try (Replication replication = Replication.between(source, replica);
+    try (Replication replication =
+            Replication.between(
+                source,
+                replica,
+                cluster ->
+                    cluster
+                        .accept("locale")
+                        .accept(Schemas.INEXACT_TYPES)
+                        .accept(Schemas.OWN_SPELLING));
         Traffic traffic = new Traffic(source)) {
       replication.catchUp();
-      JsonNode same = verify(replication, 0);
+      JsonNode same = verify(replication, 0, "--rows");
       assertThat(same.path("tables").findValuesAsText("table"))
           .contains("public.early", "public.everything", "public.items", "public.tally");
       assertThat(same.findValuesAsText("lsn")).containsOnly(same.findValue("lsn").asText());
@@ -217,7 +225,8 @@ class VerifyTest {
     source.execute(
         "CREATE TABLE wide (k int PRIMARY KEY, v text); CREATE TABLE fine (k text PRIMARY KEY)",
         "INSERT INTO wide SELECT generate_series(1, 400000), 'é'; INSERT INTO fine VALUES ('é')");
-    try (Replication replication = Replication.between(source, replica, Replication::continuing)) {
+    try (Replication replication =
+        Replication.between(source, replica, cluster -> Replication.continuing(cluster).accept("locale"))) {
       replication.catchUp();
       tamper(replica, "wide", "UPDATE %s SET v = 'e'");
       // So many buckets hold more rows than are fetched at once, and have to be split.
@@ -303,9 +312,10 @@ class VerifyTest {
       Database replica = replication.replica();
       String names = "SELECT indexrelid::regclass FROM pg_index WHERE ";
       String brin = replica.value(names + "pg_get_indexdef(indexrelid) ~ 'current_cards.*brin'");
-      assertThat(finish(replication.cluster().command("verify"), 0))
-          .contains("No difference in what was checked.", "Not checked in full:")
+      assertThat(finish(replication.cluster().command("verify"), 1))
+          .contains("not all could be checked.", "Not checked in full (--rows")
           .containsPattern(brin + " on .* could not be read");
+      finish(replication.cluster().command("verify", "--rows"), 0);
 
       String indexes = "pg_get_indexdef(indexrelid) ~ 'current_cards.*USING (gin|gist|spgist)'";
       replica.execute("UPDATE pg_index SET indisready = false WHERE " + indexes);
@@ -327,7 +337,7 @@ class VerifyTest {
       assertThat(finish(replication.cluster().command("verify"), 0)).contains("No difference.");
       Database replica = replication.replica();
       replica.execute("CREATE INDEX twin ON %s (id)".formatted(currentTable(replica, "cards")));
-      assertThat(verify(replication, 0).findValues("unread").toString())
+      assertThat(verify(replication, 1).findValues("unread").toString())
           .containsOnlyOnce("could not be read");
     }
   }
@@ -376,6 +386,24 @@ class VerifyTest {
     public void close() {
       closed.set(true);
       writing.join();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSpareHeadIsComparedByItsDefinitions() {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    try (Site site = Site.start(new Site.Layout(2, 1, 2, false), Site::smallServer);
+        Replication replication = Replication.between(source, site, usual -> usual)) {
+      replication.assertSameAfter("ALTER TABLE items ADD later int");
+      verify(replication, 0);
+
+      Database spare = site.heads().get(1).database();
+      spare.execute(
+          "SET session_replication_role = replica; ALTER VIEW items RENAME later TO other");
+      assertThat(verify(replication, 1).path("unread").toString())
+          .contains("different definitions of public.items");
     }
   }
 }

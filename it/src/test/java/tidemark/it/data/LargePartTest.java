@@ -120,6 +120,7 @@ class LargePartTest {
               replica.createDatabase("replica"),
               cluster ->
                   cluster
+                      .accept("fsync-off")
                       .jvmOption("-Xmx256m")
                       .channels(32)
                       .set("apply.connections", "24")

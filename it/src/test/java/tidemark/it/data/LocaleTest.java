@@ -31,7 +31,8 @@ class LocaleTest {
   void aLaterTableIsClosedOnlyIfItsGeneratedColumnWouldDiffer() {
     Database source = Servers.newDatabase(Postgres.Version.V15);
     source.execute(TABLE.formatted("joined", "left(name, 2) || k::text"));
-    try (Replication replication = Replication.between(source, newIcuDatabase())) {
+    try (Replication replication =
+        Replication.between(source, newIcuDatabase(), cluster -> cluster.accept("locale"))) {
       Database replica = replication.replica();
       replication.assertSameAfter(TABLE.formatted("explicit", "lower(name COLLATE \"C\")"));
       replication.assertSameAfter(TABLE.formatted("hashed", "md5(name)"));
@@ -108,7 +109,9 @@ class LocaleTest {
         "CREATE TYPE %1$s_range AS RANGE (subtype = %2$s); CREATE TABLE %1$s (k int PRIMARY KEY, v %1$s_multirange);"
             + " INSERT INTO %1$s VALUES (1, '%3$s')";
     String letters = "{[a,b),[C,D)}";
-    try (Replication replication = Replication.between(Servers.newDatabase(), newIcuDatabase())) {
+    try (Replication replication =
+        Replication.between(
+            Servers.newDatabase(), newIcuDatabase(), cluster -> cluster.accept("locale"))) {
       replication.assertSameAfter(
           table.formatted("bytewise", "text, collation = \"C\"", letters),
           table.formatted("numbers", "float8", "{[1,2)}"),

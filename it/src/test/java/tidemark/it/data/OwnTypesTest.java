@@ -5,6 +5,7 @@ import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -27,6 +28,24 @@ class OwnTypesTest {
           "type public.person is kept as text: the type holds values of type regnamespace",
           "public.rows.n");
 
+  private static final List<String> KEPT_AS_TEXT =
+      Stream.concat(
+              Schemas.INEXACT_TYPES.stream(),
+              Stream.of(
+                      "person",
+                      "amount",
+                      "amounts",
+                      "amounts_multirange",
+                      "countdown",
+                      "relation",
+                      "relations",
+                      "shape",
+                      "seen",
+                      "wrapped",
+                      "figure")
+                  .map(type -> "type:public." + type))
+          .toList();
+
   /** The types come with the initial sync on one server, and by DDL on shards. */
   @SideBySide
   @ParameterizedTest
@@ -35,7 +54,7 @@ class OwnTypesTest {
     Database source = Servers.newDatabase(pairing.from);
     String script = Schemas.script("own-types.sql");
     source.execute(pairing == Pairing.NEW_TO_OLD ? script : "CREATE TABLE first (k int)");
-    try (Pairing.Running running = pairing.start(source)) {
+    try (Pairing.Running running = pairing.start(source, cluster -> cluster.accept(KEPT_AS_TEXT))) {
       Replication replication = running.replication();
       replication.catchUp();
       assertSameAfter(replication, pairing == Pairing.NEW_TO_OLD ? "SELECT" : script);
@@ -110,7 +129,8 @@ class OwnTypesTest {
     String level =
         "CREATE EXTENSION tcn; CREATE TYPE level AS ENUM ('low', 'high'); ALTER EXTENSION tcn ADD TYPE level";
     try (Replication replication =
-        Replication.of(level, "CREATE TABLE witness (k int PRIMARY KEY)")) {
+        Replication.accepting(
+            List.of("type:public.level"), level, "CREATE TABLE witness (k int PRIMARY KEY)")) {
       replication.catchUp();
       Database replica = replication.replica();
       replication
@@ -163,7 +183,8 @@ class OwnTypesTest {
   @Test
   void aKeyMayBeADomainOverATypeThatIsKeptAsText() {
     try (Replication replication =
-        Replication.of(
+        Replication.accepting(
+            KEPT_AS_TEXT,
             """
             CREATE SEQUENCE s1; CREATE SEQUENCE s2; CREATE SEQUENCE s3; CREATE SEQUENCE s4;
             CREATE DOMAIN relation AS regclass; CREATE DOMAIN relations AS regclass[];

@@ -47,6 +47,7 @@ class TablesTest {
             cluster ->
                 cluster
                     .set("include", "[\"shop.*\", \"public.a?\"]")
+                    .accept("partial:shop.sales")
                     .set("exclude", "[\"*.tmp_*\", \"parts.old\"]"))) {
       replication.catchUp();
       source.execute("INSERT INTO shop.sales VALUES (1), (2); UPDATE a12 SET k = 1");

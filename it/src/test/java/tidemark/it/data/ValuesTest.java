@@ -51,7 +51,11 @@ class ValuesTest {
         source.value(
             "SELECT string_agg(attname, ', ' ORDER BY attnum) FROM pg_attribute"
                 + " WHERE attrelid = 'public.everything'::regclass AND attnum > 1");
-    try (Replication replication = Replication.between(source, replica)) {
+    try (Replication replication =
+        Replication.between(
+            source,
+            replica,
+            cluster -> cluster.accept(Schemas.INEXACT_TYPES).accept(Schemas.OWN_SPELLING))) {
       replication.assertSame();
       replication.assertSameAfter(
           "INSERT INTO public.everything SELECT id + 10, %s FROM public.everything"
@@ -132,7 +136,11 @@ class ValuesTest {
         collation,
         "CREATE TABLE names (k text COLLATE caseless PRIMARY KEY)",
         "INSERT INTO names SELECT 'name' || generate_series(1, 500)");
-    try (Replication replication = Replication.between(source, replica)) {
+    try (Replication replication =
+        Replication.between(
+            source,
+            replica,
+            cluster -> cluster.accept(Schemas.INEXACT_TYPES).accept(Schemas.OWN_SPELLING))) {
       replication.assertSame();
       replication.assertSameAfter("UPDATE names SET k = upper(k)");
     }

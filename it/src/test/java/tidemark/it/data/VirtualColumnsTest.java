@@ -5,6 +5,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static tidemark.it.fixture.Replication.refusal;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.it.fixture.Pairing;
@@ -12,6 +13,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
 
 /** A view's columns have the source's collations, and a parent's never has another value. */
 class VirtualColumnsTest {
@@ -137,5 +139,32 @@ class VirtualColumnsTest {
                 .isEqualTo(replication.source().rows(query));
           }
         });
+  }
+
+  /** Altering text search on the replica stands in for an upgrade of one of its libraries. */
+  @SideBySide
+  @Test
+  void oneThatTheReplicaHasComeToComputeOtherwiseIsClosedBeforeItReopens() {
+    Database source = Servers.newDatabase(Postgres.Version.V18);
+    source.execute(
+        "CREATE TABLE notes (k int PRIMARY KEY, t text, words tsvector GENERATED ALWAYS AS (to_tsvector('english', t)) VIRTUAL)",
+        "CREATE TABLE sums (k int PRIMARY KEY, twice int GENERATED ALWAYS AS (k * 2) VIRTUAL)",
+        "INSERT INTO notes VALUES (1, 'running'); INSERT INTO sums VALUES (1)");
+    try (Postgres server = Servers.small(Postgres.Version.V18);
+        Replication replication =
+            Replication.between(
+                source,
+                server.createDatabase("replica"),
+                cluster -> cluster.set("on-closed-table", "continue"))) {
+      replication.assertSame();
+      Database replica = replication.replica();
+
+      replica.execute(
+          "ALTER TEXT SEARCH CONFIGURATION english ALTER MAPPING FOR asciiword WITH simple");
+      server.restart();
+
+      replication.awaitRows(replica, "TABLE sums", "1|2");
+      assertThat(Replication.refusal(replica, "TABLE notes")).isEqualTo("40001");
+    }
   }
 }

@@ -87,7 +87,8 @@ class QuarantineTest {
         "CREATE TABLE full_page (" + FULL_ROW + "); INSERT INTO full_page DEFAULT VALUES");
     Database replica = Servers.newDatabase();
     replica.execute(FORBID_GENERATED_COLUMNS);
-    try (Replication replication = Replication.between(source, replica, Replication::continuing)) {
+    try (Replication replication =
+        Replication.between(source, replica, cluster -> Replication.continuing(cluster).accept("type:regclass"))) {
       Scenario scenario = new Scenario(replication, List.of(replication.replica()));
       scenario.aRowThatDoesNotFit();
       scenario.run();
@@ -99,7 +100,8 @@ class QuarantineTest {
   void onShards() {
     try (Site site = Site.start(new Site.Layout(2, 2, 1, false), Site::smallServer);
         Replication replication =
-            Replication.between(source(), forbidding(site), Replication::continuing)) {
+            Replication.between(
+                source(), forbidding(site), cluster -> Replication.continuing(cluster).accept("type:regclass"))) {
       replication.catchUp();
       Copies.awaitFollowing(replication.cluster());
       List<Database> copies = site.copies().stream().map(Site.Server::database).toList();

@@ -88,7 +88,8 @@ class SchemaChangeTest {
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(script.get(0));
-      try (Pairing.Running running = pairing.start(source)) {
+      try (Pairing.Running running =
+          pairing.start(source, cluster -> cluster.accept("type:public.seg", "type:other.seg"))) {
         running.replication().assertSame();
         play(script, running);
       }

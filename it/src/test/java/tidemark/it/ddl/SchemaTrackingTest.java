@@ -36,7 +36,13 @@ class SchemaTrackingTest {
   void start() {
     server = Servers.small(Postgres.Version.OLDEST);
     source = server.createDatabase("source");
-    replication = Replication.between(source, Servers.newDatabase(), Replication::continuing);
+    replication =
+        Replication.between(
+            source,
+            Servers.newDatabase(),
+            cluster ->
+                Replication.continuing(cluster).accept(
+                    "type:xml", "type:regclass", "type:public.relation", "type:public.target"));
     replication.catchUp();
   }
 

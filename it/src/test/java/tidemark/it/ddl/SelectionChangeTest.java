@@ -8,6 +8,7 @@ import static tidemark.it.fixture.Replication.refusal;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -31,7 +32,9 @@ class SelectionChangeTest {
         "CREATE INDEX ON archive.comes ((k + 1)); INSERT INTO postings VALUES (1), (2)");
     try (Replication replication =
         Replication.between(
-            source, Servers.newDatabase(), cluster -> cluster.set("exclude", "[\"*.comes\"]"))) {
+            source,
+            Servers.newDatabase(),
+            cluster -> cluster.accept("partial:public.postings").set("exclude", "[\"*.comes\"]"))) {
       replication.catchUp();
       Database replica = replication.replica();
       try (OpenTransaction lock = OpenTransaction.on(source, "BEGIN; LOCK archive.comes")) {
@@ -159,5 +162,30 @@ class SelectionChangeTest {
             cluster -> cluster.shape(shape).set("exclude", "[\"*.holds\"]"));
     replication.catchUp();
     return replication;
+  }
+
+  @SideBySide
+  @Test
+  void aPatternThatMissesItsTableLetsNothingOffTheSource() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE card_numbers (k int PRIMARY KEY); CREATE TABLE t (k int PRIMARY KEY)");
+    try (Replication replication =
+        Replication.between(
+            source, Servers.newDatabase(), cluster -> cluster.set("exclude", "[\"card_*\"]"))) {
+      String mistake = "\"card_*\" in \"exclude\" matches no table";
+      assertThat(Commands.finish(replication.run(), 2)).contains(mistake, "public.card_numbers");
+
+      replication.cluster().set("exclude", "[\"public.card_*\"]");
+      replication.run().restart();
+      replication.catchUp();
+      replication.cluster().set("exclude", "[\"card_*\"]");
+      eventually(
+          () ->
+              assertThat(replication.run().log())
+                  .contains("stays as it is, since the pattern " + mistake));
+      replication.catchUp();
+      assertThat(refusal(replication.replica(), "TABLE card_numbers")).isEqualTo("42P01");
+    }
   }
 }

@@ -89,6 +89,7 @@ class HostileOwnerTest {
       LocalCluster cluster =
           Replication.usual(LocalCluster.between(as("reading", source), replica))
               .set("replica", as("writing", replica))
+              .accept("plain-role")
               .start();
       try (Replication replication = new Replication(source, replica, cluster)) {
         replication.assertSame();

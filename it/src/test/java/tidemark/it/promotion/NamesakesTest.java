@@ -220,7 +220,8 @@ class NamesakesTest {
           """);
       String plain = replica.uri().replace("postgres@", "plain@");
       try (Replication replication =
-          Replication.between(source, replica, cluster -> cluster.set("replica", plain))) {
+          Replication.between(
+              source, replica, cluster -> cluster.set("replica", plain).accept("plain-role"))) {
         replication.catchUp();
 
         PromotionReport report = promote(replication.cluster());

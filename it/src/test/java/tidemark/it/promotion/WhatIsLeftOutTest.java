@@ -246,6 +246,7 @@ class WhatIsLeftOutTest {
       LocalCluster cluster =
           Replication.usual(LocalCluster.between(source.uri(), replica))
               .set("replica", replica.uri().replace("//postgres@", "//writing@"))
+              .accept("plain-role")
               .start();
       try (Replication replication = new Replication(source, replica, cluster)) {
         replication.catchUp();

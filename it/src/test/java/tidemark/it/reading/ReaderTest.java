@@ -204,7 +204,8 @@ class ReaderTest {
         "CREATE ROLE keeper LOGIN; ALTER DATABASE " + replica.name() + " OWNER TO keeper");
     String uri = replica.uri().replace("postgres@", "keeper@");
     try (Replication replication =
-        Replication.between(source, replica, cluster -> cluster.set("replica", uri))) {
+        Replication.between(
+            source, replica, cluster -> cluster.set("replica", uri).accept("plain-role"))) {
       replication.assertSame();
       replication.run().restart();
       replication.assertSameAfter("UPDATE t SET name = 'x' WHERE k < 100");

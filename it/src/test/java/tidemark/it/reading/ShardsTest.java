@@ -214,7 +214,12 @@ class ShardsTest {
         Map.of(
             "shared_buffers", "32MB", "DateStyle", "German, YMD", "IntervalStyle", "sql_standard");
     Site site = Site.start(new Site.Layout(2, 2, 1, false), () -> Postgres.start(to, odd));
-    try (Sharded sharded = Sharded.of(source, site, cluster -> cluster.channels(60))) {
+    try (Sharded sharded =
+        Sharded.of(
+            source,
+            site,
+            cluster ->
+                cluster.channels(60).accept(Schemas.INEXACT_TYPES).accept(Schemas.OWN_SPELLING))) {
       Replication replication = sharded.replication();
       replication.assertSame();
       awaitFollowing(replication.cluster());

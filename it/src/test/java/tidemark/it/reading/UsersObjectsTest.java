@@ -285,4 +285,42 @@ class UsersObjectsTest {
       }
     }
   }
+
+  @SideBySide
+  @Test
+  void soDoesOneWithAUsersFunctionThoughTheTableIsRenamedOrWasInQuarantine() {
+    try (Replication replication =
+        Replication.of("CREATE TABLE cards (id int PRIMARY KEY, v int)")) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute(
+          "CREATE FUNCTION share(v int) RETURNS int IMMUTABLE RETURN 100 / v",
+          "CREATE INDEX mine ON %1$s (share(v)); CREATE INDEX plain ON %1$s (v)"
+              .formatted(currentTable(replica, "cards")));
+      String built =
+          "SELECT indexrelid::regclass FROM pg_index JOIN pg_class c ON c.oid = indrelid"
+              + " WHERE indisvalid AND relname ^@ 'current_decks' AND indexrelid::regclass::text ~ '^tidemark_data.(mine|plain)' ORDER BY indexrelid::regclass::text";
+
+      replication
+          .source()
+          .execute(
+              "INSERT INTO cards VALUES (1, 1)",
+              "ALTER TABLE cards RENAME TO decks; ALTER TABLE decks ALTER id TYPE int8");
+      replication.awaitRows(replica, built, "tidemark_data.mine", "tidemark_data.plain");
+
+      replication.source().execute("INSERT INTO decks VALUES (2, 0)");
+      replication.awaitRows(
+          replica,
+          "SELECT name FROM tidemark.pending_indexes WHERE problem ~ 'division by zero'",
+          "mine");
+      replication.awaitRows(replica, built, "tidemark_data.plain");
+
+      replication
+          .source()
+          .execute("DELETE FROM decks WHERE v = 0", "ALTER TABLE decks ALTER id TYPE int4");
+      replication.awaitRows(replica, built, "tidemark_data.mine", "tidemark_data.plain");
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+  }
 }

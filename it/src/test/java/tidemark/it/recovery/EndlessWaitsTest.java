@@ -129,6 +129,7 @@ class EndlessWaitsTest {
               cluster ->
                   cluster
                       .set("replica", replica.uri().replace("postgres@", "plain@"))
+                      .accept("plain-role")
                       .set("apply.evict-after", "\"300ms\""))) {
         replication.catchUp();
         try (OpenTransaction reader = OpenTransaction.on(replica, "BEGIN; TABLE one")) {

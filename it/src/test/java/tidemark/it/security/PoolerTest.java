@@ -1,54 +1,61 @@
 package tidemark.it.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.sql.SQLException;
-import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.Servers;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Scratch;
 import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 
 class PoolerTest {
+  private static final String WHAT_THE_APPLICATION_GETS =
+      "SELECT to_regclass('t'), current_setting('statement_timeout'), current_setting('row_security'),"
+          + " current_setting('synchronous_commit'), current_setting('extra_float_digits')";
+
   /** Readers are evicted, and waits explained, by that number. */
   @Test
   void aSessionKnowsItsBackendThoughAPoolerNamesAnother() throws IOException, SQLException {
-    tidemark.lab.rig.Database server = Servers.newDatabase();
-    try (Scope scope = new Scope()) {
-      ServerSocket pooler = scope.own(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-      Socket back = scope.own(new Socket(server.host(), server.port()));
-      scope.spawn("pooler", () -> passOn(scope, scope.own(pooler.accept()), back));
-      String uri = new tidemark.lab.rig.Database(pooler.getLocalPort(), server.name()).uri();
+    try (Scratch scratch = Scratch.create("pooler");
+        Scope scope = new Scope()) {
+      Database pooled = PgBouncer.before(Servers.newDatabase(), "session", scratch);
 
       Session session =
-          Database.replica(DatabaseUri.parse(uri + "?sslmode=disable")).open(scope, "test");
+          tidemark.node.base.postgres.Database.replica(DatabaseUri.parse(pooled.uri()))
+              .open(scope, "test");
 
       assertThat(session.guardedBy().backendPid())
           .isEqualTo(session.number("SELECT pg_backend_pid()"));
     }
   }
 
-  /** Makes up the message {@code BackendKeyData}, as PgBouncer does. */
-  private static void passOn(Scope scope, Socket front, Socket back) throws IOException {
-    scope.spawn("requests", () -> front.getInputStream().transferTo(back.getOutputStream()));
-    DataInputStream in = new DataInputStream(back.getInputStream());
-    DataOutputStream out = new DataOutputStream(front.getOutputStream());
-    for (int type = in.read(); type >= 0; type = in.read()) {
-      byte[] body = in.readNBytes(in.readInt() - 4);
-      if (type == 'K') {
-        Arrays.fill(body, (byte) 1);
-      }
-      out.write(type);
-      out.writeInt(body.length + 4);
-      out.write(body);
+  @ParameterizedTest
+  @CsvSource({"transaction, source", "transaction, replica", "statement, source"})
+  void aPoolerThatSharesSessionsIsRefusedAndItsClientsNoticeNothing(String mode, String side)
+      throws IOException {
+    Database server = Servers.newDatabase();
+    server.execute(
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        "ALTER DATABASE %s SET statement_timeout = '30s'".formatted(server.name()));
+    try (Scratch scratch = Scratch.create("pooler")) {
+      Database pooled = PgBouncer.before(server, mode, scratch);
+      List<String> before = pooled.rows(WHAT_THE_APPLICATION_GETS);
+      String other = side.equals("source") ? "--replica" : "--source";
+      List<String> arguments =
+          List.of("check", "--" + side, pooled.uri(), other, Servers.newDatabase().uri());
+
+      assertThat(finish(Commands.start(scratch, "check", arguments), 2))
+          .contains("pooler in " + mode + " mode", "or a pool in session mode");
+      assertThat(pooled.rows(WHAT_THE_APPLICATION_GETS)).isEqualTo(before);
     }
   }
 }

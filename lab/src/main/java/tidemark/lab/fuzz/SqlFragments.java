@@ -49,6 +49,29 @@ final class SqlFragments {
   private static final List<String> COLUMN_NAMES =
       List.of("a", "b", "c", "d", "e", "f", "h", "id", "k", "\"Mixed Case\"", "\"order\"", "\"é\"");
 
+  private static final List<String> SCHEMA_NAMES = List.of("public", "s1", "s2", "s3", "\"S.4\"");
+
+  private static final List<String> NAMES =
+      Stream.concat(
+              IntStream.rangeClosed(1, 24).mapToObj(n -> "t" + n),
+              Stream.of(
+                  "\"T 1\"", "\"it's\"", "\"a\"\"b\"", "\"table\"", "long".repeat(15) + "est"))
+          .toList();
+
+  /**
+   * The entries of {@code accept}. Any name may be that of a row type, or of a parent with an
+   * excluded child.
+   */
+  static final List<String> ACCEPTED =
+      Stream.concat(
+              Stream.of("type:regclass", "type:audit.pair"),
+              SCHEMA_NAMES.stream()
+                  .flatMap(schema -> NAMES.stream().map(name -> schema + "." + name))
+                  .flatMap(
+                      name ->
+                          Stream.of("type:" + name, "partial:" + name.replaceAll("\"(\"?)", "$1"))))
+          .toList();
+
   private final SchemaSnapshot schema;
   private final RandomChoices random;
 
@@ -66,15 +89,11 @@ final class SqlFragments {
   }
 
   String unusedSchemaName() {
-    return unused(Stream.of("public", "s1", "s2", "s3", "\"S.4\""), schema.schemas());
+    return unused(SCHEMA_NAMES.stream(), schema.schemas());
   }
 
   /** Tables and types share a pool, since they share a namespace. */
   String unusedName(String inSchema) {
-    Stream<String> pool =
-        Stream.concat(
-            IntStream.rangeClosed(1, 24).mapToObj(n -> "t" + n),
-            Stream.of("\"T 1\"", "\"it's\"", "\"a\"\"b\"", "\"table\"", "long".repeat(15) + "est"));
     List<String> taken =
         Stream.concat(
                 schema.tables().stream().map(Table::name),
@@ -82,7 +101,7 @@ final class SqlFragments {
             .filter(name -> name.startsWith(inSchema + "."))
             .map(name -> name.substring(inSchema.length() + 1))
             .toList();
-    return unused(pool, taken);
+    return unused(NAMES.stream(), taken);
   }
 
   String unusedQualifiedName() {

@@ -122,6 +122,8 @@ final class StepRunner implements AutoCloseable {
         LocalCluster.between(source.uri(), replica)
             .shape(ONE_NODE)
             .channels(4)
+            .accept("fsync-off")
+            .accept(SqlFragments.ACCEPTED)
             .jvmOption("-XX:TieredStopAtLevel=1")
             .jvmOption("-Dtidemark.longestHandoverPauseMillis=100");
     cluster.set("on-closed-table", siteWaits ? "wait" : "continue");

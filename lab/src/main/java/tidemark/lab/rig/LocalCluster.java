@@ -45,6 +45,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** What a cluster is to be like. Unless told otherwise it is {@link ClusterShape#SMALL}. */
   public static final class Builder {
+    private final List<String> accepted = new ArrayList<>();
     private final List<Database> heads;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private final Map<String, String> mainClasses = new HashMap<>();
@@ -82,6 +83,16 @@ public final class LocalCluster implements AutoCloseable {
     public Builder set(String name, String value) {
       settings.put(name, value);
       return this;
+    }
+
+    /** Adds to the list {@code accept}. */
+    public Builder accept(String... entries) {
+      return accept(List.of(entries));
+    }
+
+    public Builder accept(List<String> entries) {
+      accepted.addAll(entries);
+      return set("accept", Json.write(accepted));
     }
 
     /** Sets something in one node's own copy of the cluster file, such as a detour to another. */

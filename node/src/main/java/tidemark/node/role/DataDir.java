@@ -16,7 +16,6 @@ import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
 import tidemark.core.log.VersionedFormat;
 import tidemark.node.Json;
-import tidemark.node.base.config.Accepted;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.ConfigFile;
@@ -67,8 +66,7 @@ public final class DataDir implements AutoCloseable {
       TableSelection selection,
       Decoding decoding,
       int port,
-      String tls,
-      List<String> accept) {}
+      String tls) {}
 
   private record Overridden(List<DatabaseUri> uris) {}
 
@@ -198,8 +196,7 @@ public final class DataDir implements AutoCloseable {
             config.selection(),
             config.decoding(),
             config.members().get(0).port(),
-            hasOperatorsCertificates(config) ? config.tls().orElseThrow().toString() : null,
-            config.accepted().entries());
+            hasOperatorsCertificates(config) ? config.tls().orElseThrow().toString() : null);
     AtomicFileWriter.write(
         path.resolve(RUN), AtomicFileWriter.SECRET, Json.write(run)); // It may hold passwords.
   }
@@ -231,10 +228,8 @@ public final class DataDir implements AutoCloseable {
           run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();
       return ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
           .withSites(run.sites())
-          .withSelection(run.selection())
           .withDecoding(Optional.ofNullable(run.decoding()).orElse(Decoding.LOGICAL))
-          .withAccepted(
-              Optional.ofNullable(run.accept()).map(Accepted::new).orElse(Accepted.NOTHING))
+          .withSelection(run.selection())
           .withTls(Optional.ofNullable(run.tls()).map(Path::of).or(() -> ownCertificates(path)))
           .withMembers(List.of(member(path, run.port())));
     } catch (IOException e) {

@@ -2,6 +2,7 @@ package tidemark.node.role;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
@@ -11,6 +12,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.NewlyUnfitTables;
 import tidemark.node.bootstrap.setup.Preflight;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.SourceUpgradeCheck;
@@ -24,9 +26,10 @@ record UpgradeClearance(Config config, NodeConfig self) {
   /** Fails with a {@link ConfigException} if this release would refuse to run. */
   void requireAcceptedSetup() {
     Preflight.checkResuming(config);
-    Optional<Problem> obstacle = slot().flatMap(slot -> SourceUpgradeCheck.obstacle(config, slot));
-    if (obstacle.isPresent()) {
-      throw new ConfigException(List.of(obstacle.get()));
+    List<Problem> refusals = new ArrayList<>(new NewlyUnfitTables(config).refusals());
+    slot().flatMap(slot -> SourceUpgradeCheck.obstacle(config, slot)).ifPresent(refusals::add);
+    if (!refusals.isEmpty()) {
+      throw new ConfigException(refusals);
     }
   }
 

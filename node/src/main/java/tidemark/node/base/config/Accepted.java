@@ -29,8 +29,12 @@ public record Accepted(List<String> entries) {
      * is.
      */
     MOVED_REPLICA("HOST:PORT/DATABASE"),
+    /** A parent that lacks the rows of its excluded partitions or children. */
+    PARTIAL("PARENT"),
     /** A role on the replica that is no superuser, and so cannot install every guard. */
     PLAIN_ROLE(""),
+    /** A setting of the database that stays as the replica has it. */
+    SETTING("NAME"),
     /** A type whose values or comparisons differ on the replica. */
     TYPE("NAME");
 

@@ -36,8 +36,7 @@ public record Config(
     Apply apply,
     Optional<Path> tls,
     Optional<ExternalServices> existing,
-    List<NodeConfig> members,
-    Accepted accepted) {
+    List<NodeConfig> members) {
   public static final int DEFAULT_CHANNELS = 40;
 
   /** The time that the gate spends on one copy or apply node per report interval, with a margin. */
@@ -191,8 +190,7 @@ public record Config(
         apply,
         tls,
         existing,
-        others,
-        accepted);
+        others);
   }
 
   public Config withSites(List<Site> others) {
@@ -229,8 +227,7 @@ public record Config(
         apply,
         tls,
         existing,
-        members,
-        accepted);
+        members);
   }
 
   public Config withSelection(TableSelection other) {
@@ -248,8 +245,7 @@ public record Config(
         apply,
         tls,
         existing,
-        members,
-        accepted);
+        members);
   }
 
   public Config withDecoding(Decoding other) {
@@ -267,8 +263,7 @@ public record Config(
         apply,
         tls,
         existing,
-        members,
-        accepted);
+        members);
   }
 
   public Config withTls(Optional<Path> folder) {
@@ -286,26 +281,14 @@ public record Config(
         apply,
         folder,
         existing,
-        members,
-        accepted);
+        members);
+  }
+
+  public Accepted accepted() {
+    return selection.accepted();
   }
 
   public Config withAccepted(Accepted other) {
-    return new Config(
-        source,
-        sites,
-        channels,
-        captures,
-        plan,
-        selection,
-        flushInterval,
-        decoders,
-        decoding,
-        queue,
-        apply,
-        tls,
-        existing,
-        members,
-        other);
+    return withSelection(new TableSelection(selection.include(), selection.exclude(), other));
   }
 }

@@ -1,6 +1,7 @@
 package tidemark.node.base.config;
 
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,7 +77,9 @@ public final class ConfigFile {
 
   private static String text(Path file) {
     try {
-      return Files.readString(file);
+      return Files.readString(file).replaceFirst("^\uFEFF", ""); // A byte order mark.
+    } catch (CharacterCodingException e) {
+      throw new ConfigException(file + " is not in UTF-8", "", "Save the file as UTF-8.");
     } catch (IOException e) {
       throw new ConfigException("cannot read " + file, e.toString(), "Check the path.");
     }
@@ -94,7 +97,10 @@ public final class ConfigFile {
     Map<String, List<Integer>> plan = plan(channels.orElse(Config.DEFAULT_CHANNELS));
     TableSelection selection =
         new TableSelection(
-            patterns("include", flags.include()), patterns("exclude", flags.exclude()));
+            patterns("include", flags.include()),
+            patterns("exclude", flags.exclude()),
+            root.get("accept", value -> new Accepted(TomlSection.texts(value)))
+                .orElse(Accepted.NOTHING));
     int decoders = root.get("decoders", TomlSection.number(0, 16)).orElse(4);
     // "physical" checks the walsender's rows with a second decoder. It gains no speed: its p99 of
     // 34 ms against 249 to 579 is from before every commit waited for both. It is off since it is
@@ -112,9 +118,6 @@ public final class ConfigFile {
     Optional<ExternalServices> existing = ExternalServices.read(root, folder);
     Config.Apply apply = apply(root.section("apply"));
     Optional<Path> tls = tls(root.section("tls"));
-    Accepted accepted =
-        root.get("accept", value -> new Accepted(TomlSection.texts(value)))
-            .orElse(Accepted.NOTHING);
     LocalSettings.read(root, folder);
     root.finish();
     OptionalInt chosen = channels.map(OptionalInt::of).orElse(OptionalInt.empty());
@@ -132,8 +135,7 @@ public final class ConfigFile {
         apply,
         tls,
         existing,
-        members,
-        accepted);
+        members);
   }
 
   private int captures(Optional<SourceUri> source, List<NodeConfig> members, int channels) {
@@ -154,6 +156,10 @@ public final class ConfigFile {
 
   private List<String> patterns(String key, List<String> flag) {
     List<String> inFile = root.get(key, TomlSection::texts).orElse(List.of());
+    if (key.equals("include") && root.has(key) && inFile.isEmpty()) {
+      root.reportProblem(
+          key, "\"include\" names no table", "Name some, or remove the line to take every table.");
+    }
     return flag.isEmpty() ? inFile : flag;
   }
 

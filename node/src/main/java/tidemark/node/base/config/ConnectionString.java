@@ -25,24 +25,44 @@ final class ConnectionString {
       Pattern.compile(
           "\\s*(\\w+)\\s*=\\s*+(?:'((?:[^'\\\\]++|\\\\.)*+)'|(?!')((?:[^\\s\\\\]++|\\\\.)*+))\\s*");
 
+  private static final Pattern FURTHER_PAIR = Pattern.compile("[;,&]\\s*\\w+\\s*=");
+
   private ConnectionString() {}
 
   /** The keywords that the text itself gives a value. */
   static Map<String, String> parse(String text) {
     Matcher uri = URI.matcher(text);
     Map<String, String> keywords;
-    if (uri.matches()) {
+    if (text.isBlank()) {
+      throw new IllegalArgumentException("The connection string is empty.");
+    } else if (text.startsWith("$")) {
+      throw new IllegalArgumentException(
+          "The connection string begins with $, but Tidemark expands no variables.");
+    } else if (uri.matches()) {
       keywords = ofUri(uri);
     } else if (text.matches("(?s)\\s*\\w+\\s*=.*")) {
       keywords = ofPairs(text);
-    } else if (text.matches("[^:/@=]*")) {
+    } else if (text.matches("[^:/@=.]*")) {
       keywords = new HashMap<>(Map.of("dbname", text));
     } else {
       throw new IllegalArgumentException(
           "The connection string is neither like postgresql://user@host:5432/database, nor like host=db dbname=ledger.");
     }
     keywords.values().removeIf(String::isEmpty);
+    checkShownValues(keywords);
     return keywords;
+  }
+
+  /** Messages show these values, so none may have swallowed what follows it, such as a password. */
+  private static void checkShownValues(Map<String, String> keywords) {
+    if (Stream.of("host", "hostaddr", "port", "user", "dbname", "service")
+        .anyMatch(keyword -> FURTHER_PAIR.matcher(keywords.getOrDefault(keyword, "")).find())) {
+      throw new IllegalArgumentException(
+          "Separate key=value pairs by spaces. In a URI, put them after a ?, and separate them by &.");
+    }
+    if (keywords.getOrDefault("host", "").matches("(?s)(?!/).*[;=@].*")) {
+      throw new IllegalArgumentException("A host's name cannot have ;, = or @ in it.");
+    }
   }
 
   private static Map<String, String> ofPairs(String text) {
@@ -61,10 +81,11 @@ final class ConnectionString {
   }
 
   private static Map<String, String> ofUri(Matcher uri) {
-    if (uri.group("user") == null
-        && uri.group("servers").contains(":")
+    if ((uri.group("user") == null
+            ? uri.group("servers").contains(":")
+            : uri.group("password") != null)
         && Objects.toString(uri.group("dbname"), "").contains("@")) {
-      // Parsed as written, the password would be displayed as a port and a database name.
+      // Parsed as written, the password would be displayed as a host or port, and a database name.
       throw new IllegalArgumentException(
           "Write a / in a password as %2F, or an @ in a name as %40.");
     }

@@ -1,18 +1,33 @@
 package tidemark.node.base.config;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
  * Which tables are replicated: those that a pattern includes and none excludes. A pattern is a
  * qualified name without quotes, in which {@code *} stands for any text and {@code ?} for any one
  * character. What it says of a parent holds for the partitions and children below.
+ *
+ * @param accepted among other things, it decides which of the tables are unsupported
  */
-public record TableSelection(List<String> include, List<String> exclude) {
+public record TableSelection(List<String> include, List<String> exclude, Accepted accepted) {
   /** Two selections with the same patterns are equal, and no {@code include} means every table. */
   public TableSelection {
     include = include.isEmpty() ? List.of("*") : include.stream().distinct().sorted().toList();
     exclude = exclude.stream().distinct().sorted().toList();
+    accepted = Objects.requireNonNullElse(accepted, Accepted.NOTHING);
+  }
+
+  public TableSelection(List<String> include, List<String> exclude) {
+    this(include, exclude, Accepted.NOTHING);
+  }
+
+  /** The entries of {@code accept} that the source's descriptions of tables go by. */
+  public List<String> acceptedOfTables() {
+    return Stream.of(Accepted.Kind.PARTIAL, Accepted.Kind.TYPE)
+        .flatMap(kind -> accepted.subjects(kind).stream().map(kind::entry))
+        .toList();
   }
 
   /** The patterns without wildcards. Each names one table, which is expected to exist. */

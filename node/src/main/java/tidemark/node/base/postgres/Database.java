@@ -107,11 +107,14 @@ public final class Database {
     if (version < OLDEST_VERSION) {
       throw new SQLException("the server runs PostgreSQL " + version, "0A000");
     }
+    int pid = PoolerCheck.backendPid(session.connection());
+    // A pooler tells the driver a number of its own.
+    if (pid != session.backendPid()) {
+      PoolerCheck.requireOwnSessions(scope, uri);
+    }
     boolean roleInUri =
         settings.properties().getProperty("options", "").matches("(.*[ -]c?)?role=.*");
     session.execute(roleInUri ? sessionSettings : sessionSettings + ";" + OWN_ROLE);
-    // A pooler tells the driver a number of its own.
-    int pid = (int) session.number("SELECT pg_backend_pid()");
     Session known = new Session(session.connection(), pid, List.of());
     return driverSettings.containsKey("socketTimeout")
         ? known
@@ -196,7 +199,7 @@ public final class Database {
    */
   public static boolean isRejection(SQLException failure) {
     return !Objects.toString(failure.getSQLState(), "08000")
-        .matches("(08|25|28|40|53|57|F0)...|58(?!P01)...|55P03|TM001");
+        .matches("(08|25|28|40|53|57|F0)...|58(?!P01)...|55P03|TM00.");
   }
 
   /** The server's message, without the detail and the hint that the driver puts below it. */
@@ -215,6 +218,8 @@ public final class Database {
           case "3D000" ->
               "Check the name, or run: CREATE DATABASE %s;".formatted(Sql.name(uri.database()));
           case "0A000" -> "Tidemark needs PostgreSQL " + OLDEST_VERSION + " or newer.";
+          case PoolerCheck.SHARED_SESSIONS ->
+              "Give Tidemark the server's own address, or a pool in session mode.";
           case "42501" -> "Connect as a user with more rights.";
           default ->
               failure.getMessage() != null

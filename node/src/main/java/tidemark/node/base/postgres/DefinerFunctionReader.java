@@ -24,9 +24,9 @@ record DefinerFunctionReader(Session session, String relation, Map<String, Strin
    */
   private static final String FUNCTION =
       """
-      CREATE FUNCTION pg_temp.tidemark_read(query text) RETURNS SETOF record LANGUAGE plpgsql STABLE SECURITY DEFINER
-        SET work_mem = '64MB' AS %s;
-      ALTER FUNCTION pg_temp.tidemark_read OWNER TO %s;
+      CREATE FUNCTION pg_temp.%1$s(query text) RETURNS SETOF record LANGUAGE plpgsql %2$s SECURITY DEFINER
+        SET work_mem = '64MB' AS %3$s;
+      ALTER FUNCTION pg_temp.%1$s OWNER TO %4$s;
       """;
 
   /**
@@ -37,6 +37,9 @@ record DefinerFunctionReader(Session session, String relation, Map<String, Strin
       CREATE TEMP VIEW tidemark_rows AS SELECT ctid, xmin, tableoid, * FROM ONLY %s;
       GRANT SELECT ON pg_temp.tidemark_rows TO %s;
       """;
+
+  private static final String READ = "tidemark_read";
+  private static final String EXPLAIN = "tidemark_explain";
 
   static DefinerFunctionReader create(Session session, TableAccess access) throws SQLException {
     Optional<Problem> refusal = access.refusal();
@@ -57,8 +60,10 @@ record DefinerFunctionReader(Session session, String relation, Map<String, Strin
             DefinerFunctionReader.class,
             "read-in-sandbox.sql",
             Map.of("relation", Sql.literal(relation)));
-    session.execute(
-        script + FUNCTION.formatted(Sql.literal(body), role) + "SET TRANSACTION READ ONLY");
+    script.append(FUNCTION.formatted(READ, "STABLE", Sql.literal(body), role));
+    // Only a volatile function may run EXPLAIN.
+    script.append(FUNCTION.formatted(EXPLAIN, "VOLATILE", Sql.literal(body), role));
+    session.execute(script + "SET TRANSACTION READ ONLY");
     Map<String, String> types = new HashMap<>();
     session.list(
         "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = ?::regclass",
@@ -75,6 +80,16 @@ record DefinerFunctionReader(Session session, String relation, Map<String, Strin
   @Override
   public <T> T run(String query, List<String> result, QueryAction<T> asking)
       throws IOException, SQLException {
+    return call(READ, query, result, asking);
+  }
+
+  @Override
+  public <T> T explain(String statement, QueryAction<T> asking) throws IOException, SQLException {
+    return call(EXPLAIN, statement, List.of("text"), asking);
+  }
+
+  private <T> T call(String function, String query, List<String> result, QueryAction<T> asking)
+      throws IOException, SQLException {
     String columns =
         IntStream.range(0, result.size())
             .mapToObj(i -> "c" + i + " " + result.get(i))
@@ -83,8 +98,8 @@ record DefinerFunctionReader(Session session, String relation, Map<String, Strin
     try {
       T answer =
           asking.ask(
-              "SELECT * FROM pg_temp.tidemark_read(%s) AS (%s)"
-                  .formatted(Sql.literal(query), columns));
+              "SELECT * FROM pg_temp.%s(%s) AS (%s)"
+                  .formatted(function, Sql.literal(query), columns));
       // The owner's code may have left behind a harmful search path or prepared statement.
       session.execute("ROLLBACK TO sandbox; RELEASE sandbox; DEALLOCATE ALL");
       return answer;

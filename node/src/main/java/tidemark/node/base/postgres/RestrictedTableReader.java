@@ -54,9 +54,12 @@ public sealed interface RestrictedTableReader
    * {@code access} was looked up, so that the owner has not changed since.
    */
   static RestrictedTableReader enter(Session session, TableAccess access) throws SQLException {
-    return access.trusted()
-        ? new Direct(session, access.table())
-        : DefinerFunctionReader.create(session, access);
+    RestrictedTableReader reader =
+        access.trusted()
+            ? new Direct(session, access.table())
+            : DefinerFunctionReader.create(session, access);
+    ScanCheck.requirePlainScan(session, reader, access.table());
+    return reader;
   }
 
   /**
@@ -70,6 +73,11 @@ public sealed interface RestrictedTableReader
   /** {@code result} has the types of the query's columns. */
   <T> T run(String query, List<String> result, QueryAction<T> asking)
       throws IOException, SQLException;
+
+  /** As {@link #run}, for an {@code EXPLAIN}. */
+  default <T> T explain(String statement, QueryAction<T> asking) throws IOException, SQLException {
+    return asking.ask(statement);
+  }
 
   /** Leaves nothing behind, in the database or in the session. */
   void endTransaction() throws SQLException;

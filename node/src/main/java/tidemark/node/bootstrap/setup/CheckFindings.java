@@ -16,7 +16,6 @@ import java.util.function.UnaryOperator;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.LossyColumns;
 import tidemark.core.schema.TextColumns;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
@@ -24,8 +23,9 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
-import tidemark.node.base.postgres.DatabaseLocale;
+import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.security.CertificateFolder;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
@@ -68,7 +68,6 @@ public record CheckFindings(
     private final List<Server> servers = new ArrayList<>();
     private final Set<Problem> errors = new LinkedHashSet<>();
     private final Set<Problem> warnings = new LinkedHashSet<>();
-    private Optional<DatabaseLocale> sourceLocale = Optional.empty();
     private Catalog sourceCatalog = Catalog.EMPTY;
     private Optional<List<String>> replicatorsOnSource = Optional.empty();
     private boolean setUp;
@@ -148,7 +147,15 @@ public record CheckFindings(
       replicatorsOnSource =
           Optional.of(
               SourceObjects.find(session).stream().map(SourceObjects.Found::replicator).toList());
-      sourceLocale = Optional.of(DatabaseLocale.of(session));
+      errors.addAll(new SourceCatalog(config.selection()).patternMistakes(session).errors());
+      if (!DatabaseSettings.ofSource(session).hasTimeZone()) {
+        warnings.add(
+            new Problem(
+                "Tidemark's role cannot see the source's time zone, so the replica keeps its own",
+                "Only a superuser can read the server's configuration files.",
+                "Give the database its zone, as in: ALTER DATABASE %s SET timezone = 'UTC';"
+                    .formatted(Sql.name(session.text("SELECT current_database()")))));
+      }
       sourceCatalog =
           new SourceCatalog(config.selection())
               .describeAllSteadily(session)
@@ -163,20 +170,6 @@ public record CheckFindings(
         replicaSuitability.tryTypes(sourceCatalog).stream().map(about).forEach(errors::add);
       }
       warnings.addAll(TextColumns.warnings(sourceCatalog));
-      new LossyColumns(sourceCatalog).warning().ifPresent(warnings::add);
-    }
-
-    private void locale(Copy copy, Session session) throws SQLException {
-      DatabaseLocale own = DatabaseLocale.of(session);
-      if (sourceLocale.isPresent() && !sourceLocale.get().equals(own)) {
-        warnings.add(
-            new Problem(
-                "site %s has another locale or encoding than the source".formatted(copy.site()),
-                "The source has %s, and the site %s. Readers' queries may sort and fold text differently."
-                    .formatted(sourceLocale.get().options(), own.options()),
-                "For the same answers as on the source: "
-                    + sourceLocale.get().createDatabase("replica")));
-      }
     }
 
     private void head(Site site, DatabaseUri uri, Session session) throws SQLException {
@@ -203,14 +196,6 @@ public record CheckFindings(
         errors.add(Preflight.about(copy, found));
       }
       types(session, found -> Preflight.about(copy, found));
-      locale(copy, session);
-      if (!session.queryBoolean("SELECT current_setting('fsync')::bool")) {
-        warnings.add(
-            new Problem(
-                "fsync is off at " + copy.uri(),
-                "A power loss could lose transactions that have been published.",
-                "Run: ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf();"));
-      }
     }
 
     private void firstCopy(Installation first) throws SQLException {

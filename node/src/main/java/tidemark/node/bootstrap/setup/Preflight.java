@@ -44,6 +44,9 @@ public final class Preflight {
   private boolean slotLost;
   private boolean promoted;
 
+  /** Whether the source has answered, and is not known to be another than the one followed. */
+  private boolean isSourceRight;
+
   private Preflight(Config config, Copy first) {
     this.config = config;
     this.first = first;
@@ -118,6 +121,9 @@ public final class Preflight {
     Preflight preflight = new Preflight(config, first);
     try (Scope scope = new Scope()) {
       preflight.checkAll(scope);
+    }
+    if (!preflight.promoted) {
+      preflight.problems.addAll(new DifferenceCheck(config).refusals(preflight.isSourceRight));
     }
     return preflight;
   }
@@ -237,6 +243,7 @@ public final class Preflight {
   private void checkSource(Scope scope, boolean mayHaveSlot) {
     try {
       Source.Inspection found = source.inspect(scope, mayHaveSlot);
+      isSourceRight = true;
       sourceEncoding = Optional.of(found.encoding());
       problems.addAll(found.problems());
       problems.addAll(found.unknownTables());
@@ -250,6 +257,7 @@ public final class Preflight {
   private void checkSlot(Scope scope, Setup setup) {
     try {
       source.released(scope, setup.slot());
+      isSourceRight = true;
     } catch (ConfigException e) {
       problems.addAll(e.problems());
     } catch (ProblemException e) {

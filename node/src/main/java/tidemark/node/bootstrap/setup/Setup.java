@@ -90,7 +90,7 @@ public record Setup(
   }
 
   /** Empty until the initial sync is complete. */
-  static Optional<Setup> read(ZooKeeperSession zooKeeper) throws Exception {
+  public static Optional<Setup> read(ZooKeeperSession zooKeeper) throws Exception {
     Optional<Setup> found = zooKeeper.read(PATH, Setup.class);
     if (found.filter(setup -> setup.format < VersionedFormat.STATE.written()).isPresent()) {
       throw NotUpgradedException.report("the replicator's state");

@@ -63,6 +63,9 @@ final class VerifyCommand implements Callable<Integer> {
       defaultValue = "30")
   private int timeout;
 
+  @Option(names = "--rows", description = "Compare only the rows, and no index or spare head.")
+  private boolean rowsOnly;
+
   @Override
   public Integer call() throws Exception {
     if (jobs < 1 || timeout < 1 || limit < 1 || limit > MAX_ROWS) {
@@ -72,7 +75,7 @@ final class VerifyCommand implements Callable<Integer> {
           "");
     }
     VerifyRequest request =
-        new VerifyRequest(tables, copies, jobs, limit, Duration.ofSeconds(timeout));
+        new VerifyRequest(tables, copies, jobs, limit, Duration.ofSeconds(timeout), rowsOnly);
     VerifyReport report =
         new Verification(
                 replicator.databases(), request, replicator.json ? step -> {} : System.err::println)

@@ -1,6 +1,7 @@
 package tidemark.node.command.verify;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.terminal.ProgressBar;
 import tidemark.node.io.source.SnapshotWatchdog;
@@ -75,17 +77,20 @@ public final class Verification {
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started));
   }
 
-  private List<String> spareHeads() {
-    List<String> sites = request.copiesIn(config).stream().map(Copy::site).toList();
-    return config.sites().stream()
-        .filter(site -> sites.contains(site.name()) && site.heads().size() > 1)
-        .map(site -> "a spare head of site %s refuses all readers".formatted(site.name()))
-        .toList();
+  private List<String> spareHeads() throws InterruptedException {
+    List<String> tables = outcomes.values().stream().map(VerifyReport.Outcome::table).toList();
+    List<String> doubts = new ArrayList<>();
+    for (Site site : request.sitesWithHeadsIn(config)) {
+      if (site.heads().size() > 1 && !request.rowsOnly()) {
+        new SpareHeadCheck(site, tables).doubt().ifPresent(doubts::add);
+      }
+    }
+    return doubts;
   }
 
   private void pass(Scope scope, DatabaseUri source, boolean last) throws Exception {
     AlignedSnapshots snapshots = new AlignedSnapshots(scope, config, source, request);
-    VerifyPass pass = new VerifyPass(snapshots, request.limit());
+    VerifyPass pass = new VerifyPass(snapshots, request);
     if (pass.hasAWholeSite()) {
       compare(pass);
     } else if (!snapshots.isWorthRetrying() || last) {

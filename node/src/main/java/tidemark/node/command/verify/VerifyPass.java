@@ -39,7 +39,7 @@ final class VerifyPass {
   record Result(Outcome outcome, boolean isFinal) {}
 
   private final AlignedSnapshots snapshots;
-  private final int limit;
+  private final VerifyRequest request;
   private final RowHash hash;
   private final List<String> absences;
 
@@ -48,9 +48,9 @@ final class VerifyPass {
 
   private final List<ViewCheck> viewChecks = new ArrayList<>();
 
-  VerifyPass(AlignedSnapshots snapshots, int limit) throws SQLException {
+  VerifyPass(AlignedSnapshots snapshots, VerifyRequest request) throws SQLException {
     this.snapshots = snapshots;
-    this.limit = limit;
+    this.request = request;
     absences = snapshots.absences();
     Map<String, Map<Integer, List<Frozen>>> sites = new LinkedHashMap<>();
     for (Frozen each : snapshots.copies()) {
@@ -216,12 +216,13 @@ final class VerifyPass {
       List<TableScan> shards = copySet.stream().map(copies::get).toList();
       TableComparison.Found found =
           new TableComparison(source, shards, columns, key -> expectedCopy(table, key, copySet))
-              .find(limit);
+              .find(request.limit());
       differences.addAll(found.differences());
       more |= found.more();
     }
     List<String> mismatches = new ArrayList<>(misplaced(table, copies));
-    List<IndexCheck.Findings> indexes = checkIndexes(table, copies);
+    List<IndexCheck.Findings> indexes =
+        request.rowsOnly() ? List.of() : checkIndexes(table, copies);
     indexes.forEach(findings -> mismatches.addAll(findings.damaged()));
     return new Outcome(
         table.qualifiedName(),
@@ -241,6 +242,7 @@ final class VerifyPass {
   private Stream<String> comparedAsPrinted(Table table) {
     return new LossyColumns(catalog())
         .of(table)
+        .filter(column -> !request.rowsOnly())
         .filter(column -> LossyColumns.exactType(column).isEmpty())
         .map(
             column ->

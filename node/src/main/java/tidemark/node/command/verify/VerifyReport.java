@@ -10,7 +10,7 @@ import java.util.Map;
  * The answer to {@code tidemark verify}. It is written as JSON, so what is absent is null.
  *
  * @param copies those that were asked for, by name
- * @param unread what {@code verify} has no means to check, other than a table's indexes
+ * @param unread why a site's spare heads are not known to be like its active one
  */
 public record VerifyReport(
     Verdict verdict, List<String> copies, List<Outcome> tables, List<String> unread, long millis) {
@@ -86,7 +86,10 @@ public record VerifyReport(
       List<String> copies, List<Outcome> tables, List<String> unread, long millis) {
     Verdict worst =
         tables.stream().map(Outcome::verdict).max(Comparator.naturalOrder()).orElse(Verdict.SAME);
+    boolean isAllRead =
+        unread.isEmpty() && tables.stream().allMatch(table -> table.unread().isEmpty());
+    boolean incomplete = worst == Verdict.CLOSED || (worst == Verdict.SAME && !isAllRead);
     return new VerifyReport(
-        worst == Verdict.CLOSED ? Verdict.INCOMPLETE : worst, copies, tables, unread, millis);
+        incomplete ? Verdict.INCOMPLETE : worst, copies, tables, unread, millis);
   }
 }

@@ -31,10 +31,10 @@ public final class VerifyReportText {
     List<String> unread = new ArrayList<>(report.unread());
     report.tables().forEach(table -> unread.addAll(table.unread()));
     if (!unread.isEmpty()) {
-      text.append("Not checked in full:\n");
+      text.append("Not checked in full (--rows leaves these out):\n");
       unread.forEach(what -> text.append("  ").append(what).append('\n'));
     }
-    return text.append(verdict(report, unread.isEmpty())).toString();
+    return text.append(verdict(report)).toString();
   }
 
   private static String line(VerifyReport.Difference row) {
@@ -54,7 +54,7 @@ public final class VerifyReportText {
     };
   }
 
-  private static String verdict(VerifyReport report, boolean isAllRead) {
+  private static String verdict(VerifyReport report) {
     List<VerifyReport.Outcome> compared =
         report.tables().stream().filter(table -> table.lsn() != null).toList();
     String lsns =
@@ -64,7 +64,7 @@ public final class VerifyReportText {
             .collect(Collectors.joining(" and "));
     String verdict =
         switch (report.verdict()) {
-          case SAME -> isAllRead ? "No difference." : "No difference in what was checked.";
+          case SAME -> "No difference.";
           case CLOSED, INCOMPLETE -> "No difference was found, but not all could be checked.";
           case DIFFERENT -> "The replica differs from the source.";
         };

@@ -19,9 +19,15 @@ import tidemark.node.base.config.Site;
  * @param jobs how many queries run at once on each server
  * @param limit how many rows of a table are reported for each copy
  * @param timeout how long a copy that is below the LSN may make no progress
+ * @param rowsOnly whether only the rows are compared, as they print, and no index or spare head
  */
 public record VerifyRequest(
-    List<String> tables, List<String> copies, int jobs, int limit, Duration timeout) {
+    List<String> tables,
+    List<String> copies,
+    int jobs,
+    int limit,
+    Duration timeout,
+    boolean rowsOnly) {
 
   /**
    * Only a whole site can show that rows are missing, so at least one copy of every shard is

@@ -69,7 +69,7 @@ final class PostgresSource implements Source {
         session.text("SHOW server_encoding"),
         problems,
         catalog.unknownTables(session),
-        SourceCatalog.unfitTables(described));
+        SourceCatalog.unfitTables(described, selection.accepted(), table -> true));
   }
 
   @Override

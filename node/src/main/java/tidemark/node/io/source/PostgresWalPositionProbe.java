@@ -7,6 +7,7 @@ import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.source.objects.SourceObjects;
@@ -58,6 +59,11 @@ final class PostgresWalPositionProbe implements WalPositionProbe {
         .filter(found -> found.isFor(replica) && !found.inUse())
         .map(found -> SlotProblems.abandoned(found.name(), source, replica))
         .toList();
+  }
+
+  @Override
+  public DatabaseSettings settings() throws SQLException {
+    return DatabaseSettings.ofSource(session);
   }
 
   private Reading reading(ResultSet row, Optional<Problem> walsenderWait) throws SQLException {

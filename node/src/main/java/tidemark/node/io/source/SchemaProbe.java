@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Problem;
 import tidemark.core.ddl.QuickVersions;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
@@ -17,6 +18,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.RateLimitedLog;
+import tidemark.node.base.config.PatternMistakes;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
@@ -78,6 +80,20 @@ public final class SchemaProbe {
     }
     session.execute("COMMIT");
     return isNew;
+  }
+
+  /** What is wrong with a selection's patterns, if it would change which tables are replicated. */
+  public List<Problem> mistakesIn(TableSelection selection) throws SQLException {
+    PatternMistakes proposed = new SourceCatalog(selection).patternMistakes(session);
+    List<Problem> mistakes = proposed.errors();
+    return mistakes.isEmpty()
+            || selected(proposed.tables()).equals(selected(catalog.candidates(checked())))
+        ? List.of()
+        : mistakes;
+  }
+
+  private static List<PatternMistakes.Candidate> selected(List<PatternMistakes.Candidate> tables) {
+    return tables.stream().filter(PatternMistakes.Candidate::selected).toList();
   }
 
   /** See {@link SourceCatalog#versions}. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
+import tidemark.node.base.postgres.DatabaseSettings;
 
 /** Asks a source where its WAL ends, and how much of it our slot retains. */
 @FunctionalInterface
@@ -33,5 +34,10 @@ public interface WalPositionProbe {
    */
   default List<Problem> abandonedSlots() throws SQLException {
     return List.of();
+  }
+
+  /** The settings that the replica is to have too. */
+  default DatabaseSettings settings() throws SQLException {
+    return DatabaseSettings.UNKNOWN;
   }
 }

@@ -11,10 +11,12 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Problem;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.UserType;
+import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.SchemaProbe;
@@ -49,6 +51,7 @@ final class SchemaComparison {
   /** Each try can hold up a busy table's statements for a moment. */
   private static final Duration PUBLISHING_RETRY = Duration.ofSeconds(10);
 
+  private final RateLimitedLog problemLog = new RateLimitedLog(LOG);
   private final Source source;
   private final Source.Slot slot;
   private final CaptureLoop captureLoop;
@@ -105,7 +108,13 @@ final class SchemaComparison {
   private void select(SchemaProbe probe) throws SQLException {
     Optional<TableSelection> now = configured.map(Supplier::get);
     if (now.isPresent() && now.equals(lastConfigured) && !now.equals(selected)) {
+      List<Problem> mistakes = probe.mistakesIn(now.get());
+      if (!mistakes.isEmpty()) {
+        problemLog.warn("the selection of tables stays as it is, since " + mistakes.get(0));
+        return;
+      }
       if (probe.select(now.get())) {
+        agreed.clear(); // Other types may be accepted now.
         LOG.info("the selection of tables is now {}", now.get());
       }
       selected = now;

@@ -111,10 +111,16 @@ public final class GateRole {
     try {
       poller.start(scope, zooKeeper);
       StatusPoster.startAll(scope, config, this::news);
+      boolean followsASync = Setup.read(zooKeeper).isEmpty();
       Setup setup = Setup.await(zooKeeper).inForceFor(scope, zooKeeper);
+      if (followsASync) {
+        poller.awaitSettings();
+      }
       ControllerDriver controller =
           new ControllerDriver(scope, ClusterSpecs.of(config, setup), leadership);
-      LeaderTerm term = new LeaderTerm(config, setup, zooKeeper, ledgers, leadership, controller);
+      LeaderTerm term =
+          new LeaderTerm(
+              config, setup, zooKeeper, ledgers, leadership, controller, poller::settings);
       poller.identify(setup.id());
       RebuildProgress rebuilds = new RebuildProgress();
       StatusBuilder statusBuilder =

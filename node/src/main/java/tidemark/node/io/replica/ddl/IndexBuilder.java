@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.layout.SecondaryIndexes;
+import tidemark.node.io.replica.layout.UsersIndexes;
 
 /**
  * Builds the indexes of large tables, and drops all that the source has dropped, in the background.
@@ -21,17 +23,20 @@ public final class IndexBuilder {
 
   private final Session session;
   private final CatalogVersions catalogVersions;
+  private final UsersIndexes usersIndexes;
 
   /** The ids of the tables whose indexes may differ from their definitions. */
   private final Set<Integer> due = new LinkedHashSet<>();
 
   private long seenCatalogNumber = -1;
+  private Catalog catalog = Catalog.EMPTY;
   private Map<Integer, Table> tables = Map.of();
   private Set<String> seenIndexes = Set.of();
 
   public IndexBuilder(Session session) throws SQLException {
     this.session = session;
     session.execute("SET maintenance_work_mem = '256MB'");
+    usersIndexes = new UsersIndexes(session);
     catalogVersions = new CatalogVersions(session);
   }
 
@@ -46,6 +51,7 @@ public final class IndexBuilder {
           settled = false;
         }
       }
+      usersIndexes.buildPending(catalog);
       Thread.sleep(settled ? PAUSE_MILLIS : RETRY_MILLIS);
     }
   }
@@ -82,7 +88,8 @@ public final class IndexBuilder {
     Map<String, Integer> indexes = SecondaryIndexes.tablesByIndexName(session);
     due.addAll(Maps.filterKeys(indexes, name -> !seenIndexes.contains(name)).values());
     seenIndexes = indexes.keySet();
-    tables = latest.get().catalog().tablesById();
+    catalog = latest.get().catalog();
+    tables = catalog.tablesById();
     seenCatalogNumber = latest.get().number();
   }
 }

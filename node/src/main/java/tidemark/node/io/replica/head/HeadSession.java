@@ -421,6 +421,10 @@ public final class HeadSession {
     return new ExponentialBackoff(Duration.ofSeconds(1), Duration.ofSeconds(15), System.nanoTime());
   }
 
+  public Session session() {
+    return session;
+  }
+
   public void ping() throws SQLException {
     session.ping();
   }

@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.layout;
 
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
@@ -52,12 +53,26 @@ public record IndexLayout(TableLayout layout) {
         .formatted(kind, newName(), layout.current(), current, newName(), layout.undo(), undo);
   }
 
-  /** One of the source's indexes, on the current rows and on those in undo. */
+  /** One of the source's indexes, on the current rows and, if it suits, on those in undo. */
   public String onBoth(String definition) {
     return TrustedNames.in(definition)
         + on("", layout.current(), definition)
-        + "; "
-        + on("", layout.undo(), definition);
+        + (suitsUndo(definition) ? "; " + on("", layout.undo(), definition) : "");
+  }
+
+  /** The definitions of the indexes that this part of the storage is to have. */
+  List<String> wantedOn(String storage) {
+    return layout.table().indexes().stream()
+        .filter(definition -> storage.equals(layout.current()) || suitsUndo(definition))
+        .toList();
+  }
+
+  /**
+   * An extension's index may be approximate, and give only so many rows. Among undo's many versions
+   * of one row, it would then miss the one that a reader sees. So there a scan takes its place.
+   */
+  private static boolean suitsUndo(String definition) {
+    return definition.matches("(?s)(btree|hash|gist|spgist|gin|brin) .*");
   }
 
   /**

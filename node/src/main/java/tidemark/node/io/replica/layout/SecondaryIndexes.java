@@ -68,7 +68,7 @@ public final class SecondaryIndexes {
   public boolean reconcile(DefinitionCheck check) throws SQLException {
     boolean complete = true;
     for (String storage : List.of(layout.current(), layout.undo())) {
-      Set<String> missing = new LinkedHashSet<>(layout.table().indexes());
+      Set<String> missing = new LinkedHashSet<>(layout.indexes().wantedOn(storage));
       for (Built index : built(storage)) {
         if (!index.valid() || !missing.remove(index.definition())) {
           if (!check.isCurrent()) {
@@ -164,7 +164,7 @@ public final class SecondaryIndexes {
   }
 
   private Set<String> missing(String storage) throws SQLException {
-    Set<String> missing = new LinkedHashSet<>(layout.table().indexes());
+    Set<String> missing = new LinkedHashSet<>(layout.indexes().wantedOn(storage));
     built(storage).stream().filter(Built::valid).map(Built::definition).forEach(missing::remove);
     return missing;
   }

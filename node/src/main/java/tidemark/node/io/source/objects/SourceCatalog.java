@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,8 @@ import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
 import tidemark.node.Json;
 import tidemark.node.RateLimitedLog;
+import tidemark.node.base.config.Accepted;
+import tidemark.node.base.config.PatternMistakes;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.ExpressionBasis;
@@ -75,11 +78,15 @@ public final class SourceCatalog {
               "thorough",
               "true"));
 
+  private final Optional<TableSelection> selection;
+
   /** For a source on which nothing is installed yet. Every table counts as published. */
   public SourceCatalog(TableSelection selection) {
+    this.selection = Optional.of(selection);
     values.put("included", array(TableSelection.asLike(selection.include())));
     values.put("excluded", array(TableSelection.asLike(selection.exclude())));
     values.put("named", array(selection.names()));
+    values.put("accepted", array(selection.acceptedOfTables()));
     values.put("relation", "c.oid");
     values.put("published_as", "1");
     values.put("transaction", "0");
@@ -87,7 +94,9 @@ public final class SourceCatalog {
 
   /** For a source with this installation, whose own selection of tables applies. */
   public SourceCatalog(String objectsSchema) {
+    selection = Optional.empty();
     values.put("name", objectsSchema);
+    values.put("accepted", objectsSchema + ".accepted()");
     values.put("is_selected", objectsSchema + ".is_selected(c.oid)");
     values.put("transaction", "pg_current_xact_id()::text::int8");
     values.put("publications", Integer.toString(SourceObjects.publications(objectsSchema).size()));
@@ -139,6 +148,7 @@ public final class SourceCatalog {
             // Even unused, that query would be parsed by each session's first DDL.
             "basis", thorough ? ExpressionBasis.QUERY : "NULL",
             "in_trigger", "true",
+            "elsewhere", "'{}'::int4[]",
             "if_absent", "'INVISIBLE'",
             "writes", "0"));
   }
@@ -160,13 +170,20 @@ public final class SourceCatalog {
                 "among", "(SELECT relations FROM given)",
                 "locked_exclusively", "'{}'::oid[]",
                 "in_trigger", "false",
+                "elsewhere", "(SELECT elsewhere FROM given)::int4[]",
                 "if_absent", "'NOT_REPLICATED'",
                 "writes",
                     "pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_updated(id) + pg_stat_get_tuples_deleted(id)",
                 "roots",
                     "SELECT unnest(types) FROM relation_states UNION SELECT unnest(types) FROM given"));
     return Json.read(
-        UnconvertedText.readJson(session, query, origin.name(), ints(relations), ints(types)),
+        UnconvertedText.readJson(
+            session,
+            query,
+            origin.name(),
+            ints(relations),
+            ints(types),
+            ints(RowsElsewhere.find(session))),
         SchemaChange.Ddl.class);
   }
 
@@ -267,6 +284,8 @@ public final class SourceCatalog {
         query("versions.sql"),
         row -> versions.put(row.getInt(1), row.getLong(2)),
         (Object) ints(types));
+    RowsElsewhere.find(session)
+        .forEach(table -> versions.computeIfPresent(table, (id, version) -> ~version));
     return versions;
   }
 
@@ -361,32 +380,58 @@ public final class SourceCatalog {
   }
 
   /** The tables that cannot be replicated as they are, given the result of {@link #describeAll}. */
-  public static List<Problem> unfitTables(SchemaChange.Ddl all) {
+  public static List<Problem> unfitTables(
+      SchemaChange.Ddl all, Accepted accepted, IntPredicate among) {
     List<Problem> problems = new ArrayList<>();
     Map<Integer, ClosureReason> closed = all.applyTo(Catalog.EMPTY).catalog().closed();
+    List<String> entries = all.refusedTypes();
     for (RelationState relation : all.relations()) {
       ClosureReason closure = closed.get(relation.id());
-      if (closure != null && closure.cause() == ClosureReason.Cause.UNSUPPORTED) {
+      if (closure != null
+          && closure.cause() == ClosureReason.Cause.UNSUPPORTED
+          && among.test(relation.id())) {
         String name = all.schemas().get(relation.schemaId()) + "." + relation.name();
         problems.add(
             new Problem(
                 "cannot replicate table " + name,
                 closure.detail(),
-                "Do that, or leave it out with exclude = [\"%s\"] in the configuration."
-                    .formatted(name)));
+                "Do that, or leave it out with exclude = [\"%s\"] in the configuration.%s"
+                    .formatted(
+                        name,
+                        entries.stream().anyMatch(closure.detail()::contains)
+                            ? " " + accepted.hint(entries)
+                            : "")));
       }
     }
     return problems;
   }
 
-  /** The names in "include" and "exclude" that match no table. */
+  /** The names in "include" and "exclude" that match no table, and the mistaken patterns. */
   public List<Problem> unknownTables(Session session) throws SQLException {
-    return session.problems(query("check-tables.sql"));
+    List<Problem> unknown = new ArrayList<>(session.problems(query("check-tables.sql")));
+    unknown.addAll(patternMistakes(session).errors());
+    return unknown;
   }
 
   /** What does not stand in the way, but an operator should know. */
   public List<Problem> advice(Session session) throws SQLException {
-    return session.problems(query("check-advice.sql"));
+    List<Problem> advice = new ArrayList<>(session.problems(query("check-advice.sql")));
+    advice.addAll(patternMistakes(session).warnings());
+    return advice;
+  }
+
+  /** For an instance that was made with a selection. */
+  public PatternMistakes patternMistakes(Session session) throws SQLException {
+    return new PatternMistakes(selection.orElseThrow(), candidates(session));
+  }
+
+  /** See {@code candidates.sql}. */
+  public List<PatternMistakes.Candidate> candidates(Session session) throws SQLException {
+    return session.list(
+        query("candidates.sql"),
+        row ->
+            new PatternMistakes.Candidate(
+                row.getString(1), row.getString(2), row.getBoolean(3), row.getString(4)));
   }
 
   /** The OIDs of the tables that can be published. */

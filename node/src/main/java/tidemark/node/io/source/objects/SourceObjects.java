@@ -187,11 +187,12 @@ public final class SourceObjects {
   }
 
   private static String selecting(String name, TableSelection selection) {
-    return "SELECT %s.select_tables(%s, %s)"
+    return "SELECT %s.select_tables(%s, %s, %s)"
         .formatted(
             name,
             SourceCatalog.array(TableSelection.asLike(selection.include())),
-            SourceCatalog.array(TableSelection.asLike(selection.exclude())));
+            SourceCatalog.array(TableSelection.asLike(selection.exclude())),
+            SourceCatalog.array(selection.acceptedOfTables()));
   }
 
   /** Writes a logical message into the WAL, and returns an LSN that its commit lies at or below. */

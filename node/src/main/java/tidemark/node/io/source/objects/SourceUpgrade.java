@@ -96,8 +96,9 @@ public final class SourceUpgrade {
       first.append(step(format, SqlSteps.SOURCE.first(format), name));
       last.append(step(format, SqlSteps.SOURCE.last(format), name));
     }
-    // The bodies of these two are the selection of tables.
-    Set<String> kept = Set.of(name + ".is_selected", name + ".selects_everything");
+    // The bodies of these are the selection of tables.
+    Set<String> kept =
+        Set.of(name + ".is_selected", name + ".selects_everything", name + ".accepted");
     String changes =
         first
             + Reinstallation.of(SourceObjects.script(name, ""), kept)

@@ -16,9 +16,11 @@ import tidemark.core.controller.ClusterSnapshot;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Quantity;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.SchemaHistory;
@@ -46,6 +48,9 @@ public final class UpstreamPoller {
   /** A "smart" shutdown of the source waits for every session, so none is kept for ever. */
   private static final int READINGS_OF_A_SESSION = 60;
 
+  /** Reading the settings parses the server's configuration files, so it is done less often. */
+  private static final int READINGS_FOR_SETTINGS = 3;
+
   /** The source's WAL had come this far by the time that it was asked. */
   record SourceReading(long askedNanos, WalPositionProbe.Reading reading) {}
 
@@ -59,6 +64,7 @@ public final class UpstreamPoller {
   private volatile Optional<SourceReading> sourceReading = Optional.empty();
   private volatile Optional<Exception> refusal = Optional.empty();
   private volatile List<String> abandonedSlots = List.of();
+  private volatile DatabaseSettings settings = DatabaseSettings.UNKNOWN;
   private volatile Catalog captured = Catalog.EMPTY;
   private volatile Optional<NodeHealth> nodeHealth = Optional.empty();
 
@@ -119,8 +125,15 @@ public final class UpstreamPoller {
       WalPositionProbe positionProbe = Source.of(config).positionProbe(scope, ours);
       for (int readings = 1; ; readings++) {
         long asked = System.nanoTime();
-        sourceReading = Optional.of(new SourceReading(asked, positionProbe.read()));
+        WalPositionProbe.Reading reading = positionProbe.read();
+        sourceReading = Optional.of(new SourceReading(asked, reading));
         refusal = Optional.empty();
+        // A source without our slot may be another one.
+        if (reading.retainedBytes().isPresent()
+            && (readings % READINGS_FOR_SETTINGS == 1
+                || settings.equals(DatabaseSettings.UNKNOWN))) {
+          settings = positionProbe.settings();
+        }
         if (readings == 1 || !abandonedSlots.isEmpty()) {
           List<String> now =
               positionProbe.abandonedSlots().stream().map(Problem::toString).toList();
@@ -136,6 +149,21 @@ public final class UpstreamPoller {
       refusal = Optional.of(e);
       throw e;
     }
+  }
+
+  /** So that the first readers get the source's settings. A silent source is given up on. */
+  public void awaitSettings() throws InterruptedException {
+    for (long began = System.nanoTime();
+        config.source() instanceof DatabaseUri
+            && settings.equals(DatabaseSettings.UNKNOWN)
+            && !isStale(began); ) {
+      Thread.sleep(20);
+    }
+  }
+
+  /** The source's, as last read. */
+  public DatabaseSettings settings() {
+    return settings;
   }
 
   CaptureWarnings.Messages notes() {

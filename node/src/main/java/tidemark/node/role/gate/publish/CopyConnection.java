@@ -30,6 +30,7 @@ import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.collect.OldVersionCollector;
 import tidemark.node.io.replica.ddl.IndexBuilder;
 import tidemark.node.io.replica.ddl.ReaderEviction;
+import tidemark.node.io.replica.ddl.RenewedProofs;
 import tidemark.node.role.gate.term.ClusterSpecs;
 import tidemark.node.role.gate.term.ControllerDriver;
 import tidemark.node.role.gate.term.LeaderTerm;
@@ -59,6 +60,9 @@ public final class CopyConnection {
 
   /** The highest LSN that the copy has had in any of this gate's sessions. */
   private Lsn highest = Lsn.ZERO;
+
+  /** That of the present session. */
+  private ServerUpkeep upkeep;
 
   private boolean hasRecordedNodes;
   private boolean hasLoggedPromotion;
@@ -131,6 +135,7 @@ public final class CopyConnection {
         highest = highest.max(published.consistent().lsn());
       }
       controller.post(answer);
+      upkeep.runIfDue();
     } while (!(answer instanceof CopyEvent.Disconnected));
   }
 
@@ -145,12 +150,14 @@ public final class CopyConnection {
                 controller.post(
                     new CopyEvent.CatalogRead(
                         name, ClusterSpecs.version(entry, copy.behindHead()))));
+    upkeep = new ServerUpkeep(term, site, copy.uri(), session.session());
     session.setGateTerm(term.leadership().number());
     if (!copy.behindHead()) {
       requirePermission(session);
       session.renewMark();
     }
     session.closeTablesThatARestoreLeftEmpty(term.setup().plan(), copy.shard());
+    new RenewedProofs(session.session()).closeUnproven();
     session.forbidRowLocks();
     session.recordLocation(copy.uri());
     session.showDeferredViews(

@@ -87,7 +87,7 @@ public final class HeadConnection {
             "the head of " + name, reason -> controller.post(new HeadEvent.Failed(name, reason))),
         this::runSession);
     for (int head = 0; site.heads().size() > 1 && head < site.heads().size(); head++) {
-      new SpareHeadConnection(controller, layout, head).start(scope);
+      new SpareHeadConnection(term, layout, head).start(scope);
     }
   }
 
@@ -107,6 +107,7 @@ public final class HeadConnection {
     ShardPasswords passwords = new ShardPasswords(head, site.copies());
     HeadSession session = connect(scope, head);
     checkSiteNotPromoted(session);
+    ServerUpkeep upkeep = new ServerUpkeep(term, site, head, session.session());
     long token = HeadEpoch.of(layout.queues(), term.leadership().nextEpoch());
     scope.spawnQuietlyWithRetry(
         "the passwords of " + name, inner -> passwords.passOnChanges(token));
@@ -122,6 +123,9 @@ public final class HeadConnection {
     while (true) {
       HeadAction action = controller.take(HeadAction.class, name);
       checkSiteNotPromoted(session);
+      if (action instanceof HeadAction.Publish || action instanceof HeadAction.Serve) {
+        upkeep.runIfDue();
+      }
       if (action instanceof HeadAction.Activate activate) {
         boolean isFirst = recorded.value().epoch() == 0;
         EndlessLease lease =

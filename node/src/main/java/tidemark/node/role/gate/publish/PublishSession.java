@@ -328,6 +328,10 @@ public final class PublishSession {
                 + " - coalesce(current_setting('reserved_connections', true)::int, 0)");
   }
 
+  Session session() {
+    return session;
+  }
+
   public void ping() throws SQLException {
     session.ping();
   }

@@ -11,17 +11,20 @@ import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.head.HeadSession;
 import tidemark.node.role.gate.term.ClusterSpecs;
 import tidemark.node.role.gate.term.ControllerDriver;
+import tidemark.node.role.gate.term.LeaderTerm;
 
 /** Carries out the controller's {@link MaintainSpareHead} actions on one head. */
 final class SpareHeadConnection {
+  private final LeaderTerm term;
   private final ControllerDriver controller;
   private final HeadLayout layout;
   private final String site;
   private final int head;
   private final DatabaseUri uri;
 
-  SpareHeadConnection(ControllerDriver controller, HeadLayout layout, int head) {
-    this.controller = controller;
+  SpareHeadConnection(LeaderTerm term, HeadLayout layout, int head) {
+    this.term = term;
+    controller = term.controller();
     this.layout = layout;
     this.head = head;
     site = layout.site().name();
@@ -38,6 +41,7 @@ final class SpareHeadConnection {
 
   private void runSession(Scope scope) throws SQLException, InterruptedException {
     HeadSession session = new HeadSession(scope, uri, layout);
+    ServerUpkeep upkeep = new ServerUpkeep(term, layout.site(), uri, session.session());
     controller.post(new SpareHeadEvent.Connected(site, head));
     for (long toldEpoch = 0; ; ) {
       MaintainSpareHead action =
@@ -47,6 +51,7 @@ final class SpareHeadConnection {
         toldEpoch = action.activeEpoch();
       }
       session.ping();
+      upkeep.runIfDue();
       boolean hasTarget = action.schema().isPresent() && follow(action.schema().get(), session);
       controller.post(new SpareHeadEvent.Maintained(site, head, hasTarget, session.quarantined()));
     }

@@ -38,6 +38,7 @@ import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.load.CopyLoader;
 import tidemark.node.bootstrap.load.InitialSync;
 import tidemark.node.bootstrap.load.SyncProgressMeter;
+import tidemark.node.bootstrap.setup.DifferenceCheck;
 import tidemark.node.bootstrap.setup.FullResync;
 import tidemark.node.bootstrap.setup.KeptSiteCheck;
 import tidemark.node.bootstrap.setup.SchemaHistory;
@@ -132,7 +133,7 @@ final class CopyRebuild {
     Optional<Installation.Stored> found = target.stored();
     if (found.isEmpty()
         && target.suitability().copyProblems(config.apply().connections()).isEmpty()) {
-      checkLocale(copy, target);
+      admit(copy, target);
       found = Optional.of(target.beginSync(setup.id(), copy, Optional.empty()));
       if (copy.behindHead()) {
         new CopyLoader(scope, copy, found.get().attempt())
@@ -361,10 +362,11 @@ final class CopyRebuild {
         channel, 0, new ChannelProgress(applied, 0, 0, start.gate(), cursor));
   }
 
-  private void checkLocale(Copy copy, Installation target) throws SQLException {
+  private void admit(Copy copy, Installation target) throws SQLException {
     for (Site site : config.sites()) {
       if (site.copies().contains(copy)) {
         new SiteLocaleCheck(site).admit(copy.uri(), target.session());
+        new DifferenceCheck(config).admit(site, copy.uri(), target.session());
       }
     }
   }
@@ -440,7 +442,7 @@ final class CopyRebuild {
     if (!problems.isEmpty()) {
       throw new ProblemException(problems);
     }
-    checkLocale(copy, target);
+    admit(copy, target);
     leadership.confirm();
     schemaHistory.confirmCurrent();
     new FullResync(config).dropFulfilledRequest(copy, target, Optional.of(setup));

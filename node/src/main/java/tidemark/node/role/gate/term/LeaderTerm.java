@@ -2,7 +2,9 @@ package tidemark.node.role.gate.term;
 
 import java.sql.SQLException;
 import java.util.Optional;
+import java.util.function.Supplier;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.Leadership;
@@ -18,7 +20,8 @@ public record LeaderTerm(
     ZooKeeperSession zooKeeper,
     LedgerClient ledgers,
     Leadership leadership,
-    ControllerDriver controller) {
+    ControllerDriver controller,
+    Supplier<DatabaseSettings> sourceSettings) {
   Optional<SourceNotes> sourceNotes(Scope scope) throws SQLException {
     return Source.of(config).notes(scope, setup.slot());
   }

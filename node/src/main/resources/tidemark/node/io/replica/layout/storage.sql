@@ -8,31 +8,45 @@ EXCEPTION WHEN dependent_objects_still_exist THEN
   EXECUTE format('ALTER INDEX %s RENAME TO index_%s', index, index::oid);
 END $$;
 
--- Gives new, empty storage the indexes that users had made on the storage that it replaces, but none as unique. One
--- that calls a function or operator of their own is not parsed again. After a quarantine none is made: it may be why.
+-- The indexes that users had made on a table's former storage, and that its present one has yet to get (see
+-- UsersIndexes). "problem" says why the last attempt failed.
+CREATE TABLE tidemark.pending_indexes (
+  relation int4, name text, is_on_undo bool NOT NULL, definition text NOT NULL, problem text, PRIMARY KEY (relation, name));
+
+-- Gives new, empty storage the indexes that users had made on the storage that it replaces, but none as unique. It puts
+-- off one that calls a function or operator of their own, whose name has to be checked first. After a quarantine it puts
+-- off all, since one may be the cause.
 CREATE FUNCTION tidemark_data.copy_users_indexes(storage regclass, id int4) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+  kind text := (SELECT split_part(relname, '_', 1) FROM pg_class WHERE oid = storage);
   former oid := (
-    SELECT max(c.oid) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE relname = (SELECT relname FROM pg_class WHERE oid = storage) AND nspname ~ '^tidemark_retired_\d'
+    SELECT max(c.oid) FROM pg_namespace n
+    JOIN pg_depend ON refclassid = n.tableoid AND refobjid = n.oid AND classid = 'pg_class'::regclass
+    JOIN pg_class c ON c.oid = objid
+    WHERE nspname ~ '^tidemark_retired_\d' AND relkind = 'r' AND relname LIKE format('%s\_%%\_%s', kind, id::oid)
       AND tidemark.has_trusted_owner(c.oid));
-  statement text;
+  index record;
 BEGIN
-  FOR statement IN
-    SELECT format(
-      'CREATE INDEX %I ON %s USING %s', relname, storage, substring(pg_get_indexdef(oid) FROM '(?s)^.*? USING (.*)$'))
+  UPDATE tidemark.pending_indexes SET problem = NULL WHERE relation = id AND problem IS NOT NULL;
+  FOR index IN
+    SELECT relname, substring(pg_get_indexdef(oid) FROM '(?s)^.*? USING (.*)$') AS definition,
+      EXISTS (SELECT FROM tidemark.quarantined WHERE relation = id)
+        OR EXISTS (
+          SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
+            AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass)) AS is_put_off
     FROM pg_index JOIN pg_class ON oid = indexrelid
     WHERE indrelid = former AND indisvalid AND relname !~ '^(key_)?index_|^digest_'
-      AND NOT EXISTS (SELECT FROM tidemark.quarantined WHERE relation = id)
-      AND NOT EXISTS (
-        SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
-          AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass))
   LOOP
-    BEGIN
-      EXECUTE statement;
-    EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
-      NULL; -- Its column is gone, or has another type.
-    END;
+    IF NOT index.is_put_off THEN
+      BEGIN
+        EXECUTE format('CREATE INDEX %I ON %s USING %s', index.relname, storage, index.definition);
+        CONTINUE;
+      EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
+        NULL; -- Its column is gone, or has another type. The later attempt records that.
+      END;
+    END IF;
+    INSERT INTO tidemark.pending_indexes VALUES (id, index.relname, kind = 'undo', index.definition)
+    ON CONFLICT (relation, name) DO UPDATE SET is_on_undo = excluded.is_on_undo, definition = excluded.definition;
   END LOOP;
 END $$;
 

@@ -266,7 +266,7 @@ BEGIN
       json_strip_nulls(
         json_build_object(
           'origin', 'TRIGGER', 'command', tg_tag, 'snapshot', {snapshot}, 'relations', _relations,
-          'types', _described_types,
+          'types', _described_types, 'accepted', {name}.accepted(),
           'altered_types', nullif(array_remove(_types, NULL), '{}')::int4[],
           'schemas', (
             SELECT json_object_agg(id::int4, (parse_ident(id::regnamespace::text))[1]) FROM unnest(_schemas) id),

@@ -44,6 +44,7 @@ BEGIN
       'Ddl',
       json_build_object(
         'origin', 'TRIGGER', 'command', 'ALTER TABLE', 'snapshot', {snapshot},
+        'accepted', {name}.accepted(),
         'relations', (
           SELECT json_agg(json_build_object('id', id, 'kind', 'INVISIBLE', 'parents', '{}'::int[]))
           FROM unnest(parents) id)));

@@ -37,13 +37,21 @@ SELECT id,
             THEN 'ASSIGNABLE_GENERATED' END,
         CASE WHEN c.superseded THEN 'SUPERSEDED' END,
         CASE WHEN {thorough} AND described AND {is_on_temporary} THEN 'ON_TEMPORARY' END,
+        CASE WHEN {thorough} AND c.kind = 'UNREPLICABLE_CHILD' AND NOT c.is_selected THEN 'EXCLUDED' END,
+        CASE
+          WHEN {thorough}
+              AND (
+                id::int4 = ANY ({elsewhere})
+                  OR (SELECT amhandler <> 'heap_tableam_handler'::regproc FROM pg_am WHERE oid = c.relam LIMIT 1))
+            THEN 'ROWS_ELSEWHERE' END,
         CASE WHEN c.relhassubclass THEN 'HAS_CHILDREN' END,
         CASE WHEN c.relreplident = 'f' THEN 'IDENTITY_FULL' END],
       NULL),
     'limits', c.limits, 'columns', columns.list, 'key', indexes.key, 'indexes', indexes.others, 'writes', {writes}) AS state,
   {thorough}
     OR (
-      c.relpersistence = 'p' AND c.relkind <> 'f' AND columns.common IS NOT FALSE
+      c.relpersistence = 'p' AND c.relkind <> 'f' AND c.relam < 16384 AND c.kind <> 'UNREPLICABLE_CHILD'
+        AND columns.common IS NOT FALSE
         AND indexes.common IS NOT FALSE AND pg_my_temp_schema() = 0) AS complete,
   columns.types,
   CASE WHEN {in_trigger} AND {is_column_type} THEN c.reltype END AS row_type,
@@ -55,6 +63,7 @@ SELECT id,
 FROM unnest({among}) id
 LEFT JOIN LATERAL (
     SELECT c.xmin, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
+      relam, {thorough} AND {is_selected} AS is_selected,
       {kind} AS kind, {published_as} AS published_as,
       {read_limits} AS limits, {key_version} AS key_version, {parents_version} AS parents_version,
       {thorough} AND {in_trigger} AND {is_superseded} AS superseded

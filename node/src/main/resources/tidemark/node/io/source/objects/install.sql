@@ -63,7 +63,8 @@ END $body$;
 
 CREATE FUNCTION {name}.is_selected(oid) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
 CREATE FUNCTION {name}.selects_everything() RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
-CREATE FUNCTION {name}.select_tables(text[], text[]) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
+CREATE FUNCTION {name}.accepted() RETURNS text[] LANGUAGE sql STABLE AS 'SELECT NULL::text[]';
+CREATE FUNCTION {name}.select_tables(text[], text[], text[]) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS {select_tables};
 
 -- Publishing ----------------------------------------------------------------------------------------------------------

@@ -9,7 +9,7 @@ CASE
               SELECT {eligible} AND c.relkind <> 'f' AND c.relpersistence = 'p' FROM pg_class c
               WHERE c.oid = inhparent LIMIT 1)
           LIMIT 1)
-        AND {is_selected}
+        AND ({is_selected} OR {shortened_parent} IS NOT NULL)
       THEN 'UNREPLICABLE_CHILD'
     ELSE 'NOT_REPLICATED' END
   WHEN c.relkind = 'p' THEN 'PARTITIONED'

@@ -1,0 +1,51 @@
+package tidemark.node.base.postgres;
+
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+
+/**
+ * Fails for a table that an extension reads in PostgreSQL's place. Its rows are then not all in its
+ * own heap, which is all that a sync copies and that the WAL shows under its name.
+ */
+final class ScanCheck {
+  /** Only a library can replace a scan. */
+  private static final String HAS_LIBRARIES =
+      "SELECT EXISTS (SELECT FROM pg_extension WHERE extname <> 'plpgsql')";
+
+  private ScanCheck() {}
+
+  static void requirePlainScan(Session session, RestrictedTableReader reader, String table)
+      throws SQLException {
+    if (!session.queryBoolean(HAS_LIBRARIES)) {
+      return;
+    }
+    String plan;
+    try {
+      plan =
+          reader.explain(
+              "EXPLAIN (COSTS OFF) SELECT FROM ONLY " + reader.relation(),
+              query -> firstLine(session, query));
+    } catch (IOException e) {
+      throw new SQLException(e);
+    }
+    if (plan.matches("(?s)(Custom|Foreign) Scan.*")) {
+      throw new SQLException(
+          "an extension keeps the rows of %s elsewhere (%s); make it an ordinary table, or exclude it"
+              .formatted(table, plan),
+          "0A000");
+    }
+  }
+
+  /** Not as a prepared statement: the driver would keep one for each table. */
+  private static String firstLine(Session session, String query) throws SQLException {
+    try (Statement statement = session.connection().createStatement()) {
+      statement.setEscapeProcessing(false);
+      try (ResultSet rows = statement.executeQuery(query)) {
+        rows.next();
+        return rows.getString(1);
+      }
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package tidemark.node.bootstrap.setup;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.DatabaseLocale;
+import tidemark.node.base.postgres.DatabaseSettings;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.ServerDifferences;
+import tidemark.node.io.replica.ServerDifferences.Difference;
+
+/**
+ * Looks for {@link ServerDifferences} on the servers of a configuration. One that does not answer
+ * is skipped, and checked when the gate connects to it or builds it.
+ */
+public record DifferenceCheck(Config config) {
+  private static final Map<String, String> BRIEFLY =
+      Map.of("loginTimeout", "3", "socketTimeout", "5");
+
+  private record Model(DatabaseLocale locale, DatabaseSettings settings) {}
+
+  private interface Question<T> {
+    Optional<T> ask(Session session) throws SQLException;
+  }
+
+  /** The refusals of all copies and heads, compared with the source if {@code withSource}. */
+  List<Problem> refusals(boolean withSource) {
+    Optional<Model> source = withSource ? source() : Optional.empty();
+    List<Difference> found =
+        config.sites().stream()
+            .flatMap(site -> site.servers().stream().map(uri -> Map.entry(site, uri)))
+            .toList()
+            .parallelStream()
+            .flatMap(server -> of(server.getKey(), server.getValue(), source).stream())
+            .distinct()
+            .toList();
+    return ServerDifferences.refusals(found, config.accepted());
+  }
+
+  /**
+   * Fails if a database that is about to be filled differs. If the source is down, a copy that is
+   * in use stands for it.
+   */
+  public void admit(Site site, DatabaseUri uri, Session session) throws SQLException {
+    ServerDifferences server = new ServerDifferences(config.accepted(), site, uri, session);
+    List<Difference> found = new ArrayList<>(server.own());
+    Optional<DatabaseLocale> model =
+        config.source() instanceof DatabaseUri
+            ? source().map(Model::locale).or(() -> localeInUseBeside(uri))
+            : Optional.empty();
+    if (model.isPresent()) {
+      server.inLocale(model.get()).ifPresent(found::add);
+    }
+    if (!found.isEmpty()) {
+      throw new ProblemException(ServerDifferences.refusals(found, config.accepted()));
+    }
+  }
+
+  private List<Difference> of(Site site, DatabaseUri uri, Optional<Model> source) {
+    Question<List<Difference>> differences =
+        session -> {
+          if (PromotedCheck.problem(session, uri).isPresent()) {
+            return Optional.empty();
+          }
+          ServerDifferences server = new ServerDifferences(config.accepted(), site, uri, session);
+          List<Difference> found = new ArrayList<>(server.own());
+          if (source.isPresent()) {
+            server.inLocale(source.get().locale()).ifPresent(found::add);
+            found.addAll(server.inSettings(source.get().settings()));
+          }
+          return Optional.of(found);
+        };
+    return ask(Database.replica(uri), differences).orElse(List.of());
+  }
+
+  private Optional<Model> source() {
+    return config.source() instanceof DatabaseUri uri
+        ? ask(
+            Database.source(uri),
+            session ->
+                Optional.of(
+                    new Model(DatabaseLocale.of(session), DatabaseSettings.ofSource(session))))
+        : Optional.empty();
+  }
+
+  private Optional<DatabaseLocale> localeInUseBeside(DatabaseUri uri) {
+    Question<DatabaseLocale> ifInUse =
+        session ->
+            session.hasRelation("tidemark_data.setup")
+                ? Optional.of(DatabaseLocale.of(session))
+                : Optional.empty();
+    return config.copies().stream()
+        .filter(copy -> !copy.uri().equals(uri))
+        .flatMap(copy -> ask(Database.replica(copy.uri()), ifInUse).stream())
+        .findFirst();
+  }
+
+  private static <T> Optional<T> ask(Database database, Question<T> question) {
+    try (Scope scope = new Scope()) {
+      return question.ask(database.open(scope, "check", BRIEFLY));
+    } catch (SQLException e) {
+      return Optional.empty();
+    }
+  }
+}

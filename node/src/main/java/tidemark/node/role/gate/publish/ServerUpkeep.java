@@ -1,0 +1,70 @@
+package tidemark.node.role.gate.publish;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.ProblemException;
+import tidemark.node.base.config.Accepted;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.DatabaseSettings;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ServerDifferences;
+import tidemark.node.io.replica.ServerDifferences.Difference;
+import tidemark.node.role.gate.term.LeaderTerm;
+
+/**
+ * Keeps one copy or head like the source, on the gate's session there. It gives the database the
+ * source's settings, and fails that session for a difference that the operator has not accepted.
+ */
+final class ServerUpkeep {
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final LeaderTerm term;
+  private final Session session;
+  private final Accepted accepted;
+  private final ServerDifferences server;
+  private DatabaseSettings carried = DatabaseSettings.UNKNOWN;
+  private long checkedNanos;
+
+  /** Does it once, so before the session opens the server or publishes there. */
+  ServerUpkeep(LeaderTerm term, Site site, DatabaseUri uri, Session session) throws SQLException {
+    this.term = term;
+    this.session = session;
+    accepted = term.config().accepted();
+    server = new ServerDifferences(accepted, site, uri, session);
+    run();
+  }
+
+  /** Call it outside a transaction. */
+  void runIfDue() throws SQLException {
+    if (System.nanoTime() - checkedNanos > INTERVAL_NANOS) {
+      run();
+    }
+  }
+
+  private void run() throws SQLException {
+    List<Difference> found = new ArrayList<>(server.own());
+    DatabaseSettings wanted = term.sourceSettings().get();
+    if (!wanted.equals(carried)) {
+      for (Map.Entry<String, String> each : wanted.statementsFor(session, accepted).entrySet()) {
+        try {
+          session.execute(each.getValue());
+        } catch (SQLException e) {
+          if (!Database.isRejection(e)) {
+            throw e;
+          }
+          found.add(server.refusedSetting(each.getKey(), e));
+        }
+      }
+      carried = wanted;
+    }
+    if (!found.isEmpty()) {
+      throw new ProblemException(ServerDifferences.refusals(found, accepted));
+    }
+    checkedNanos = System.nanoTime();
+  }
+}

@@ -1,0 +1,18 @@
+-- For each of some qualified names, a digest of the view that has it and of all the relations that this reads.
+WITH RECURSIVE used(name, oid) AS (
+  SELECT nspname || '.' || relname, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE nspname || '.' || relname = ANY (?::text[])
+  UNION
+  SELECT name, refobjid FROM used JOIN pg_rewrite r ON ev_class = used.oid
+  JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid AND refclassid = 'pg_class'::regclass
+)
+SELECT name, md5(string_agg(definition, '' ORDER BY definition COLLATE "C"))
+FROM used,
+  concat(
+    used.oid::regclass, pg_get_viewdef(used.oid),
+    (SELECT concat(srvname, ftoptions) FROM pg_foreign_table JOIN pg_foreign_server s ON s.oid = ftserver
+     WHERE ftrelid = used.oid),
+    ARRAY(
+      SELECT concat(attname, ' ', format_type(atttypid, atttypmod), attcollation::regcollation, attfdwoptions)
+      FROM pg_attribute WHERE attrelid = used.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)) definition
+GROUP BY name
