@@ -8,4 +8,31 @@
   </parent>
   <artifactId>tidemark-core</artifactId>
   <description>The protocol, free of I/O, threads and clocks</description>
+
+  <build>
+    <plugins>
+      <!-- "mvn test" runs a few seeds of the simulation, and "mvn verify" the full search as well. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>search</excludedGroups>
+            </configuration>
+          </execution>
+          <execution>
+            <id>search</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>search</groups>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,18 +1,22 @@
 # A generated column outlives a change to the source's files that no version shows
 
-Open. Wrong answer.
+Unavoidable. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**How it shows.** A word is added to the source's `english.stop`. A column of `to_tsvector('english', ...)` that the replica computes then gets other values than on
+the source, and its table stays open. So would one after an edit of a stemmer, or of locale files, that leaves every version as it is.
 
-**How it showed.** A word was added to the source's `english.stop`. A column of `to_tsvector('english', ...)` then got other values than on the replica, and its table stayed open.
-By the same reasoning, so would one after a change to a stemmer, to `C.UTF-8`, or to glibc's locale files that leaves its version as it is or comes without a restart. A virtual column or a multirange of text is not proven again after an upgrade on the replica.
+**Proof.** It concerns the columns whose values the source does not send: stored ones before PostgreSQL 18, and virtual ones.
+1. Take two sessions of the source, one that read the file before the edit and one after. A session keeps what it has read, so both can be open at once.
+2. Either inserts the same row. The stored value differs by which one did. Logical decoding gives the same bytes in both cases, and every catalog is the same.
+3. So Tidemark has the same input for two different right answers. Reading the row back finds a later version, or none, and a probe of the function runs in a third session.
 
-**Cause.** Before 18 the source does not send a generated column's value, and nothing in its WAL or its catalogs says which file went into it.
+PostgreSQL itself is no better off. The function is declared immutable, so the edit also leaves the source's own index on that expression at odds with its table,
+and a subscriber differs in the same way. Only refusing every generated column of text would end it, for an edit that PostgreSQL does not support under stored values.
+The physical WAL has the stored values; a virtual column has none.
 
-**What was tried.** All that has a version or a catalog row is now compared, [on the replica](a-generated-column-outlived-a-change-on-the-replica.md) with each write of a stored column, and
-[on the source](a-generated-column-outlived-a-change-on-the-source.md) before each commit is passed on. A probe of the functions would show only the words that it tries. And each of the source's sessions
-keeps the files that it has read, so two can commit different values at once, which no check from outside can see.
+**What is not unavoidable** is fixed: all that has a version or a catalog row is compared [on the source](a-generated-column-outlived-a-change-on-the-source.md), and on the
+replica [with each write](a-generated-column-outlived-a-change-on-the-replica.md) and [after each restart](a-virtual-column-outlived-an-upgrade-of-the-replica.md).
 
-**How to avoid it.** After such a change, run `tidemark resync` for the tables with generated columns or multiranges of text. `verify` finds the differences.
+**How to avoid it.** Make the same edit on the replica, and run `tidemark resync` for the tables with generated columns. `verify` finds the differences.
 
 **Test.** `stop_words_change_on_the_source` in [it/known-issues](../../it/known-issues), expected to fail.

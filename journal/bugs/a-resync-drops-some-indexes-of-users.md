@@ -1,6 +1,6 @@
-# A resync drops a user's index that calls a function of the user's
+# A resync dropped a user's index that called a function of the user's
 
-Open. Status.
+Fixed. Status.
 
 **Found by.** Known before this round.
 
@@ -12,6 +12,10 @@ if the table was in quarantine, or is renamed in the same change.
 **What was tried.** [Making such indexes again](resync-drops-a-users-index.md), which covers all others. These would need the checks that
 the source's indexes get (`TrustedNames`), which the statement that makes the storage cannot call. A mistake there would run another role's code with Tidemark's rights.
 
-**How to avoid it.** Create the index on the source, or again after the resync.
+**Fix.** An index that cannot be made with the new storage is put off, in `tidemark.pending_indexes`. The gate builds it in the background once the table
+is open, after the checks that the source's indexes get. If that fails, the index stays on record with the reason, and is tried again after the next resync
+or restart. The former storage is found by the table's OID, so a rename does not matter.
 
-**Test.** `resync_drops_an_index_with_a_users_function` in [it/known-issues](../../it/known-issues), expected to fail.
+**Cost.** Such an index is missing for as long as it takes to build. One whose function belongs to another role waits until an administrator has taken that function over.
+
+**Test.** `UsersObjectsTest.soDoesOneWithAUsersFunctionThoughTheTableIsRenamedOrWasInQuarantine`

@@ -1,6 +1,6 @@
-# Types that are kept as text compare and sort as text
+# Types that were kept as text compared and sorted as text, unasked
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** Known before this round.
 
@@ -15,6 +15,8 @@ values are right. So the views were made to show such a column as a base type wi
 `ORDER BY id, t`, and `PARTITION BY t` with 0A000. A look-up by such a key scanned the table, `t = 'ant'` still found nothing, and only a superuser
 can create the type. It was not kept. The right order needs the source's OIDs or its C functions, and the replica has neither.
 
-**How to avoid it.** Cast such a column to `text` in conditions and sorts, on both servers. `check` and the status name the columns.
+**Fix.** [Such a type is refused](../accepting-differences.md): its table is unsupported until the operator accepts the type.
 
-**Test.** `kept_as_text_sorts_as_text` in `it/known-issues/values.py`
+**Cost.** An installation with such a column needs one line in its file before it is upgraded.
+
+**Test.** `AcceptTest.aTableWithAnInexactTypeRefusesReadersUntilThatTypeIsAccepted`

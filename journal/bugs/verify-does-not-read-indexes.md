@@ -1,6 +1,6 @@
-# `verify` exits with 0 though an index that it cannot read in full is damaged
+# `verify` exited with 0 though an index that it could not read in full was damaged
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** Known before this round.
 
@@ -14,6 +14,9 @@ a spare head's views. No way is known for Tidemark to do such damage.
 that GIN, GiST and SP-GiST have lost. A look-up in those, or in BRIN, can read most of the table, so the work for all values grows with its square. No query chooses its index.
 `amcheck` does not check GiST or BRIN, nor GIN before PostgreSQL 18.
 
-**How to avoid it.** After damage to a copy's disk, `resync` the tables whose indexes `verify` lists under "Not checked in full".
+**Fix.** Whatever is not read makes the result `incomplete`, and the exit code 1. `--rows` claims only the rows, and reads no index. A spare head holds no
+rows, so it is compared with the active one by the definitions of each table's view and of all that this reads.
 
-**Test.** `verify_misses_a_damaged_brin_index` in [it/known-issues](../../it/known-issues), expected to fail.
+**Cost.** A script that verifies a table with a GIN, GiST, SP-GiST or BRIN index needs `--rows`.
+
+**Test.** `VerifyTest.soIsOneOfAnotherKindAndWhatCannotBeReadIsNamed`, `anIndexThatThePlannerPassesOverIsNamed` and `aSpareHeadIsComparedByItsDefinitions`

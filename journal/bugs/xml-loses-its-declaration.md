@@ -1,6 +1,6 @@
-# An `xml` value loses its declaration
+# An `xml` value lost its declaration
 
-Open. Lost data.
+Fixed. Lost data.
 
 **Found by.** A tester of clients.
 
@@ -18,9 +18,9 @@ The same holds for any extension's type that prints less than it stores, and `ch
 
 Closing every table with `xml` would end the loss, and all support for values that are right.
 
-**How to avoid it.** Store such a value as `text` if its bytes count, as they do under a signature. On a single server, `tidemark resync` of a table with a key mends its `xml` and `xml[]` columns:
-stop the writes, resync and `verify` before a planned promotion.
+**Fix.** [Such a type is refused](../accepting-differences.md): its table is unsupported until the operator accepts the type. So is any base type of an extension
+that is not on a list of exact ones. With the entry, all of the above still holds.
 
-**Cost.** None beyond that of the part that is fixed.
+**Cost.** An installation with such a column needs one line in its file before it is upgraded.
 
-**Test.** `xml_keeps_its_declaration` and `tsquery_keeps_its_grouping` in `it/known-issues/values.py`
+**Test.** `AcceptTest.aTableWithAnInexactTypeRefusesReadersUntilThatTypeIsAccepted`, `LossyValuesTest`

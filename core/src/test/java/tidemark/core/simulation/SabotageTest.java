@@ -10,12 +10,14 @@ import static tidemark.core.simulation.Scenario.Kind.SAVEPOINTS;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Shows that each invariant can fail. {@link SimulationTest} passes the same seeds unsabotaged. */
+@Tag(SimulationTest.SEARCH)
 class SabotageTest {
   private static final int SEEDS_AT_ONCE = 20;
 

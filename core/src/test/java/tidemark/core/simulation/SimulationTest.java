@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -16,6 +17,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
+  /** The tag of the tests that {@code mvn verify} runs and {@code mvn test} does not. */
+  static final String SEARCH = "search";
+
   /** Such as {@code CLUSTER:146}. */
   private static final String SEED = "simulation.seed";
 
@@ -33,7 +37,15 @@ class SimulationTest {
     };
   }
 
+  @ParameterizedTest
+  @EnumSource
+  @DisabledIfSystemProperty(named = SEED, matches = ".+")
+  void aFewSeedsKeepEveryPromise(Scenario.Kind kind) {
+    LongStream.range(0, defaultSeeds(kind) / 50).parallel().forEach(seed -> runOrFail(kind, seed));
+  }
+
   @Test
+  @Tag(SEARCH)
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void everyPromiseHoldsUnderFaultsAndEveryRareBranchIsReached() {
     long first = Long.getLong("simulation.first", 0);
@@ -52,9 +64,12 @@ class SimulationTest {
     }
 
     System.out.printf("%d events; runs by branch: %s%n", events.sum(), reached);
-    assertThat(Rare.values())
-        .filteredOn(branch -> reached.getOrDefault(branch, 0) < FEWEST_RUNS)
-        .isEmpty();
+    // A search that was cut short by hand need not get everywhere.
+    if (Long.getLong("simulation.seeds", Long.MAX_VALUE) >= defaultSeeds(Scenario.Kind.PIPELINE)) {
+      assertThat(Rare.values())
+          .filteredOn(branch -> reached.getOrDefault(branch, 0) < FEWEST_RUNS)
+          .isEmpty();
+    }
   }
 
   @Test
@@ -66,6 +81,7 @@ class SimulationTest {
 
   @ParameterizedTest
   @EnumSource
+  @Tag(SEARCH)
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void aSeedRunsTheSameWayEveryTime(Scenario.Kind kind) {
     for (long seed = 0; seed < Math.min(50, defaultSeeds(kind) / 10); seed++) {
