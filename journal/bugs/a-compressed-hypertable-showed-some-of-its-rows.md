@@ -8,8 +8,8 @@ Fixed. Wrong answer.
 
 **Fix.** Three signs make a table unsupported, since no one sign covers every extension:
 - another access method than `heap`, which the event trigger sees;
-- an entry in TimescaleDB's list of hypertables with compression, or in Citus's list of tables. The comparison of the catalogs reads those every second, so a table closes when
-  compression is enabled, and mostly before any row has moved;
+- an entry in TimescaleDB's list of hypertables with compression, or in Citus's list of tables. Capture reads those every second, and also
+  before it passes on a commit that has changed the catalogs, as compressing does. With the first alone, a `DELETE` just after the compression showed in part;
 - for any other extension, a plan for `SELECT FROM ONLY` the table that is a custom or foreign scan. That is checked whenever the table is copied or verified.
 
 **Cost.** One query for each comparison, and with any extension installed, an `EXPLAIN` for each piece that is read.

@@ -12,4 +12,5 @@ vector. In the current rows' index, unpublished inserts take the places in the s
 
 **Cost.** Such a search scans the undo table. A scan still ends after `hnsw.max_scan_tuples`, 20,000 by default.
 
-**Test.** `ApproximateIndexTest`, with a stand-in. pgvector itself was tried by hand.
+**Test.** `ApproximateIndexTest`, with a stand-in. With pgvector itself, by hand and behind a stalled channel: 5,000 unpublished updates changed nothing in the answer. Beside 500 unpublished inserts
+near the query, 7 of the same 10 rows were found, where the scan that does not go on found none. The search stays approximate, and the new rows change its graph.

@@ -226,7 +226,8 @@ class VerifyTest {
         "CREATE TABLE wide (k int PRIMARY KEY, v text); CREATE TABLE fine (k text PRIMARY KEY)",
         "INSERT INTO wide SELECT generate_series(1, 400000), 'é'; INSERT INTO fine VALUES ('é')");
     try (Replication replication =
-        Replication.between(source, replica, cluster -> Replication.continuing(cluster).accept("locale"))) {
+        Replication.between(
+            source, replica, cluster -> Replication.continuing(cluster).accept("locale"))) {
       replication.catchUp();
       tamper(replica, "wide", "UPDATE %s SET v = 'e'");
       // So many buckets hold more rows than are fetched at once, and have to be split.
@@ -401,7 +402,8 @@ class VerifyTest {
 
       Database spare = site.heads().get(1).database();
       spare.execute(
-          "SET session_replication_role = replica; ALTER VIEW items RENAME later TO other");
+          "SET default_transaction_read_only = off; SET session_replication_role = replica",
+          "ALTER VIEW items RENAME later TO other");
       assertThat(verify(replication, 1).path("unread").toString())
           .contains("different definitions of public.items");
     }

@@ -27,7 +27,10 @@ class EncodingTest {
         "CREATE VIEW marked AS SELECT E'\\x81'::text AS mark",
         "INSERT INTO copied VALUES (1, 'fine'), (2, %s)".formatted(undecodable));
     try (Replication replication =
-        Replication.between(source, Servers.newDatabase(to), cluster -> Replication.continuing(cluster).accept("locale"))) {
+        Replication.between(
+            source,
+            Servers.newDatabase(to),
+            cluster -> Replication.continuing(cluster).accept("locale"))) {
       Database replica = replication.replica();
       replication.catchUp();
       source.execute(

@@ -165,7 +165,8 @@ class TablesTest {
         INSERT INTO "%1$s" VALUES ('1%1$s'); INSERT INTO bag VALUES ('%1$s')
         """
             .formatted(text));
-    try (Replication replication = Replication.between(source, Servers.newDatabase(to))) {
+    try (Replication replication =
+        Replication.between(source, Servers.newDatabase(to), cluster -> cluster.accept("locale"))) {
       replication.catchUp();
       source.execute(
           "INSERT INTO \"%1$s\" (k, large) VALUES ('2%1$s', repeat('%1$s', 400000))"

@@ -88,7 +88,8 @@ class QuarantineTest {
     Database replica = Servers.newDatabase();
     replica.execute(FORBID_GENERATED_COLUMNS);
     try (Replication replication =
-        Replication.between(source, replica, cluster -> Replication.continuing(cluster).accept("type:regclass"))) {
+        Replication.between(
+            source, replica, cluster -> Replication.continuing(cluster).accept("type:regclass"))) {
       Scenario scenario = new Scenario(replication, List.of(replication.replica()));
       scenario.aRowThatDoesNotFit();
       scenario.run();
@@ -101,7 +102,9 @@ class QuarantineTest {
     try (Site site = Site.start(new Site.Layout(2, 2, 1, false), Site::smallServer);
         Replication replication =
             Replication.between(
-                source(), forbidding(site), cluster -> Replication.continuing(cluster).accept("type:regclass"))) {
+                source(),
+                forbidding(site),
+                cluster -> Replication.continuing(cluster).accept("type:regclass"))) {
       replication.catchUp();
       Copies.awaitFollowing(replication.cluster());
       List<Database> copies = site.copies().stream().map(Site.Server::database).toList();

@@ -41,8 +41,9 @@ class SchemaTrackingTest {
             source,
             Servers.newDatabase(),
             cluster ->
-                Replication.continuing(cluster).accept(
-                    "type:xml", "type:regclass", "type:public.relation", "type:public.target"));
+                Replication.continuing(cluster)
+                    .accept(
+                        "type:xml", "type:regclass", "type:public.relation", "type:public.target"));
     replication.catchUp();
   }
 

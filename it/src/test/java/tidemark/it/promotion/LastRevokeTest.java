@@ -952,7 +952,8 @@ class LastRevokeTest {
       replica.execute("ALTER DATABASE replica OWNER TO plain");
       String plain = replica.uri().replace("postgres@", "plain@");
       try (Replication replication =
-          Replication.between(source, replica, cluster -> cluster.set("replica", plain).accept("plain-role"))) {
+          Replication.between(
+              source, replica, cluster -> cluster.set("replica", plain).accept("plain-role"))) {
         promoteAfterUnread(replication, UNKNOWN_DDL, plain);
 
         assertThat(refusal(replica, "SET ROLE clerk; TABLE cards")).isEqualTo("42501");

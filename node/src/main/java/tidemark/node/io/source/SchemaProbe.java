@@ -25,6 +25,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.sequence.SequenceLook;
+import tidemark.node.io.source.objects.RowsElsewhere;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
 import tidemark.node.io.source.objects.SourceUpgrade;
@@ -138,6 +139,16 @@ public final class SchemaProbe {
   /** See {@link SourceCatalog#withOtherBasis}. */
   public Set<Integer> withOtherBasis(List<Table> tables) throws SQLException {
     return catalog.withOtherBasis(session, tables);
+  }
+
+  /**
+   * The catalog's open tables whose rows an extension may have begun to move; see {@link
+   * RowsElsewhere}.
+   */
+  public Set<Integer> withRowsElsewhere(Catalog known) throws SQLException {
+    Set<Integer> tables = RowsElsewhere.find(session);
+    tables.removeIf(id -> known.table(id).isEmpty() || known.closed().containsKey(id));
+    return tables;
   }
 
   /** See {@code plain-writers.sql}. */

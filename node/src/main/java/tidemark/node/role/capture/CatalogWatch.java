@@ -286,6 +286,7 @@ final class CatalogWatch {
     ddl.doubtValuesOf(
         probe.withOtherBasis(
             catalog.tables().stream().filter(table -> examined.contains(table.id())).toList()));
+    ddl.doubtValuesOf(probe.withRowsElsewhere(catalog));
     if (versions.triggersLapsedSince(baseline.triggers())) {
       Set<Integer> changed = changedSinceBaseline(probe, catalog, versions);
       if (versions.triggersLapsedDuring(changed)) {

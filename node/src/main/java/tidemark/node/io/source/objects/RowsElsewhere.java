@@ -9,9 +9,9 @@ import tidemark.node.base.postgres.Session;
 /**
  * Finds the tables whose rows an extension may keep in other tables, or on other servers. The
  * system catalogs do not show that, so each extension's own list is read. A table of any other such
- * extension is found by its plan, when it is read; see {@code RestrictedTableReader}.
+ * extension is found by its plan, when it is read; see {@code ScanCheck}.
  */
-final class RowsElsewhere {
+public final class RowsElsewhere {
   /** By the relation that lists them, a query for their OIDs. */
   private static final Map<String, String> LISTS =
       Map.of(
@@ -40,7 +40,7 @@ final class RowsElsewhere {
 
   private RowsElsewhere() {}
 
-  static Set<Integer> find(Session session) throws SQLException {
+  public static Set<Integer> find(Session session) throws SQLException {
     Set<Integer> tables = new TreeSet<>();
     for (String list : session.texts(PRESENT, (Object) LISTS.keySet().toArray(String[]::new))) {
       tables.addAll(session.list(WITH_CHILDREN.formatted(LISTS.get(list)), row -> row.getInt(1)));
