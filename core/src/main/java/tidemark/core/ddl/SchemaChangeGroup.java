@@ -20,7 +20,8 @@ import tidemark.core.schema.Table;
  *   <li>changes a type: a new enum label cannot be used in the transaction that adds it;
  *   <li>closes, opens or empties a closed table, which involves that table's deferred changes;
  *   <li>takes a relation's name away. Readers look names up outside their snapshots, so they would
- *       miss the table while the consistent LSN is still before the group's earlier commits.
+ *       miss the table while the consistent LSN is still before the group's earlier commits;
+ *   <li>takes away the name of a column that the group has brought, which no view would ever have.
  * </ul>
  */
 public final class SchemaChangeGroup {
@@ -28,11 +29,13 @@ public final class SchemaChangeGroup {
   public record Member(SchemaChange schemaChange, Lsn commit, SchemaChange.Outcome outcome) {}
 
   private final List<Member> members = new ArrayList<>();
+  private final Catalog start;
   private Catalog catalog;
   private int remainingChanges;
 
   /** {@code mostChanges} bounds the group's locks and duration: each changed table counts once. */
   public SchemaChangeGroup(Catalog start, int mostChanges) {
+    this.start = start;
     catalog = start;
     remainingChanges = mostChanges;
   }
@@ -49,6 +52,7 @@ public final class SchemaChangeGroup {
     remainingChanges -= outcome.emptied().size() + replaced.size() + added;
     if (remainingChanges < 0
         || !replaced.stream().allMatch(table -> keepsName(table, after))
+        || !replaced.stream().allMatch(table -> losesOnlyEarlierColumns(table, after))
         || !keepsParentsNames(after)
         || !after.types().equals(catalog.types())
         || !after.closed().equals(catalog.closed())
@@ -73,6 +77,13 @@ public final class SchemaChangeGroup {
         .table(table.id())
         .filter(later -> later.schema().equals(table.schema()) && later.name().equals(table.name()))
         .isPresent();
+  }
+
+  private boolean losesOnlyEarlierColumns(Table table, Catalog after) {
+    List<String> lost = new ArrayList<>(table.visibleColumns());
+    after.table(table.id()).ifPresent(later -> lost.removeAll(later.visibleColumns()));
+    return lost.isEmpty()
+        || start.table(table.id()).filter(it -> it.visibleColumns().containsAll(lost)).isPresent();
   }
 
   private boolean keepsParentsNames(Catalog after) {

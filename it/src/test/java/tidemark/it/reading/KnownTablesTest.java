@@ -293,7 +293,7 @@ class KnownTablesTest {
     }
   }
 
-  /** Anyone may select from the view that keeps a name. A user's own view makes it stay. */
+  /** Anyone may select from the view that keeps a name. A user's own view makes it stay, which only a plain role's replica allows; the setting stands for that. */
   @SideBySide
   @Test
   void aKeptNameThatReturnsInAFullResyncIsNotPublic() throws SQLException {
@@ -305,7 +305,8 @@ class KnownTablesTest {
       assertThat(state(holder, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")).isEmpty();
       replication.source().execute("DROP TABLE secret");
       eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
-      replica.execute("CREATE ROLE stranger; CREATE VIEW mine AS TABLE secret");
+      replica.execute(
+          "CREATE ROLE stranger; SET tidemark.own_session = on; CREATE VIEW mine AS TABLE secret");
       state(holder, "ROLLBACK");
       replication.catchUp();
 

@@ -61,6 +61,52 @@ class PartialDumpTest {
     }
   }
 
+  /** The upgrade step for an installation whose role was no superuser, and then a restore. */
+  @SideBySide
+  @Test
+  void soItDoesOnceTheRoleIsASuperuserAndAfterARestore() {
+    Database source = Servers.newDatabase();
+    source.execute(ITEMS, "CREATE TABLE parent (k int); CREATE TABLE child () INHERITS (parent)");
+    try (Scratch scratch = Scratch.create("dump");
+        Postgres server = Servers.small(Postgres.Version.V15)) {
+      Database replica = server.createDatabase("copy");
+      replica.execute("CREATE ROLE keeper LOGIN; ALTER DATABASE copy OWNER TO keeper");
+      String uri = replica.uri().replace("postgres@", "keeper@");
+      try (Replication replication =
+          Replication.between(source, replica, cluster -> cluster.set("replica", uri))) {
+        replication.catchUp();
+        replication.run().stop();
+        replica.execute("ALTER ROLE keeper SUPERUSER");
+        replication.run().restart();
+        replication.assertSameAfter("INSERT INTO child VALUES (1)");
+      }
+      assertThat(replica.rows("SELECT evtname FROM pg_event_trigger")).hasSize(2);
+      assertThat(Replication.refusal(replica, "TABLE ONLY parent")).isEqualTo("0A000");
+      assertPartialDumpsFail(scratch, replica);
+
+      String file = scratch.folder().resolve("whole.dump").toString();
+      finish(dump(scratch, replica, "-Fc -f " + file), 0);
+      Database restored = server.createDatabase("restored");
+      List<String> restore =
+          List.of(Tools.require("pg_restore").toString(), "-j2", "-d", restored.uri(), file);
+      finish(ChildProcess.start(scratch, "pg_restore", restore), 0);
+      assertPartialDumpsFail(scratch, restored);
+    }
+  }
+
+  private static void assertPartialDumpsFail(Scratch scratch, Database database) {
+    for (String choice :
+        List.of(
+            "-t items",
+            "-a -t items",
+            "-a -t parent --inserts",
+            "--section=data -t items",
+            "--enable-row-security -a -n public",
+            "-N tidemark*")) {
+      assertThat(finish(dump(scratch, database, choice), 1)).contains("would have no rows");
+    }
+  }
+
   /** The rename is made and not yet published, so a placeholder has the table's name. */
   @SideBySide
   @Test
@@ -127,6 +173,6 @@ class PartialDumpTest {
     List<String> command = new ArrayList<>(List.of(Tools.require("pg_dump").toString()));
     command.addAll(List.of(choice.split(" ", -1)));
     command.add(database.uri());
-    return ChildProcess.start(scratch, "pg_dump" + choice.replace(" ", ""), command);
+    return ChildProcess.start(scratch, "pg_dump" + choice.replaceAll("[ /]", ""), command);
   }
 }

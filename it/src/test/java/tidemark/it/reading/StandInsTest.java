@@ -19,7 +19,7 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Site;
 
-/** A statement that is prepared while a table is closed gives no wrong answer once it is open. */
+/** A statement that is prepared on a stand-in, or on a type that is then replaced, ends with its session. So it neither answers wrongly nor fails for good. */
 class StandInsTest {
   private static final String USERS =
       """
@@ -29,6 +29,9 @@ class StandInsTest {
       INSERT INTO users VALUES (1, 'Ann@example.com', 'open', 'a=>1', 'Ann', 'x');
       CREATE TABLE bystander (id int)
       """;
+
+  private static final String FIND =
+      "PREPARE find AS SELECT id FROM users WHERE email = $1 AND login = $2 AND code = $3";
 
   /** An open transaction holds up the resync's snapshot, so the table stays closed. */
   @SideBySide
@@ -41,21 +44,22 @@ class StandInsTest {
       Replication replication = running.replication();
       replication.catchUp();
       try (Connection holder = source.connect();
-          Statement holding = holder.createStatement();
-          Connection reader = replication.replica().connect();
-          Statement reading = reader.createStatement()) {
+          Statement holding = holder.createStatement()) {
         holding.execute("BEGIN; LOCK users");
         source.execute(
             "ALTER TYPE state RENAME VALUE 'open' TO 'shut'; ALTER DOMAIN login RENAME TO account; ALTER DOMAIN code RENAME TO mark");
         eventually(
             () -> assertThat(refusal(replication.replica(), "TABLE users")).isEqualTo("40001"));
         replication.catchUp();
+        try (Connection reader = replication.replica().connect();
+          Statement reading = reader.createStatement()) {
         prepare(reading);
         String answer = refusal(replication.replica(), "SELECT tags -> 'a' FROM users");
         holding.execute("ROLLBACK");
         replication.awaitOpen();
-        assertFinds(reading);
+        assertEnded(reading, replication);
         assertThat(answer).isEqualTo("40001");
+}
       }
     }
   }
@@ -77,12 +81,10 @@ class StandInsTest {
       try (Connection reader = replication.replica().connect();
           Statement reading = reader.createStatement()) {
         prepare(reading);
-        reading.execute("PREPARE append AS SELECT id FROM users WHERE login || $1 = 'Ann@x'");
         source.execute("ALTER TABLE users DROP _tm_x");
         replication.catchUp();
         replication.awaitOpen();
-        assertThat(reading.executeQuery("EXECUTE append('@x')").next()).isTrue();
-        assertFinds(reading);
+        assertEnded(reading, replication);
       }
     }
   }
@@ -109,14 +111,64 @@ class StandInsTest {
         prepare(reading);
         writing.execute("COMMIT");
         replication.awaitOpen();
+        assertEnded(reading, replication);
+      }
+    }
+  }
+
+  /** A role that is no superuser cannot end a superuser's session, which the stand-ins protect. */
+  @SideBySide
+  @Test
+  void aSessionThatCannotBeEndedStillComparesRightly() throws SQLException {
+    try (Replication replication = Replication.withoutSuperuser(USERS)) {
+      replication.catchUp();
+      replication.source().execute("ALTER TABLE users ADD _tm_x int");
+      eventually(
+          () -> assertThat(refusal(replication.replica(), "TABLE users")).isEqualTo("40001"));
+      try (Connection reader = replication.replica().connect();
+          Statement reading = reader.createStatement()) {
+        prepare(reading);
+        replication.source().execute("ALTER TABLE users DROP _tm_x");
+        replication.awaitOpen();
         assertFinds(reading);
       }
     }
   }
 
+  @SideBySide
+  @Test
+  void onlyAReplacedTypeEndsSessions() throws SQLException {
+    try (Replication replication = Replication.of(USERS)) {
+      replication.catchUp();
+      try (Connection reader = replication.replica().connect();
+          Statement reading = reader.createStatement()) {
+        reading.execute(FIND);
+        replication.assertSameAfter(
+            "ALTER TYPE state ADD VALUE 'due'",
+            "ALTER TABLE users DROP tags",
+            "ALTER TABLE bystander ALTER id TYPE int8");
+        assertFinds(reading);
+
+        replication.source().execute("ALTER TYPE state RENAME VALUE 'open' TO 'shut'");
+        replication.awaitOpen();
+        assertEnded(reading, replication);
+      }
+    }
+  }
+
+  private static void assertEnded(Statement reading, Replication replication) throws SQLException {
+    assertThatThrownBy(() -> assertFinds(reading))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isIn("57P01", "08006"));
+    try (Connection reader = replication.replica().connect();
+        Statement again = reader.createStatement()) {
+      again.execute(FIND);
+      assertFinds(again);
+    }
+  }
+
   private static void prepare(Statement reading) throws SQLException {
-    reading.execute(
-        "PREPARE find AS SELECT id FROM users WHERE email = $1 AND login = $2 AND code = $3");
+    reading.execute(FIND);
     assertThatThrownBy(() -> assertFinds(reading))
         .isInstanceOfSatisfying(
             SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));

@@ -37,6 +37,7 @@ BEGIN
       DETAIL = 'The database is a mixture of two states, and Tidemark will not open it.',
       HINT = 'Restore into a new, empty database.';
   END IF;
+  PERFORM tidemark_data.arm_dump_guard();
   RETURN true;
 END $$;
 

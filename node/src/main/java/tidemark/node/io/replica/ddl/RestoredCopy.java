@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.ddl;
 
+import java.util.ArrayList;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -45,13 +46,16 @@ public record RestoredCopy(Session session) {
 
   /**
    * Comes before the copy is opened. Only owners and privileges make the views refuse {@code FOR
-   * SHARE}, and a restore may have left those out.
+   * SHARE}, and a restore may have left those out. The other guards that take a superuser are
+   * missing too if Tidemark's role was none when it made the views.
    */
   public void forbidRowLocks() throws SQLException {
     new DemotedRole(session).takeViewsBack();
     session.execute(
         "BEGIN; SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on; SET LOCAL jit = off");
-    List<String> repairs = session.texts(Sql.load(RestoredCopy.class, "forbid-row-locks.sql"));
+    List<String> repairs = new ArrayList<>();
+    repairs.addAll(session.texts(Sql.load(RestoredCopy.class, "missing-guards.sql")));
+    repairs.addAll(session.texts(Sql.load(RestoredCopy.class, "forbid-row-locks.sql")));
     session.execute("COMMIT");
     for (String repair : repairs) {
       session.execute("BEGIN; SET LOCAL lock_timeout = '1s'; " + repair + "; COMMIT");

@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.ddl;
 
+import tidemark.node.io.replica.view.FreedColumns;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -131,13 +132,15 @@ final class StorageMigration {
   void show(CatalogDiff diff, Map<Integer, Lsn> lastChanges) throws SQLException {
     if (!behindHead) {
       ReaderViews views = new ReaderViews(diff);
-      views.reclaimFreedNames(session);
+      FreedColumns.Earlier earlier = views.reclaimFreedNames(session);
       views.freeNames(session);
       session.execute(
           String.join(
               ";\n", views.create(id -> lastChanges.getOrDefault(id, retired.since()), "")));
       views.reattachDependents(session);
-      new FreedNames(session).hold(diff, retired.since(), LockBudget.placeholders(session));
+      int most = LockBudget.placeholders(session);
+      new FreedNames(session).hold(diff, retired.since(), most);
+      new FreedColumns(session).cover(earlier, retired.since(), most);
     }
   }
 

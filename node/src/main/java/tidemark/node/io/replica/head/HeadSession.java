@@ -138,7 +138,7 @@ public final class HeadSession {
     // At each connection, since a dump has none of these.
     session.execute("SELECT tidemark_data.set_isolation_level()");
     session.execute(HeadLayout.labelFunctionsThatFollowSettings("STABLE"));
-    session.execute("SELECT tidemark.copy_coercions()");
+    session.execute("SELECT tidemark.copy_coercions(), tidemark_data.arm_dump_guard()");
     lags = session.queryBoolean("SELECT lags FROM tidemark_data.head");
     // Rebuilt queues restart the fencing tokens of leases, as on the shards. A lease must end
     // with that, since its epoch would equal their fence again.

@@ -26,7 +26,7 @@ public record FreedNames(Session session) {
       "BEGIN EXECUTE %s; EXCEPTION WHEN undefined_table THEN END";
 
   public static String installScript() {
-    return Sql.load(FreedNames.class, "freed-names.sql");
+    return Sql.load(FreedNames.class, "freed-columns.sql") + Sql.load(FreedNames.class, "freed-names.sql");
   }
 
   /** Keeps up to {@code most} of the names that this change of the views has left free. */
@@ -101,12 +101,14 @@ public record FreedNames(Session session) {
   void release(Stream<String> names) throws SQLException {
     String[] wanted = names.toArray(String[]::new);
     if (wanted.length > 0) {
+      new FreedColumns(session).uncover(Stream.of(wanted));
       // Not by to_regclass(), which fails in a schema that our role may not use.
       remove("ARRAY[nspname, relname] IN (SELECT parse_ident(unnest(?::text[])))", (Object) wanted);
     }
   }
 
   public void releaseAll() throws SQLException {
+    new FreedColumns(session).uncoverAll();
     remove("true");
   }
 
@@ -115,6 +117,7 @@ public record FreedNames(Session session) {
    * over, with the privileges, and anyone may select from a placeholder.
    */
   public void revokeFromPublic() throws SQLException {
+    new FreedColumns(session).uncoverAll();
     for (String statement :
         session.texts(
             "SELECT format('SELECT tidemark_data.on_view(%s, %L, %L)', view, name,"

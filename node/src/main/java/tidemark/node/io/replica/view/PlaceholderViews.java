@@ -152,7 +152,7 @@ public record PlaceholderViews(Session session) {
     session.execute(
         "DO "
             + Sql.literal(
-                IF_POSSIBLE.formatted("'DROP EVENT TRIGGER IF EXISTS tidemark_placeholders'")));
+                IF_POSSIBLE.formatted("'DROP EVENT TRIGGER IF EXISTS tidemark_placeholders, tidemark_placeholders_use'")));
   }
 
   public void removeFromHead() throws SQLException {

@@ -21,6 +21,7 @@ public final class ReaderSchema {
     return QuarantineTable.installScript()
         + Sql.load(ReaderSchema.class, "readable.sql")
         + Sql.load(ReaderSchema.class, "former-install.sql")
+        + Sql.load(ReaderSchema.class, "replaced-types.sql")
         + Sql.load(ReaderSchema.class, "safe-drop.sql")
         + Sql.load(ReaderSchema.class, "names.sql")
         + Sql.load(ReaderSchema.class, "make-way.sql")

@@ -299,8 +299,14 @@ public final class ReaderViews {
   }
 
   /** On a single server, this comes before {@link #freeNames}. */
-  public void reclaimFreedNames(Session session) throws SQLException {
+  public FreedColumns.Earlier reclaimFreedNames(Session session) throws SQLException {
+    FreedColumns.Earlier earlier =
+        new FreedColumns(session)
+            .uncover(
+                Stream.concat(before.values().stream(), after.values().stream())
+                    .map(View::qualified));
     new FreedNames(session).release(after.values().stream().map(View::qualified));
+    return earlier;
   }
 
   /** Frees the old names, and the columns that are about to change. */

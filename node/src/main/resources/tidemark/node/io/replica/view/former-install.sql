@@ -6,6 +6,9 @@ DECLARE
   old regclass := to_regclass(view);
 BEGIN
   IF (SELECT relkind = 'v' FROM pg_class WHERE oid = old) AND tidemark.has_trusted_owner(old) THEN
+    INSERT INTO tidemark_data.replaced_view -- See replaced-types.sql.
+    SELECT view, jsonb_object_agg(attname, atttypid) FROM pg_attribute WHERE attrelid = old AND attnum > 0
+    HAVING count(*) > 0;
     EXECUTE format('ALTER VIEW %s RENAME TO %I', old, former);
     EXECUTE format('ALTER VIEW %s SET SCHEMA tidemark_retired_views', old);
     EXECUTE format('COMMENT ON VIEW %s IS %L', old, origin);

@@ -33,14 +33,22 @@ BEGIN
   RETURN 'guard';
 END $$;
 
--- No command gives an enum another output function, so that takes a superuser. A restored dump has the usual one again.
+-- No command gives an enum another output function, so that takes a superuser. A restored dump has the usual one again,
+-- so the restore's last step calls this too (restore.sql).
+CREATE FUNCTION tidemark_data.arm_dump_guard() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
+    UPDATE pg_type SET typoutput = 'tidemark_data.dump_guard_out'::regproc
+    WHERE oid = 'tidemark_data.dump_guard'::regtype AND typoutput = 'enum_out'::regproc;
+  END IF;
+END $$;
+
 CREATE FUNCTION tidemark_data.refuse_partial_dumps(view regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT current_setting('is_superuser')::bool THEN
     RETURN;
   END IF;
-  UPDATE pg_type SET typoutput = 'tidemark_data.dump_guard_out'::regproc
-  WHERE oid = 'tidemark_data.dump_guard'::regtype AND typoutput = 'enum_out'::regproc;
+  PERFORM tidemark_data.arm_dump_guard();
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = view AND tgname = '_tm_dump') THEN
     EXECUTE format(
       'CREATE TRIGGER _tm_dump AFTER DELETE ON %s WHEN (''guard''::tidemark_data.dump_guard IS NULL) '

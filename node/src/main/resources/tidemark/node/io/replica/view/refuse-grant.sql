@@ -26,11 +26,51 @@ BEGIN
   END IF;
 END $$;
 
--- It stays: a session that is amid a transaction would not notice a new one before its next statement has run.
-DO $$ BEGIN
-  IF current_setting('is_superuser')::bool THEN
+-- A view or a function that is made on a placeholder would never work, and a table would copy its columns. Each such
+-- command has locked it, or made something depend on its row type. A view that an older snapshot lacks may be one too.
+CREATE FUNCTION tidemark_data.refuse_use() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  placeholders oid[];
+  refused regclass;
+BEGIN
+  IF current_setting('tidemark.own_session', true) = 'on' THEN
+    RETURN;
+  END IF;
+  placeholders := ARRAY(SELECT tidemark_data.placeholders());
+  IF placeholders = '{}' AND current_setting('transaction_isolation') = 'read committed' THEN
+    RETURN;
+  END IF;
+  SELECT relation INTO refused FROM pg_locks
+  WHERE pid = pg_backend_pid() AND locktype = 'relation' AND CASE
+    WHEN relation = ANY (placeholders) THEN true
+    WHEN NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) AND relation::regclass::text <> relation::text
+      THEN (pg_identify_object('pg_class'::regclass, relation, 0)).type = 'view' END
+  UNION ALL
+  SELECT typrelid FROM pg_type y JOIN pg_depend d ON refclassid = y.tableoid AND refobjid IN (y.oid, typarray)
+  WHERE y.oid = ANY (ARRAY(SELECT reltype FROM pg_class WHERE oid = ANY (placeholders))) AND deptype = 'n'
+    AND (classid, objid) IN (SELECT classid, objid FROM pg_event_trigger_ddl_commands());
+  IF FOUND THEN
+    RAISE 'nothing can be made on % while a placeholder has its name, or in an older snapshot', refused
+      USING ERRCODE = '40001', HINT = 'Try again in a new transaction, once the table is open. See "tidemark status".';
+  END IF;
+END $$;
+
+-- They stay: a session that is amid a transaction would not notice a new one before its next statement has run.
+-- Tidemark's role may become a superuser later, so this is not only for the installation.
+CREATE FUNCTION tidemark_data.guard_placeholders() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT current_setting('is_superuser')::bool THEN
+    RETURN;
+  END IF;
+  IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'tidemark_placeholders') THEN
     CREATE EVENT TRIGGER tidemark_placeholders ON ddl_command_end WHEN TAG IN ('GRANT', 'REVOKE')
       EXECUTE FUNCTION tidemark_data.refuse_grant();
     ALTER EVENT TRIGGER tidemark_placeholders ENABLE ALWAYS;
   END IF;
+  IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'tidemark_placeholders_use') THEN
+    CREATE EVENT TRIGGER tidemark_placeholders_use ON ddl_command_end EXECUTE FUNCTION tidemark_data.refuse_use();
+    ALTER EVENT TRIGGER tidemark_placeholders_use ENABLE ALWAYS;
+  END IF;
 END $$;
+SELECT tidemark_data.guard_placeholders();

@@ -1,4 +1,4 @@
 -- For each of these views, the statement that makes it refuse every reader.
-SELECT tidemark_data.suspension(c.oid)
-FROM unnest(?::text[]) name JOIN pg_class c ON c.oid = to_regclass(name)
-WHERE tidemark.is_replicated_view(c.oid)
+SELECT tidemark_data.suspension(view)
+FROM unnest(?::text[]) name, tidemark_data.view_under(name) view
+WHERE tidemark.is_replicated_view(view)

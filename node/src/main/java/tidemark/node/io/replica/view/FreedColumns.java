@@ -1,0 +1,34 @@
+package tidemark.node.io.replica.view;
+
+import java.sql.SQLException;
+import java.util.stream.Stream;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.postgres.Session;
+
+/**
+ * On a single server, the names of columns that were dropped or renamed. A worker makes the new
+ * view before its LSN is published, and until then the old columns exist. So a <em>cover</em>, a
+ * {@linkplain PlaceholderViews placeholder} with the old columns and the new, takes the view's name
+ * and raises 40001. The transaction that publishes the LSN gives the name back.
+ */
+public record FreedColumns(Session session) {
+  /** For some names, the columns that readers could use before a change, as JSON. */
+  public record Earlier(String columns) {}
+
+  /** Comes before the views of these names are changed. The names are quoted as in SQL. */
+  Earlier uncover(Stream<String> names) throws SQLException {
+    return new Earlier(
+        session.text(
+            "SELECT tidemark_data.uncover(?::text[])", (Object) names.toArray(String[]::new)));
+  }
+
+  /** Follows the change, for up to {@code most} of its views. */
+  public void cover(Earlier earlier, Lsn until, int most) throws SQLException {
+    session.call(
+        "SELECT tidemark_data.cover(?::jsonb, ?, ?)", earlier.columns(), until.bits(), most);
+  }
+
+  void uncoverAll() throws SQLException {
+    session.call("SELECT tidemark_data.uncover(ARRAY(SELECT name FROM tidemark_data.covers))");
+  }
+}

@@ -1,0 +1,22 @@
+-- The statements that give a copy the guards that only a superuser can install, where it lacks them. The last kind
+-- lifts a cover that the publishing transaction could not (see FreedColumns).
+SELECT repair
+FROM (
+  SELECT 'SELECT tidemark_data.arm_dump_guard(), tidemark_data.guard_placeholders()'
+  WHERE current_setting('is_superuser')::bool
+  UNION ALL
+  SELECT $$CREATE OR REPLACE FUNCTION tidemark_data.at_most(int8, int8) RETURNS boolean
+    IMMUTABLE STRICT PARALLEL SAFE COST 1e-45 LANGUAGE internal AS 'int8le'$$
+  FROM pg_proc
+  WHERE oid = to_regproc('tidemark_data.at_most') AND prosrc <> 'int8le' AND current_setting('is_superuser')::bool
+  UNION ALL
+  SELECT format('SELECT tidemark_data.refuse_partial_dumps(%s::oid)', v.oid)
+  FROM pg_class v JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE relkind = 'v' AND v.oid >= 16384 AND nspname !~ '^tidemark(_data|_retired_.*)?$'
+    AND current_setting('is_superuser')::bool
+    AND CASE WHEN NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = v.oid AND tgname = '_tm_dump')
+      THEN tidemark.is_replicated_view(v.oid) END
+  UNION ALL
+  SELECT format('SELECT tidemark_data.uncover(ARRAY[%L])', name) FROM tidemark_data.covers WHERE until <= tidemark.lsn()
+) missing(repair)
+WHERE to_regclass('tidemark.promotion') IS NULL
