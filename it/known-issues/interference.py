@@ -89,51 +89,6 @@ def owners_dump_of_the_source_no_longer_restores(rig):
     assert not (error := dump_and_restore("restored")), error
 
 
-def amid_a_rename(rig, statement):
-    """Runs the statement on the replica while a rename of cards is made and not yet published."""
-    holder = session(rig.replica)
-    ask(holder, "BEGIN; SELECT 1 FROM tidemark.consistent FOR UPDATE")
-    rig.source.sql("ALTER TABLE cards RENAME TO passes")
-    assert until(lambda: rig.replica.sql("TABLE tidemark_data.freed_names"), 120), "the set-up has failed: no placeholder"
-    error = attempt(rig.replica, statement)
-    holder.close()
-    rig.same("TABLE passes", 120)
-    return error
-
-
-@expected_to_fail("privileges-do-not-pass-through-a-placeholder", fails_with="the role still reads")
-@case(config="channels = 1")
-def revoke_is_lost_on_a_plain_roles_replica(rig):
-    """Tidemark's role on the replica is no superuser. A REVOKE on a table that is being renamed succeeds, and has no effect."""
-    rig.replica.sql("CREATE ROLE clerk; CREATE ROLE plain LOGIN IN ROLE pg_signal_backend; ALTER DATABASE postgres OWNER TO plain")
-    rig.config.write_text(rig.config.read_text().replace(rig.replica.uri, rig.replica.uri.replace("postgres@", "plain@")))
-    rig.follow("CREATE TABLE cards (id int PRIMARY KEY); INSERT INTO cards VALUES (1)")
-    rig.replica.sql("GRANT SELECT ON cards TO clerk")
-    error = amid_a_rename(rig, "REVOKE SELECT ON cards FROM clerk")
-    assert error or attempt(rig.replica, "SET ROLE clerk; TABLE passes") != [(1,)], "the role still reads the table"
-
-
-@expected_to_fail("privileges-do-not-pass-through-a-placeholder", fails_with="42P01")
-@case(config="channels = 1")
-def view_on_a_placeholder_never_works(rig):
-    """A user's view that is made on a table that is being renamed says for good that the table has been dropped."""
-    rig.follow("CREATE TABLE cards (id int PRIMARY KEY); INSERT INTO cards VALUES (1)")
-    error = amid_a_rename(rig, "CREATE VIEW report AS TABLE cards")
-    assert error or (answer := attempt(rig.replica, "TABLE report")) == [(1,)], answer
-
-
-@expected_to_fail("only-and-pg-dump-treat-a-table-as-a-view", fails_with="without the row")
-@case(config="channels = 1")
-def dump_of_a_plain_roles_replica_has_no_rows(rig):
-    """Tidemark's role on the replica is no superuser. pg_dump -t or -n exits with 0, and the backup has no rows."""
-    rig.replica.sql("CREATE ROLE plain LOGIN IN ROLE pg_signal_backend; ALTER DATABASE postgres OWNER TO plain")
-    rig.config.write_text(rig.config.read_text().replace(rig.replica.uri, rig.replica.uri.replace("postgres@", "plain@")))
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (4711)")
-    for choice in (("-t", "a"), ("-n", "public")):
-        dump = client("pg_dump", *choice, rig.replica.uri)
-        assert dump.returncode or "4711" in dump.stdout, f"pg_dump {' '.join(choice)} exits with 0, without the row"
-
-
 @expected_to_fail("source-users-notice-the-sync-and-the-triggers", fails_with="55P03")
 @case()
 def short_lock_timeout_fails_behind_the_initial_sync(rig):

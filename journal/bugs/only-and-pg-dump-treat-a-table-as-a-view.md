@@ -1,17 +1,18 @@
-# Without a superuser `pg_dump` of a table has no rows
+# Without a superuser, and after a restore, `pg_dump` of a table had no rows
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**Found by.** A reading of the documents at the start of this round.
+**Found by.** A reading of the documents.
 
-**How it showed.** Where Tidemark's role on the replica is no superuser, `pg_dump -t` and `-n` exit with 0 and dump no rows. So they do in a database that was restored from a dump, until
-Tidemark next makes a view there.
+**How it showed.** Where Tidemark's role on the replica was no superuser, `pg_dump -t` and `-n` exited with 0 and dumped no rows. So they did in a database that was restored from a dump, and for the existing
+tables after the role had been made a superuser.
 
-**Cause.** Each table is a view. PostgreSQL dumps only a view's definition.
+**Cause.** Each table is a view, of which PostgreSQL dumps only the definition. [The guard](dump-of-a-table-had-no-rows.md) is an output function that only a superuser can set, and that no dump carries.
+It was set only when a view was made.
 
-**What was tried.** [An output function](dump-of-a-table-had-no-rows.md) makes such a dump fail. It is the only code of ours that `pg_dump` runs for a view, and only a superuser can give
-a type one. What this entry had about `ONLY` [is fixed](only-was-missed-after-a-quote.md).
+**Fix.** A role that is no superuser is refused, unless the operator names `plain-role` in `accept`. A restore's last step sets the function again (`arm_dump_guard()`), and so does each connection of a gate.
+That connection also installs whatever else takes a superuser and is missing: each view's trigger, the event triggers and the cheap comparison (`missing-guards.sql`).
 
-**How to avoid it.** Export with `COPY (TABLE t) TO`.
+**Cost.** With `plain-role` accepted, such a dump still has no rows. So has one of a database that a role without superuser rights has restored, or of a restored head, until Tidemark has connected.
 
-**Test.** `dump_of_a_plain_roles_replica_has_no_rows` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `PartialDumpTest.soItDoesOnceTheRoleIsASuperuserAndAfterARestore`

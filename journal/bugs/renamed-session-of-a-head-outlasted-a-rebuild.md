@@ -9,8 +9,8 @@ would get 42P01 for a view that was not yet made again.
 
 **Cause.** The rebuild, and the fence of a new head, found the heads' sessions by their name alone.
 
-**Fix.** They also end the sessions of Tidemark's own role whose last statement is one that `postgres_fdw` sends. That leaves the few milliseconds in which such a session
-is being set up, and a copy with `track_activities = off`; see [the names that are still denied](server-denies-a-name-that-exists.md).
+**Fix.** They also end the sessions of Tidemark's own role whose last statement is one that `postgres_fdw` sends. A rebuild [also ends](column-was-denied-before-its-drop-was-published.md) those that are
+being set up, or whose statements the copy does not track.
 
 **Cost.** An operator's session under Tidemark's role on that copy is ended too, if its last statement looks like one, as `EXPLAIN SELECT` does.
 

@@ -1,32 +1,24 @@
-# A server denies a table or column that exists
+# A server that is empty, old or cut off denies a table that exists, and an old snapshot one that existed
 
-Open. Wrong answer.
+Unavoidable. Wrong answer.
 
-**Found by.** Known before this round. The promise check at its start found it too.
+**Found by.** The promise check.
 
 **How it showed.** A reader gets 42P01, 3F000 or 42703, and not 40001, for a name that exists at the consistent LSN:
-- on a head or single server with an empty or old disk, or a head that is cut off or full, until Tidemark has reached it;
-- for the tables of one change beyond those for which the lock table has room (426 by default), in the moment before their drop is published;
-- for a closed table whose [placeholder](table-whose-rename-fails-is-denied.md) the server rejects too, as an event trigger can;
-- while a shard's copy is rebuilt, for a reader who has set `postgres_fdw.application_name` and [is not recognized there](renamed-session-of-a-head-outlasted-a-rebuild.md) (read, not run);
-- on a head, in a session that has read a copy before somebody drops its views, as `pg_restore --clean` does (read, not run);
-- on a head whose schema is ahead of its LSN, from when a new gate takes it over until the next publish, since that gate knows only the catalogs that the copies are at (read, not run);
-- after an initial sync, for a table that was renamed out of `include` or into `exclude` just after the snapshot, until that rename is published (read, not run);
-- for a column, in the moment before its drop or rename is published;
-- in a snapshot that is older than a published drop or rename, and for the old name of a table that a new type has taken.
+1. on a head or single server that has an empty or old disk, or that is cut off, until Tidemark has reached it;
+2. on one that rejects even a [placeholder](table-whose-rename-fails-is-denied.md), because its disk is full or an event trigger refuses it;
+3. while somebody drops Tidemark's views, as `pg_restore --clean` does, also through a head's open session on that copy;
+4. in a snapshot that is older than a published drop or rename.
 
 **Cause.** PostgreSQL looks names up before any of Tidemark's SQL runs, and in its latest catalog, whatever the reader's snapshot.
 
-**What was tried.** A [restore of a shard](head-denied-a-table-while-its-shard-was-restored.md) now lets the head in only after the views. Placeholders cover [a table's name on a single server](table-was-denied-before-its-drop-was-published.md) and
-[a head that is emptied during a full resync](emptied-head-denied-tables-during-a-full-resync.md). For a column, a placeholder with the old columns was
-built, which the publishing transaction swaps for the new view ([the patch](../experiments/attempts/server-denies-a-name-that-exists.patch)). It gave 40001 in that moment. But whatever
-else uses the name then gets the placeholder too: a `REVOKE` was silently lost, and after a `CREATE VIEW` on it the table gave 42P01 although it had been
-published. That is worse than an error that comes a moment early, so it was not kept.
+**Proof.** The parser raises these errors itself. Between a statement's arrival and that look-up PostgreSQL runs only hooks written in C, and Tidemark loads no library. So the error depends only on the statement and on the server's latest catalog.
+In 1 to 3, Tidemark has had no way to put the name into that catalog: it has not been connected since the name was made or lost, or its write was refused. A server that knew nothing of the table, and one to which it had never been
+replicated, have the same catalog, and must give the same error. A physical standby that is cut off gives 42P01 for a newer table too.
+In 4, a new snapshot must be told that the name is gone, and may find another table under it, while an old one must find it. Both read one catalog. A placeholder could outlive the drop of a whole table, but only until the source
+uses that name again. For a column nothing can: `SELECT *` must lack it in the new snapshot, and `SELECT note` must parse in the old. On the source itself, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`, then `DROP TABLE t` in another session, then `TABLE t`, gives 42P01.
+So the replica answers such a snapshot as the source does.
 
-**Why no fix is possible** for an empty or old disk: the error is raised by the parser of a database in which Tidemark has had no chance to create anything.
-Nor for an old snapshot: one name would have to be there for it, and be gone for a newer one, in a catalog that both read as of now.
+**How to avoid it.** Begin with `SELECT tidemark.consistent_lsn()`, which fails on a server that is empty, old or cut off.
 
-**How to avoid it.** Begin with `SELECT tidemark.consistent_lsn()`, which fails on a server that is empty, old or cut off. After a drop or rename on
-the source, take such an error for what it will be a moment later.
-
-**Test.** `emptied_replica_denies_a_table` and `column_is_denied_before_its_drop_is_published` in `it/known-issues`.
+**Test.** `emptied_replica_denies_a_table` in [it/known-issues](../../it/known-issues), expected to fail. The forms that could be mended [were](column-was-denied-before-its-drop-was-published.md), but for [three](a-name-can-still-go-before-it-is-published.md).

@@ -14,9 +14,9 @@ column's enum. It got 40001. Once the table was open, the statement compared cas
 - Otherwise it gets `bytea`, which has no implicit cast. So does a type of which nothing is known, and an extension's in a table that could not be created.
 - A domain over `char` or `name` gets that. The rest keep `text`.
 
-To end the readers' sessions was weighed and not built: no session can see what another has prepared, so it would end all of them at each change of a type.
+To end the readers' sessions was weighed then, and [built later](../replaced-types.md).
 
-**Cost.** On a `bytea` stand-in, `lower(email)` or a comparison with a `varchar` parameter gives 42883 and not 40001. A statement that was prepared on a stand-in [may still fail](prepared-statement-fails-after-a-type-is-replaced.md), and [one form is now wrong](concatenation-prepared-on-a-stand-in-is-wrong.md).
+**Cost.** On a `bytea` stand-in, `lower(email)` or a comparison with a `varchar` parameter gives 42883 and not 40001. A statement that was prepared on a stand-in [could still fail](prepared-statement-fails-after-a-type-is-replaced.md), and [one form was wrong](concatenation-prepared-on-a-stand-in-is-wrong.md).
 A rebuilt server denies its tables for as long as it takes to create the extensions. If the source then moves one before the rebuild has its snapshot, [a superuser has to move it on the replica](plain-role-cannot-follow-a-moved-extension.md), as after any later move.
 
 **Test.** `StandInsTest`, `StandInTypesTest`.

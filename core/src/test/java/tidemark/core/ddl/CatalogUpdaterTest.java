@@ -1,5 +1,7 @@
 package tidemark.core.ddl;
 
+import tidemark.core.log.TimedLsn;
+import tidemark.core.schema.ReadLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ class CatalogUpdaterTest {
   private static final int ROOT = 1;
   private static final int MIDDLE = 2;
   private static final int LEAF = 3;
+  private static final ReadLimit LIMIT = new ReadLimit(ReadLimit.Kind.COLUMN_GRANTS, List.of());
 
   private Catalog catalog = Catalog.EMPTY;
   private long nextTransaction = 100;
@@ -42,6 +45,48 @@ class CatalogUpdaterTest {
           new Relation(LEAF).value(type).storage(2, 2).flag(Flag.OWN_COLUMNS));
       assertThat(catalog.closed().get(LEAF).cause()).isEqualTo(Cause.VALUES_CHANGED);
     }
+  }
+
+  @Test
+  void aLimitHoldsAboveAndBelowItsTableAndNotBesideIt() {
+    int sibling = LEAF + 1;
+    start(
+        new Relation(ROOT).partitioned(),
+        new Relation(MIDDLE).partitioned().under(ROOT),
+        new Relation(LEAF).under(MIDDLE),
+        new Relation(sibling).under(ROOT));
+    grant(now(), MIDDLE, List.of(LIMIT));
+    assertThat(catalog.limits().inForce()).containsOnlyKeys(ROOT, MIDDLE, LEAF);
+    assertThat(catalog.closed()).isEmpty();
+  }
+
+  @Test
+  void aLimitIsLiftedOnlyByWhoHasSeenIt() {
+    start(new Relation(LEAF));
+    grant(now(), LEAF, List.of(LIMIT));
+    TransactionSnapshot revoker = now();
+    TransactionSnapshot earlyComparison = now();
+    grant(now(), LEAF, List.of(LIMIT));
+    grant(revoker, LEAF, List.of());
+    apply(Origin.COMPARISON, earlyComparison, new Relation(LEAF));
+    assertThat(catalog.limits().on(LEAF)).containsExactly(LIMIT);
+    apply(Origin.COMPARISON, now(), new Relation(LEAF));
+    assertThat(catalog.limits().on(LEAF)).isEmpty();
+  }
+
+  @Test
+  void aLimitStaysWithADroppedTableThatAHeadKeeps() {
+    start(new Relation(LEAF));
+    grant(now(), LEAF, List.of(LIMIT));
+    Catalog before = catalog;
+    apply(Origin.TRIGGER, now(), new Relation(LEAF).excluded());
+    assertThat(new CatalogSteps(before, catalog).keepingDropped().limits().on(LEAF))
+        .containsExactly(LIMIT);
+  }
+
+  private void grant(TransactionSnapshot snapshot, int relation, List<ReadLimit> limits) {
+    catalog =
+        new SchemaChange.LimitsChanged(snapshot, Map.of(relation, limits)).applyTo(catalog).catalog();
   }
 
   /** A column that one transaction alters twice has the same version both times. */

@@ -1,5 +1,11 @@
 package tidemark.it.reading;
 
+import tidemark.lab.rig.Site;
+import tidemark.lab.rig.Postgres;
+import tidemark.it.fixture.Servers;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
@@ -12,7 +18,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 
-/** On a single server a column keeps its name until its drop or rename is published. */
+/** A column keeps its name until its drop or rename is published. */
 class FreedColumnsTest {
   private static final String NOTES =
       """
@@ -25,6 +31,8 @@ class FreedColumnsTest {
 
   /** Nothing is published while this row is locked. */
   private static final String HOLD = "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE";
+
+  private static final int TABLES = 30;
 
   private static final String RETRY = "40001";
 
@@ -104,6 +112,59 @@ class FreedColumnsTest {
       replication.catchUp();
       assertThat(refusal(replica, "CREATE VIEW mine AS TABLE notes; TABLE mine")).isEmpty();
     }
+  }
+
+  /**
+   * The change is too large for one transaction of a head. A reader of the last table holds it up
+   * on the active head, and the spare has made all of it by then.
+   */
+  @SideBySide
+  @Test
+  void norDoesAHeadDenyANameAmidALargeChange() throws SQLException {
+    Database source = Servers.newDatabase();
+    List<Integer> numbers = IntStream.range(0, TABLES).boxed().toList();
+    source.execute(
+        each(numbers, "CREATE TABLE kept_%1$d (k int, gone int); CREATE TABLE dropped_%1$d (k int)"));
+    try (Site site = Site.start(new Site.Layout(1, 1, 2, false), FreedColumnsTest::withFewLocks);
+        Replication replication =
+            Replication.between(source, site, cluster -> cluster.set("apply.evict-after", "1h"))) {
+      replication.catchUp();
+      int serving = refusal(site.heads().get(0).database(), "TABLE kept_0").isEmpty() ? 0 : 1;
+      Database active = site.heads().get(serving).database();
+      Database spare = site.heads().get(1 - serving).database();
+      eventually(() -> assertThat(refusal(spare, "TABLE dropped_" + (TABLES - 1))).isEqualTo(RETRY));
+      String oldNames = each(numbers, "PREPARE p%1$d AS SELECT gone FROM kept_%1$d, dropped_%1$d");
+      try (OpenTransaction reader =
+          OpenTransaction.on(
+              active, "BEGIN; LOCK dropped_%d IN ACCESS SHARE MODE".formatted(TABLES - 1))) {
+        source.execute(
+            each(numbers, "ALTER TABLE kept_%1$d DROP gone; DROP TABLE dropped_%1$d"));
+        eventually(() -> assertThat(count(spare, "tidemark_data.covers")).isEqualTo(TABLES));
+        eventually(() -> assertThat(count(active, "tidemark_data.freed_names")).isPositive());
+        assertThat(refusal(spare, oldNames)).isEmpty();
+        assertThat(refusal(active, oldNames)).isEmpty();
+        reader.connection().createStatement().execute("ROLLBACK");
+      }
+      replication.awaitOpen();
+      assertThat(refusal(active, "TABLE dropped_0")).isEqualTo("42P01");
+      for (Database head : List.of(active, spare)) {
+        eventually(
+            () -> assertThat(refusal(head, "SELECT gone FROM kept_0")).isEqualTo("42703"));
+      }
+    }
+  }
+
+  private static Postgres withFewLocks() {
+    return Postgres.start(
+        Postgres.Version.NEWEST, Map.of("max_locks_per_transaction", "20", "max_connections", "60"));
+  }
+
+  private static String each(List<Integer> numbers, String statements) {
+    return numbers.stream().map(statements::formatted).collect(Collectors.joining("; "));
+  }
+
+  private static int count(Database database, String view) {
+    return database.rows("TABLE " + view).size();
   }
 
   /** Returns once the replica has made the views of this transaction. */

@@ -138,9 +138,7 @@ final class StorageMigration {
           String.join(
               ";\n", views.create(id -> lastChanges.getOrDefault(id, retired.since()), "")));
       views.reattachDependents(session);
-      int most = LockBudget.placeholders(session);
-      new FreedNames(session).hold(diff, retired.since(), most);
-      new FreedColumns(session).cover(earlier, retired.since(), most);
+      views.holdFreedNames(session, earlier, retired.since(), LockBudget.placeholders(session));
     }
   }
 

@@ -1,5 +1,8 @@
 package tidemark.node.io.replica.head;
 
+import tidemark.node.io.replica.ddl.LockBudget;
+import tidemark.node.io.replica.view.FreedNames;
+import tidemark.node.io.replica.view.FreedColumns;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,10 +99,13 @@ public record HeadLayout(
    */
   void follow(Session session, CatalogDiff diff, Lsn since) throws SQLException {
     ReaderViews views = new ReaderViews(diff);
+    FreedColumns.Earlier earlier = views.reclaimFreedNames(session);
+    new FreedNames(session).releaseForTypes(diff);
     views.lock(session);
     views.freeNames(session);
     session.execute(steps(diff, views, since).forward());
     views.reattachDependents(session);
+    views.holdFreedNames(session, earlier, since, LockBudget.placeholders(session));
     RetiredObjects.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE, List.of());
   }
 

@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.head;
 
+import tidemark.node.io.replica.view.FreedNames;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -176,6 +177,7 @@ final class HeadMigrator {
     closed.forEach(table -> differing.add(table.id()));
     PlaceholderViews placeholders = new PlaceholderViews(session);
     placeholders.removeFromHead();
+    new FreedNames(session).release(closed.stream().map(Sql::name));
     session.call(
         "SELECT tidemark_data.hide_views(?)",
         (Object) closed.stream().map(Sql::name).distinct().toArray(String[]::new));

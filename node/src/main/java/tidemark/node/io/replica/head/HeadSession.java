@@ -97,6 +97,12 @@ public final class HeadSession {
 
   private int failedEvictions;
 
+  /** Whether the next publish may have names to release, which can take long. */
+  private boolean mayHoldNames = true;
+
+  /** A spare's own LSN does not advance, so its names go by {@link #published}. */
+  private boolean isSpare;
+
   private OptionalInt readerLimit = OptionalInt.empty();
 
   /** The fencing token by which the head knows this gate, once it has begun or resumed a lease. */
@@ -317,6 +323,10 @@ public final class HeadSession {
           current.since().equals(catalogNumber.since())
               ? List.of(catalogNumber)
               : List.of(current, catalogNumber));
+      session.call(
+          "SELECT tidemark_data.release_names(greatest(tidemark.lsn(), ?))",
+          isSpare ? current.since().bits() : 0L);
+      mayHoldNames = true;
       if (now == Progress.ALL) {
         mismatched = migrator.mismatchedWith(catalogNumber);
       }
@@ -430,6 +440,7 @@ public final class HeadSession {
   }
 
   public void standBy(long activeEpoch) throws SQLException {
+    isSpare = true;
     beginForOwnQueues();
     session.call("SELECT tidemark_data.stand_by(?); COMMIT", activeEpoch);
   }
@@ -522,6 +533,17 @@ public final class HeadSession {
 
   /** The catalog in force at {@code next} must be the one that was last followed in full. */
   public TimedLsn publish(TimedLsn next) throws SQLException {
+    if (!mayHoldNames) {
+      return setLsn(next);
+    }
+    session.withNetworkTimeout(NETWORK_TIMEOUT);
+    TimedLsn consistent = setLsn(next);
+    mayHoldNames =
+        session.withNetworkTimeout(networkTimeout).queryBoolean("SELECT tidemark_data.holds_names()");
+    return consistent;
+  }
+
+  private TimedLsn setLsn(TimedLsn next) throws SQLException {
     return update(
         "UPDATE tidemark.consistent SET lsn = greatest(lsn, ?), micros = greatest(micros, ?),"
             + " mismatched = CASE WHEN lsn <= ? THEN ?::int4[] ELSE mismatched END WHERE gate_token = ?",

@@ -6,7 +6,7 @@ import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Session;
 
 /**
- * On a single server, the names of columns that were dropped or renamed. A worker makes the new
+ * The names of columns that were dropped or renamed. A single server or a head may make the new
  * view before its LSN is published, and until then the old columns exist. So a <em>cover</em>, a
  * {@linkplain PlaceholderViews placeholder} with the old columns and the new, takes the view's name
  * and raises 40001. The transaction that publishes the LSN gives the name back.
@@ -23,7 +23,7 @@ public record FreedColumns(Session session) {
   }
 
   /** Follows the change, for up to {@code most} of its views. */
-  public void cover(Earlier earlier, Lsn until, int most) throws SQLException {
+  void cover(Earlier earlier, Lsn until, int most) throws SQLException {
     session.call(
         "SELECT tidemark_data.cover(?::jsonb, ?, ?)", earlier.columns(), until.bits(), most);
   }

@@ -15,7 +15,7 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.CatalogDiff;
 
 /**
- * On a single server, the names of tables that were dropped or renamed. A worker makes that change
+ * The names of tables that were dropped or renamed. A single server or a head may make that change
  * before its LSN is published, and until then the table exists. So a {@linkplain PlaceholderViews
  * placeholder} keeps the name, and raises 40001. The transaction that publishes the LSN drops it.
  * One that has to stay longer raises 42P01 from then on.
@@ -25,12 +25,13 @@ public record FreedNames(Session session) {
   private static final String LOCK_IF_THERE =
       "BEGIN EXECUTE %s; EXCEPTION WHEN undefined_table THEN END";
 
+  /** What only a copy has. The rest is in {@link ReaderSchema#functions}. */
   public static String installScript() {
-    return Sql.load(FreedNames.class, "freed-columns.sql") + Sql.load(FreedNames.class, "freed-names.sql");
+    return Sql.load(FreedNames.class, "copy-placeholders.sql");
   }
 
   /** Keeps up to {@code most} of the names that this change of the views has left free. */
-  public void hold(CatalogDiff diff, Lsn since, int most) throws SQLException {
+  void hold(CatalogDiff diff, Lsn since, int most) throws SQLException {
     PlaceholderViews placeholders = new PlaceholderViews(session);
     List<Table> lost = placeholders.missing(diff.before(), diff.views()::contains);
     for (Table table : lost.subList(0, Math.min(most, lost.size()))) {
@@ -98,7 +99,7 @@ public record FreedNames(Session session) {
   }
 
   /** The names are qualified, and quoted as in SQL. */
-  void release(Stream<String> names) throws SQLException {
+  public void release(Stream<String> names) throws SQLException {
     String[] wanted = names.toArray(String[]::new);
     if (wanted.length > 0) {
       new FreedColumns(session).uncover(Stream.of(wanted));

@@ -89,6 +89,7 @@ public record PlaceholderViews(Session session) {
 
   /** The same for the relations that the head could not create in any form. */
   public void createOnHeadForAbsent(ReducedCatalog catalog, int most) throws SQLException {
+    new FreedNames(session).release(catalog.absent().stream().map(Sql::name));
     createForAbsent(catalog, most, table -> "");
     session.call("SELECT tidemark_data.grant_columns_of_placeholders()");
   }

@@ -25,6 +25,8 @@ public final class ReaderSchema {
         + Sql.load(ReaderSchema.class, "safe-drop.sql")
         + Sql.load(ReaderSchema.class, "names.sql")
         + Sql.load(ReaderSchema.class, "make-way.sql")
+        + Sql.load(ReaderSchema.class, "freed-columns.sql")
+        + Sql.load(ReaderSchema.class, "freed-names.sql")
         + Sql.load(ReaderSchema.class, "read-limits.sql")
         + Sql.load(ReaderSchema.class, "only.sql")
         + Sql.load(ReaderSchema.class, "virtual-column.sql")

@@ -298,7 +298,7 @@ public final class ReaderViews {
     }
   }
 
-  /** On a single server, this comes before {@link #freeNames}. */
+  /** Comes before {@link #freeNames}. */
   public FreedColumns.Earlier reclaimFreedNames(Session session) throws SQLException {
     FreedColumns.Earlier earlier =
         new FreedColumns(session)
@@ -307,6 +307,18 @@ public final class ReaderViews {
                     .map(View::qualified));
     new FreedNames(session).release(after.values().stream().map(View::qualified));
     return earlier;
+  }
+
+  /**
+   * Comes last. Keeps the names of tables and columns that the change has taken away, until {@code
+   * since} is published.
+   *
+   * @param most how many placeholders of each kind the transaction has room for
+   */
+  public void holdFreedNames(Session session, FreedColumns.Earlier earlier, Lsn since, int most)
+      throws SQLException {
+    new FreedNames(session).hold(diff, since, most);
+    new FreedColumns(session).cover(earlier, since, most);
   }
 
   /** Frees the old names, and the columns that are about to change. */

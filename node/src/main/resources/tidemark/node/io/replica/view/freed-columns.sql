@@ -1,4 +1,4 @@
--- On a single server, the names of columns that were dropped or renamed; see FreedColumns. A "cover" is a placeholder
+-- The names of columns that were dropped or renamed; see FreedColumns. A "cover" is a placeholder
 -- that has taken the name of a view until an LSN is published. Its comment says what that view is called meanwhile.
 
 CREATE VIEW tidemark_data.covers AS
@@ -87,7 +87,7 @@ BEGIN
 END $$;
 
 -- In the transaction that publishes an LSN: exchanges the names of each cover that is due and of its view, and leaves
--- the cover to drop_freed_names(). ALTER VIEW would wait for readers, so this writes the catalogs itself. A cover that a
+-- the cover to release_names(). ALTER VIEW would wait for readers, so this writes the catalogs itself. A cover that a
 -- worker has locked is about to be replaced.
 CREATE FUNCTION tidemark_data.lift_covers(lsn int8) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -96,7 +96,10 @@ DECLARE
   types oid[];
   names name[];
 BEGIN
-  FOR due IN SELECT * FROM tidemark_data.covers WHERE until <= lsn LOOP
+  FOR due IN
+    SELECT * FROM tidemark_data.covers WHERE until <= lsn
+    LIMIT current_setting('max_locks_per_transaction')::int8 * current_setting('max_connections')::int8 / 2
+  LOOP
     BEGIN
       EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE NOWAIT', due.name);
       CONTINUE WHEN to_regclass(due.name) IS DISTINCT FROM due.cover;

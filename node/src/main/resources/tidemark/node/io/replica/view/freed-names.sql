@@ -18,25 +18,14 @@ WHERE (classid, refclassid) = ('pg_rewrite'::regclass, 'pg_proc'::regclass)
   AND refobjid = to_regproc('tidemark_data.exists_until') AND nspname <> 'tidemark_retired_views'
   AND tidemark.is_replicated_view(v.oid) AND v.oid NOT IN (SELECT cover FROM tidemark_data.covers);
 
--- For refuse_grant(). One without an LSN is about to become a table's view, and keeps its privileges.
-CREATE FUNCTION tidemark_data.placeholders() RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN QUERY SELECT view FROM tidemark_data.freed_names WHERE since IS NOT NULL
-    UNION ALL SELECT cover FROM tidemark_data.covers;
-END $$;
-
 -- Such a view goes in the transaction that publishes its LSN. Nothing may hold that up: a view that is locked, or that
 -- cannot be dropped, stays until a later one.
-CREATE FUNCTION tidemark_data.drop_freed_names() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.release_names(lsn int8) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   due record;
 BEGIN
-  IF NOT EXISTS (
-    SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = 'tidemark_data.exists_until'::regproc) THEN
-    RETURN NULL;
-  END IF;
-  PERFORM tidemark_data.lift_covers(new.lsn);
-  FOR due IN SELECT view, format('%I.%I', nspname, relname) AS name FROM tidemark_data.freed_names WHERE since <= new.lsn
+  PERFORM tidemark_data.lift_covers(lsn);
+  FOR due IN SELECT view, format('%I.%I', nspname, relname) AS name FROM tidemark_data.freed_names WHERE since <= lsn
     -- A drop takes four locks.
     LIMIT current_setting('max_locks_per_transaction')::int8 * current_setting('max_connections')::int8 / 12
   LOOP
@@ -49,6 +38,19 @@ BEGIN
       NULL;
     END;
   END LOOP;
+END $$;
+
+CREATE FUNCTION tidemark_data.holds_names() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = 'tidemark_data.exists_until'::regproc);
+END $$;
+
+CREATE FUNCTION tidemark_data.drop_freed_names() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF tidemark_data.holds_names() THEN
+    PERFORM tidemark_data.release_names(new.lsn);
+  END IF;
   RETURN NULL;
 END $$;
 CREATE TRIGGER drop_freed_names AFTER UPDATE ON tidemark.consistent FOR EACH ROW WHEN (new.lsn > old.lsn)

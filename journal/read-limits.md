@@ -1,0 +1,29 @@
+# Row security and column grants: deny, until they are carried
+
+**The problem.** The documented recipe for a reader grants every view. A role that the source limits by a policy, or to some columns, then read everything, also after a promotion
+([the bug](bugs/row-security-and-column-grants-were-dropped.md)). Carrying policies means running users' expressions on the replica, which is a feature of its own. Until then the table is denied.
+
+**Who is denied.** Each relation has up to two `ReadLimit`s, each with the names of the roles that it exempts. It is an allow-list: a role that exists only on the replica has no rights at all on the source, so it is denied.
+Attributes and memberships are the replica's, which gives the operator a way to let a role in. On the source a parent's policy does not bind a query of its partition, nor the reverse. But there the reader lacks the other grant,
+and here the recipe gives it both. So a limit holds for every name under which the same rows can be read.
+
+| Where the check lives | Outcome |
+|---|---|
+| In the view, only if the table has a limit | **Chosen.** Other tables' views are byte for byte the same. A change takes the way of any schema change, so heads, waiting sites and old snapshots need nothing new. It takes the view's lock, though `GRANT` on the source takes none |
+| A table of limits that every view consults | No lock, but one more look-up in each read of every table. Not built |
+| Revoking the replica's grants | The next `GRANT ... ON ALL TABLES` undoes it, and a user's view passes its owner's rights on. Not built |
+| Closing the table | Denies the exempt roles too, and would hold a waiting site. Not built |
+
+The check is called twice: by the planner, so that `EXPLAIN` and `WHERE false` are refused too, and as the plan runs, since another role can run a kept plan. It goes by `current_user`, so a user's view on top lends no rights.
+
+**How a change gets there.** Row security and owners change by `ALTER TABLE`, whose description now has the limits. `GRANT` names no object to an event trigger and locks none. Describing its tables in full would take locks that the
+statement did not, and a concurrent `ALTER TABLE` would close them. So it has a small report of its own, `LimitsChanged`, for the tables with column grants whose catalog rows the transaction wrote.
+Two such transactions need not see each other. A report therefore always adds its limits, and lifts only those whose origin its snapshot saw (`ReadLimitsDraft`).
+
+**What comes a second later,** by the comparison of the catalogs: the `REVOKE` of a table's last column grant, which only lifts; `REASSIGN OWNED` and DDL with the triggers off, which no trigger sees; two concurrent
+statements that limit a role only together; and the limits that an upgraded installation already had, once its backlog is applied. A renamed role takes up to ten minutes.
+
+**A wrong guess.** The limits were first to be worked out from the parents whenever a view is made. But a head keeps a dropped table until the drop is published, without its entry in the catalog, and would have made its view anew
+without the check. So the catalog stores the limits in force, and `keepingDropped` keeps them.
+
+**Not covered.** A member of `pg_read_all_data` on the replica reads the storage itself, as before. A partition that is replicated without its parent has only its own limits, as on the source.
