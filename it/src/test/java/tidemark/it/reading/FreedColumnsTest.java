@@ -145,7 +145,8 @@ class FreedColumnsTest {
         assertThat(refusal(active, oldNames)).isEmpty();
         reader.connection().createStatement().execute("ROLLBACK");
       }
-      replication.awaitOpen();
+      replication.catchUp();
+      assertThat(refusal(active, each(numbers, "TABLE kept_%d"))).isEmpty();
       assertThat(refusal(active, "TABLE dropped_0")).isEqualTo("42P01");
       for (Database head : List.of(active, spare)) {
         eventually(

@@ -33,13 +33,13 @@ class StandInsTest {
   private static final String FIND =
       "PREPARE find AS SELECT id FROM users WHERE email = $1 AND login = $2 AND code = $3";
 
-  /** An open transaction holds up the resync's snapshot, so the table stays closed. */
+  /** The resync cannot print the index of a locked table, so the table keeps its stand-ins. */
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
   void whileItsTypesAreReplaced(Pairing pairing) throws SQLException {
     Database source = Servers.newDatabase(pairing.from);
-    source.execute(USERS);
+    source.execute(USERS, "CREATE INDEX ON users (email)");
     try (Pairing.Running running = pairing.start(source, Replication::continuing)) {
       Replication replication = running.replication();
       replication.catchUp();
@@ -120,9 +120,9 @@ class StandInsTest {
   @SideBySide
   @Test
   void aSessionThatCannotBeEndedStillComparesRightly() throws SQLException {
-    try (Replication replication = Replication.withoutSuperuser(USERS)) {
+    try (Replication replication = Replication.withoutSuperuser("CREATE TABLE first (id int)")) {
       replication.catchUp();
-      replication.source().execute("ALTER TABLE users ADD _tm_x int");
+      replication.source().execute(USERS + "; ALTER TABLE users ADD _tm_x int");
       eventually(
           () -> assertThat(refusal(replication.replica(), "TABLE users")).isEqualTo("40001"));
       try (Connection reader = replication.replica().connect();
