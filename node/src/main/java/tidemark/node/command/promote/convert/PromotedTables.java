@@ -1,5 +1,7 @@
 package tidemark.node.command.promote.convert;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +37,8 @@ import tidemark.node.command.promote.convert.Definitions.Statement;
  */
 public final class PromotedTables {
   private final Catalog catalog;
+  private final Supplier<Set<Integer>> limitedInDefinitions =
+      Suppliers.memoize(() -> LimitedTables.inDefinitionsOf(this));
   private final Definitions definitions;
   private final Map<Integer, Table> tables = new HashMap<>();
   private final Map<Integer, Relation> kept = new LinkedHashMap<>();
@@ -234,7 +238,9 @@ public final class PromotedTables {
 
   /** Whether row security or grants on columns cover some of the table's rows. */
   boolean isLimited(int id) {
-    return !catalog.limits().on(id).isEmpty();
+    return catalog.limits().declared().isEmpty()
+        ? limitedInDefinitions.get().contains(id)
+        : !catalog.limits().on(id).isEmpty();
   }
 
   /** What the source has and no promotion makes, each with the reason. */
