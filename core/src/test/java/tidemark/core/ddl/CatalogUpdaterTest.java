@@ -1,7 +1,5 @@
 package tidemark.core.ddl;
 
-import tidemark.core.log.TimedLsn;
-import tidemark.core.schema.ReadLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -20,6 +18,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.ReadLimit;
 import tidemark.core.schema.SourceSchemaState.Storage;
 import tidemark.core.schema.TypeOid;
 import tidemark.core.schema.UserType;
@@ -86,7 +85,9 @@ class CatalogUpdaterTest {
 
   private void grant(TransactionSnapshot snapshot, int relation, List<ReadLimit> limits) {
     catalog =
-        new SchemaChange.LimitsChanged(snapshot, Map.of(relation, limits)).applyTo(catalog).catalog();
+        new SchemaChange.LimitsChanged(snapshot, Map.of(relation, limits))
+            .applyTo(catalog)
+            .catalog();
   }
 
   /** A column that one transaction alters twice has the same version both times. */

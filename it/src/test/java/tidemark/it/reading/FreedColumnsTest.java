@@ -1,22 +1,22 @@
 package tidemark.it.reading;
 
-import tidemark.lab.rig.Site;
-import tidemark.lab.rig.Postgres;
-import tidemark.it.fixture.Servers;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 
 /** A column keeps its name until its drop or rename is published. */
 class FreedColumnsTest {
@@ -124,7 +124,9 @@ class FreedColumnsTest {
     Database source = Servers.newDatabase();
     List<Integer> numbers = IntStream.range(0, TABLES).boxed().toList();
     source.execute(
-        each(numbers, "CREATE TABLE kept_%1$d (k int, gone int); CREATE TABLE dropped_%1$d (k int)"));
+        each(
+            numbers,
+            "CREATE TABLE kept_%1$d (k int, gone int); CREATE TABLE dropped_%1$d (k int)"));
     try (Site site = Site.start(new Site.Layout(1, 1, 2, false), FreedColumnsTest::withFewLocks);
         Replication replication =
             Replication.between(source, site, cluster -> cluster.set("apply.evict-after", "1h"))) {
@@ -132,13 +134,13 @@ class FreedColumnsTest {
       int serving = refusal(site.heads().get(0).database(), "TABLE kept_0").isEmpty() ? 0 : 1;
       Database active = site.heads().get(serving).database();
       Database spare = site.heads().get(1 - serving).database();
-      eventually(() -> assertThat(refusal(spare, "TABLE dropped_" + (TABLES - 1))).isEqualTo(RETRY));
+      eventually(
+          () -> assertThat(refusal(spare, "TABLE dropped_" + (TABLES - 1))).isEqualTo(RETRY));
       String oldNames = each(numbers, "PREPARE p%1$d AS SELECT gone FROM kept_%1$d, dropped_%1$d");
       try (OpenTransaction reader =
           OpenTransaction.on(
               active, "BEGIN; LOCK dropped_%d IN ACCESS SHARE MODE".formatted(TABLES - 1))) {
-        source.execute(
-            each(numbers, "ALTER TABLE kept_%1$d DROP gone; DROP TABLE dropped_%1$d"));
+        source.execute(each(numbers, "ALTER TABLE kept_%1$d DROP gone; DROP TABLE dropped_%1$d"));
         eventually(() -> assertThat(count(spare, "tidemark_data.covers")).isEqualTo(TABLES));
         eventually(() -> assertThat(count(active, "tidemark_data.freed_names")).isPositive());
         assertThat(refusal(spare, oldNames)).isEmpty();
@@ -149,15 +151,15 @@ class FreedColumnsTest {
       assertThat(refusal(active, each(numbers, "TABLE kept_%d"))).isEmpty();
       assertThat(refusal(active, "TABLE dropped_0")).isEqualTo("42P01");
       for (Database head : List.of(active, spare)) {
-        eventually(
-            () -> assertThat(refusal(head, "SELECT gone FROM kept_0")).isEqualTo("42703"));
+        eventually(() -> assertThat(refusal(head, "SELECT gone FROM kept_0")).isEqualTo("42703"));
       }
     }
   }
 
   private static Postgres withFewLocks() {
     return Postgres.start(
-        Postgres.Version.NEWEST, Map.of("max_locks_per_transaction", "20", "max_connections", "60"));
+        Postgres.Version.NEWEST,
+        Map.of("max_locks_per_transaction", "20", "max_connections", "60"));
   }
 
   private static String each(List<Integer> numbers, String statements) {
@@ -171,8 +173,11 @@ class FreedColumnsTest {
   /** Returns once the replica has made the views of this transaction. */
   private static void change(Replication replication, String ddl) {
     String marker = "after_" + Integer.toHexString(ddl.hashCode());
-    replication.source().execute(ddl + "; CREATE SCHEMA %1$s; CREATE TABLE %1$s.t ()".formatted(marker));
+    replication
+        .source()
+        .execute(ddl + "; CREATE SCHEMA %1$s; CREATE TABLE %1$s.t ()".formatted(marker));
     eventually(
-        () -> assertThat(refusal(replication.replica(), "TABLE " + marker + ".t")).isEqualTo(RETRY));
+        () ->
+            assertThat(refusal(replication.replica(), "TABLE " + marker + ".t")).isEqualTo(RETRY));
   }
 }

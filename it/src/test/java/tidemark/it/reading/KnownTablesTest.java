@@ -293,7 +293,10 @@ class KnownTablesTest {
     }
   }
 
-  /** Anyone may select from the view that keeps a name. A user's own view makes it stay, which only a plain role's replica allows; the setting stands for that. */
+  /**
+   * Anyone may select from the view that keeps a name. A user's own view makes it stay, which only
+   * a plain role's replica allows; the setting stands for that.
+   */
   @SideBySide
   @Test
   void aKeptNameThatReturnsInAFullResyncIsNotPublic() throws SQLException {

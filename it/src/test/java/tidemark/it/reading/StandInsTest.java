@@ -19,7 +19,10 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Site;
 
-/** A statement that is prepared on a stand-in, or on a type that is then replaced, ends with its session. So it neither answers wrongly nor fails for good. */
+/**
+ * A statement that is prepared on a stand-in, or on a type that is then replaced, ends with its
+ * session. So it neither answers wrongly nor fails for good.
+ */
 class StandInsTest {
   private static final String USERS =
       """
@@ -52,14 +55,14 @@ class StandInsTest {
             () -> assertThat(refusal(replication.replica(), "TABLE users")).isEqualTo("40001"));
         replication.catchUp();
         try (Connection reader = replication.replica().connect();
-          Statement reading = reader.createStatement()) {
-        prepare(reading);
-        String answer = refusal(replication.replica(), "SELECT tags -> 'a' FROM users");
-        holding.execute("ROLLBACK");
-        replication.awaitOpen();
-        assertEnded(reading, replication);
-        assertThat(answer).isEqualTo("40001");
-}
+            Statement reading = reader.createStatement()) {
+          prepare(reading);
+          String answer = refusal(replication.replica(), "SELECT tags -> 'a' FROM users");
+          holding.execute("ROLLBACK");
+          replication.awaitOpen();
+          assertEnded(reading, replication);
+          assertThat(answer).isEqualTo("40001");
+        }
       }
     }
   }

@@ -195,7 +195,10 @@ class UpgradeObstaclesTest {
         Releases releases = new Releases()) {
       Database source = server.createDatabase("ledger");
       Database replica = Servers.newDatabase();
-      source.execute(TABLE, "CREATE VIEW total AS SELECT sum(v) FROM accounts", "GRANT SELECT (id) ON accounts TO pg_monitor");
+      source.execute(
+          TABLE,
+          "CREATE VIEW total AS SELECT sum(v) FROM accounts",
+          "GRANT SELECT (id) ON accounts TO pg_monitor");
       try (Replication replication = start(releases, source, replica, UnaryOperator.identity())) {
         replication.assertSame();
         replica.execute("GRANT SELECT ON accounts TO pg_monitor");
@@ -212,7 +215,8 @@ class UpgradeObstaclesTest {
 
         finish(replication.cluster().command("promote", "--source-lost", "--yes"), 0);
         assertThat(replica.value("TABLE total")).isEqualTo("20");
-        assertThat(refusal(replica, "SET ROLE pg_monitor; SELECT v FROM accounts")).isEqualTo("42501");
+        assertThat(refusal(replica, "SET ROLE pg_monitor; SELECT v FROM accounts"))
+            .isEqualTo("42501");
         assertThat(refusal(replica, "INSERT INTO accounts VALUES (1)")).isEqualTo("23505");
       }
     }

@@ -32,12 +32,13 @@ class UpgradeTest {
       CREATE TYPE mood AS ENUM ('sad', 'glad');
       CREATE TABLE accounts (id int PRIMARY KEY, balance int8, mood mood, twice int8 GENERATED ALWAYS AS (balance * 2) STORED);
       CREATE INDEX ON accounts (balance);
-      CREATE TABLE keyless (a int, b text); ALTER TABLE keyless ENABLE ROW LEVEL SECURITY;
+      CREATE TABLE keyless (a int, b text);
       CREATE TABLE events (id int PRIMARY KEY, body text) PARTITION BY RANGE (id);
       CREATE TABLE early PARTITION OF events FOR VALUES FROM (0) TO (100);
       CREATE TABLE late PARTITION OF events DEFAULT;
       CREATE TABLE batch (id int PRIMARY KEY, body text);
       CREATE TABLE altered_before (id int PRIMARY KEY, dropped int);
+      ALTER TABLE altered_before ENABLE ROW LEVEL SECURITY;
       CREATE TABLE altered_meanwhile (id int PRIMARY KEY);
       CREATE TABLE altered_after (id int PRIMARY KEY);
       CREATE TABLE altered_and_closed (id int PRIMARY KEY, v int);
@@ -140,7 +141,7 @@ class UpgradeTest {
       replication.assertSameAfter("ALTER TABLE altered_before DROP dropped, ADD v int DEFAULT 5");
       replica.execute(
           "CREATE VIEW altered_report AS SELECT sum(balance) FROM accounts",
-          "GRANT SELECT ON altered_before, keyless TO pg_monitor");
+          "GRANT SELECT ON altered_before TO pg_monitor");
       String slot = source.value("SELECT slot_name FROM pg_replication_slots");
       List<String> kept = whatMustStay(source, servers);
 
@@ -170,7 +171,9 @@ class UpgradeTest {
       replication.assertSameAfter(WRITES, "ALTER TABLE altered_after ADD v int DEFAULT 7");
       assertThat(whatMustStay(source, servers)).isEqualTo(kept);
       eventually(
-          () -> assertThat(refusal(replica, "SET ROLE pg_monitor; TABLE keyless")).isEqualTo("42501"));
+          () ->
+              assertThat(refusal(replica, "SET ROLE pg_monitor; TABLE altered_before"))
+                  .isEqualTo("42501"));
       assertThat(replica.value("TABLE altered_report"))
           .isEqualTo(source.value("SELECT sum(balance) FROM accounts"));
       for (ChildProcess node : replication.cluster().nodes()) {

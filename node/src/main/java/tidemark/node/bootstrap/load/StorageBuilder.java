@@ -59,7 +59,9 @@ final class StorageBuilder {
     loader.executeEach(loader.texts(SchemaMarker.DROP_ALL));
     loader.execute(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND (%s OR %s)"
-            .formatted(ForeignServer.READERS_SESSIONS, behindHead ? ForeignServer.UNTOLD_SESSIONS : "false"));
+            .formatted(
+                ForeignServer.READERS_SESSIONS,
+                behindHead ? ForeignServer.UNTOLD_SESSIONS : "false"));
     Set<Integer> keptIds = new HashSet<>(kept.stream().map(Table::id).toList());
     revokeWhereNamesMoved();
     removeAllBut(keptIds);

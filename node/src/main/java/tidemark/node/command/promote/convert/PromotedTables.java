@@ -1,6 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.schema.Catalog;

@@ -1,7 +1,7 @@
 package tidemark.node.io.replica.ddl;
 
-import java.util.ArrayList;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;

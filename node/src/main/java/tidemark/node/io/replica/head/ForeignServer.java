@@ -43,8 +43,8 @@ public record ForeignServer(Session session, String name) {
           + "|(DECLARE|CLOSE|FETCH [0-9]+ FROM|MOVE BACKWARD ALL IN) c[0-9])')";
 
   /**
-   * The same for those that {@code postgres_fdw} is still setting up, or whose statements the server
-   * does not track. That may fit an operator's new session too.
+   * The same for those that {@code postgres_fdw} is still setting up, or whose statements the
+   * server does not track. That may fit an operator's new session too.
    */
   public static final String UNTOLD_SESSIONS =
       "usename = session_user AND NOT application_name ^@ 'tidemark ' AND backend_type = 'client backend'"

@@ -1,8 +1,5 @@
 package tidemark.node.io.replica.head;
 
-import tidemark.node.io.replica.ddl.LockBudget;
-import tidemark.node.io.replica.view.FreedNames;
-import tidemark.node.io.replica.view.FreedColumns;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,12 +21,15 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.ddl.ReversibleScript;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.PrivateObjects;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.layout.TrustedNames;
+import tidemark.node.io.replica.view.FreedColumns;
+import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderSchema;
 import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;

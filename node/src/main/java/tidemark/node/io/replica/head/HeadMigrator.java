@@ -1,6 +1,5 @@
 package tidemark.node.io.replica.head;
 
-import tidemark.node.io.replica.view.FreedNames;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +21,7 @@ import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.quarantine.ContainedChange;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.PlaceholderViews;
 
 /**

@@ -539,7 +539,9 @@ public final class HeadSession {
     session.withNetworkTimeout(NETWORK_TIMEOUT);
     TimedLsn consistent = setLsn(next);
     mayHoldNames =
-        session.withNetworkTimeout(networkTimeout).queryBoolean("SELECT tidemark_data.holds_names()");
+        session
+            .withNetworkTimeout(networkTimeout)
+            .queryBoolean("SELECT tidemark_data.holds_names()");
     return consistent;
   }
 

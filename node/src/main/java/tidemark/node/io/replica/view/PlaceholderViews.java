@@ -153,7 +153,8 @@ public record PlaceholderViews(Session session) {
     session.execute(
         "DO "
             + Sql.literal(
-                IF_POSSIBLE.formatted("'DROP EVENT TRIGGER IF EXISTS tidemark_placeholders, tidemark_placeholders_use'")));
+                IF_POSSIBLE.formatted(
+                    "'DROP EVENT TRIGGER IF EXISTS tidemark_placeholders, tidemark_placeholders_use'")));
   }
 
   public void removeFromHead() throws SQLException {
