@@ -3,7 +3,6 @@ package tidemark.core.gate;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 
@@ -28,7 +27,7 @@ public final class GateHistory {
 
   public GateHistory(MaxSkew skew) {
     isBounded = skew.micros() != Long.MAX_VALUE;
-    skewNanos = TimeUnit.MICROSECONDS.toNanos(skew.micros());
+    skewNanos = Math.min(skew.micros(), Long.MAX_VALUE / 1000) * 1000;
     stepNanos = skewNanos / STEPS_PER_SKEW;
   }
 
