@@ -50,6 +50,7 @@ has already published past their closing: none has a whole state to keep, and th
 ## What else the default brought to light
 - [Waiting shards stopped at any replaced type](bugs/waiting-shards-stopped-at-a-replaced-type.md). No schema test had run on them.
 - `resync` looked for its table's failure at the published LSN, which never gets there, and `resync --all` waited for that LSN without an end. Both now fail with the table's reason.
+- A table that is truncated several times a second never ends its resync, since each truncation starts it over. One that the first sync leaves out therefore holds no site. One that was whole does, until there is a pause of some 300 ms.
 - The fuzzer waited for the source's LSN while its own open transaction held up a resync. It now runs on both kinds of site.
 
 ## What it costs

@@ -132,14 +132,13 @@ public record Catalog(
   }
 
   /**
-   * For the catalog of an initial sync. A table that it left closed is new, unless an earlier
-   * set-up had it whole.
+   * For the catalog of an initial sync. A table that it left closed holds no site, unless an
+   * earlier set-up had it whole.
    */
   public Catalog afterSync(Set<Integer> onceWhole) {
     Map<Integer, ClosureReason> judged = new TreeMap<>(closed);
     judged.replaceAll(
-        (id, each) ->
-            each.withHold(onceWhole.contains(id) ? SiteHold.ALWAYS : SiteHold.WHILE_COPYABLE));
+        (id, each) -> each.withHold(onceWhole.contains(id) ? SiteHold.ALWAYS : SiteHold.NEVER));
     return withClosed(judged);
   }
 

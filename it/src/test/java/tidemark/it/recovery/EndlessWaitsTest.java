@@ -127,10 +127,11 @@ class EndlessWaitsTest {
               source,
               replica,
               cluster ->
-                  cluster
-                      .set("replica", replica.uri().replace("postgres@", "plain@"))
-                      .accept("plain-role")
-                      .set("apply.evict-after", "\"300ms\""))) {
+                  Replication.continuing(
+                      cluster
+                          .set("replica", replica.uri().replace("postgres@", "plain@"))
+                          .accept("plain-role")
+                          .set("apply.evict-after", "\"300ms\"")))) {
         replication.catchUp();
         try (OpenTransaction reader = OpenTransaction.on(replica, "BEGIN; TABLE one")) {
           source.execute("ALTER TABLE docs RENAME v TO w; UPDATE docs SET w = 5");

@@ -373,7 +373,10 @@ class NewQueuesTest {
       Postgres lost = other.servers().get(0).postgres();
       Database far = other.servers().get(0).database();
       try (Replication replication =
-          Replication.between(source, server.createDatabase("replica"), it -> it.site(other))) {
+          Replication.between(
+              source,
+              server.createDatabase("replica"),
+              it -> Replication.continuing(it.site(other)))) {
         awaitCount(replication, far, "10");
         replication.assertSame();
         lost.stop();

@@ -285,7 +285,8 @@ class OneMachineTest {
     Map<String, String> settings =
         Map.of("shared_buffers", "32MB", "max_prepared_transactions", "1");
     try (Site site = Site.start(new Site.Layout(1, 1, 1, false), () -> Postgres.start(settings));
-        Replication replication = replicate(site, each -> each.set("apply.evict-after", "1s"))) {
+        Replication replication =
+            replicate(site, each -> Replication.continuing(each).set("apply.evict-after", "1s"))) {
       Database head = replication.replica();
       replication.assertSame();
       replication.assertSameAfter("CREATE TABLE others (k int PRIMARY KEY)");

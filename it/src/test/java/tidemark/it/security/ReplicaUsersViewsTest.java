@@ -115,7 +115,7 @@ class ReplicaUsersViewsTest {
     Database replica = Servers.newDatabase();
     replica.execute(
         "CREATE SCHEMA a AUTHORIZATION pg_checkpoint; CREATE SCHEMA b AUTHORIZATION pg_checkpoint");
-    try (Replication replication = Replication.between(source, replica)) {
+    try (Replication replication = Replication.between(source, replica, Replication::continuing)) {
       replication.catchUp();
       replica.execute("GRANT SELECT ON a.t TO pg_checkpoint", SWAP_SCHEMAS);
 
