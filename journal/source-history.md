@@ -38,9 +38,8 @@ messages that it reads, and capture continues with the same stream (`WalRereader
 [could stop the bookie for good](bugs/a-restart-filled-the-bookies-disk.md), so the price is paid again.
 
 ## What cannot be closed
-- **A restore in the middle of a connection that survives it.** A server set back with its memory sends bytes that we have already
-  acknowledged, and so as a rule cannot go on with our TCP stream. If less was lost than fits in its send window, TCP may splice the two
-  histories. The protocol has no checksum over the stream, so that is noticed only if the splice breaks a message, or TLS.
+- **A restore in the middle of a connection that survives it.** If the lost commits were still in flight, TCP may splice the two histories
+  ([the conditions, and the proof](bugs/a-revert-can-splice-the-replication-stream.md)).
 
 `tidemark verify` finds that. A new commit with the LSN and time of a lost one [is noticed](bugs/short-restore-with-the-same-commit-times-goes-unnoticed.md).
 

@@ -101,42 +101,6 @@ def lsn_goes_back_when_everything_is_restored(rig):
     assert after >= seen, f"the consistent LSN has gone back from {seen:X} to {before:X}, and is {after:X} after the resync"
 
 
-@expected_to_fail("second-site-is-overwritten-if-the-node-is-restored-with-its-memory", fails_with="has lost the only copy of row 1")
-@case(Cluster, servers="replica far", sites="replica = {replica}\nsites.second.replica = {far}", nodes={})
-def second_site_is_overwritten_if_one_attempt_reads_both_histories(rig):
-    """The main site is restored while the second is away. Its cursors get the new history's attempt, as if capture had gone on from memory."""
-    def rows():
-        return attempt(rig.far, "TABLE bystander ORDER BY id")
-
-    def is_kept():
-        return "WAL that the source has lost" in rig.log()
-
-    rig.follow("", 200)
-    rig.kill()
-    restore_source, restore_replica = back_up(rig.source, rig.replica)
-    rig.start()
-    replicate(rig, 1, rig.far)
-    rig.kill()
-    rig.far.stop()
-    lost = rig.end()
-
-    restore_source()
-    restore_replica()
-    advance_wal(rig, lost)
-    shutil.rmtree(rig.folder / "tidemark-data")
-    rig.start()
-    assert rig.reaches(rig.replica, 200), f"the set-up has failed: {rig.log()[-3000:]}"
-    replicate(rig, 2, rig.replica)  # No snapshot has this row, so capture has accepted the source.
-    rig.kill()
-
-    rig.far.start()
-    (noted,), = rig.source.sql("SELECT last_value FROM pg_sequences WHERE sequencename = 'attempt'")
-    rig.far.sql(f"SET tidemark.own_session = on; UPDATE tidemark_data.channel SET attempt = {noted}")
-    rig.start()
-    assert eventually(lambda: rows() == [(2,)] or is_kept(), 200), f"the set-up has failed: {rows()} {rig.log()[-3000:]}"
-    assert is_kept(), "the second site has lost the only copy of row 1"
-
-
 @expected_to_fail("second-site-needs-an-operator-if-the-source-has-no-record-either", fails_with="the second site waits for an operator")
 @case(Cluster, servers="replica far", sites="replica = {replica}\nsites.second.replica = {far}", nodes={})
 def second_site_waits_beside_an_always_trigger(rig):
@@ -239,3 +203,32 @@ def replica_from_before_a_fresh_start_needs_an_operator(rig):
     rig.replica.start()
     rig.start()
     assert rig.caught_up(45), "the replica waits for an operator"
+
+
+@expected_to_fail("a-revert-can-splice-the-replication-stream", fails_with="the replica has the lost row")
+@case(Cluster, **SINGLE)
+def revert_splices_the_replication_stream(rig):
+    """A proxy delivers the bytes of a lost commit in place of an equally long one, as TCP does if the lost one was in flight at the revert."""
+    def pump(origin, target, is_answer):
+        with contextlib.suppress(OSError), origin, target:
+            while data := origin.recv(1 << 16):
+                target.sendall(data.replace(b"row-that-is-kept", b"row-that-is-lost") if is_answer else data)
+
+    def serve():
+        with contextlib.suppress(OSError):
+            while True:
+                client = listener.accept()[0]
+                server = socket.create_connection((rig.source.host, rig.source.port))
+                threading.Thread(target=pump, args=(client, server, False), daemon=True).start()
+                threading.Thread(target=pump, args=(server, client, True), daemon=True).start()
+
+    listener = rig.enter_context(socket.create_server(("127.0.0.1", 0)))
+    threading.Thread(target=serve, daemon=True).start()
+    address = f"@{rig.source.host}/"
+    assert address in rig.config.read_text(), "the set-up has failed"
+    rig.config.write_text(rig.config.read_text().replace(address, f"@127.0.0.1:{listener.getsockname()[1]}/"))
+    rig.follow("CREATE TABLE words (word text PRIMARY KEY)")
+    rig.source.sql("INSERT INTO words VALUES ('row-that-is-kept')")
+    replicate(rig, 1, rig.replica)
+    assert rig.command("verify", "--source", rig.source.uri)[0] == 1, "the set-up has failed: verify finds nothing"
+    assert rig.replica.sql("TABLE words") == [("row-that-is-kept",)], "the replica has the lost row, and goes on"

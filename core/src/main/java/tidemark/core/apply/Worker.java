@@ -43,6 +43,7 @@ public final class Worker {
 
   private final int channel;
   private final PendingFrames pendingFrames;
+  private final Lsn published;
 
   // The progress so far. ChannelProgress and its Cursor say what each field means.
   private TimedLsn applied;
@@ -85,6 +86,12 @@ public final class Worker {
   private Optional<TimedLsn> forgottenPart = Optional.empty();
 
   public Worker(int channel, ChannelProgress recovered) {
+    this(channel, recovered, Lsn.ZERO);
+  }
+
+  /** The copy has {@code published} from these queues, so no part at or below that can be new. */
+  public Worker(int channel, ChannelProgress recovered, Lsn published) {
+    this.published = published;
     this.channel = channel;
     pendingFrames = new PendingFrames(channel, recovered.cursor());
     applied = recovered.applied();
@@ -281,6 +288,12 @@ public final class Worker {
         changeStage(batch, new StagedChanges.RollBack(channel, part.stream(), 0));
       }
       return true;
+    }
+    if (published.covers(part.commit().lsn())) {
+      throw Frame.brokenChain(
+          channel,
+          "The copy has published %s without the commit at %s. The source may have been restored with the queues."
+              .formatted(published, part.commit()));
     }
     if ((streamed
             && !applyChunks(part.stream(), StagedChanges.Staged::changes, part, batch, staged))

@@ -21,10 +21,12 @@ import tidemark.core.log.TimedLsn;
  * whatever its number. The source notes the last attempt that accepted it, which tells when the
  * list has lost entries.
  *
+ * <p>It cannot tell two histories apart that one attempt has read. The receipts do that.
+ *
  * @param list by capture attempt
  */
-public record Admissions(List<Admission> list) {
-  public static final Admissions NONE = new Admissions(List.of());
+public record Admissions(List<Admission> list, Receipts receipts) {
+  public static final Admissions NONE = of(List.of());
 
   static final int MOST = 1000;
 
@@ -92,6 +94,18 @@ public record Admissions(List<Admission> list) {
     }
   }
 
+  public Admissions {
+    receipts = Objects.requireNonNullElse(receipts, Receipts.NONE);
+  }
+
+  private static Admissions of(List<Admission> list) {
+    return new Admissions(list, Receipts.NONE);
+  }
+
+  public Admissions withReceipts(Receipts next) {
+    return new Admissions(list, next);
+  }
+
   /** Zero if there is none. A new attempt must have a higher number. */
   public long last() {
     return list.isEmpty() ? 0 : list.get(list.size() - 1).attempt();
@@ -122,7 +136,8 @@ public record Admissions(List<Admission> list) {
   /** No copy is judged by {@code commitLimit}, which is what the operator's command found. */
   public Admissions resynced(long attempt, Lsn commitLimit, String run) {
     Limits found = new Limits(Lsn.MAX, commitLimit);
-    return with(new Admissions(List.of(new Admission(0, attempt, Kind.RESYNCED, found, run))));
+    return with(of(List.of(new Admission(0, attempt, Kind.RESYNCED, found, run))))
+        .withReceipts(receipts.cleared());
   }
 
   public Admissions interrupted(long attempt, Limits limits, String run) {
@@ -163,11 +178,12 @@ public record Admissions(List<Admission> list) {
                     it.kind() == Kind.FORGOTTEN && it.attempt() > first
                         ? new Admission(it.since(), it.attempt(), Kind.BEGUN, it.limits(), "")
                         : it)
-            .toList());
+            .toList(),
+        receipts);
   }
 
   private Admissions with(long attempt, Kind kind, Limits limits, String run) {
-    return with(new Admissions(List.of(new Admission(attempt, attempt, kind, limits, run))));
+    return with(of(List.of(new Admission(attempt, attempt, kind, limits, run))));
   }
 
   /**
@@ -178,14 +194,18 @@ public record Admissions(List<Admission> list) {
     List<Long> ours =
         list.stream().filter(it -> it.kind() != Kind.BEGUN).map(Admission::attempt).toList();
     if (ours.isEmpty() || duplicate.lists(ours.get(ours.size() - 1))) {
-      return with(duplicate);
+      return with(duplicate).withReceipts(receipts.completedBy(duplicate.receipts));
     }
     long shared = ours.stream().filter(duplicate::lists).reduce(0L, Math::max);
     return with(
-        new Admissions(
+        of(
             duplicate.list.stream()
                 .takeWhile(it -> it.attempt() <= shared || (shared > 0 && it.kind() == Kind.BEGUN))
                 .toList()));
+  }
+
+  public Admissions completedBySource(Admissions duplicate) {
+    return completedBy(duplicate).withReceipts(receipts.orLater(duplicate.receipts));
   }
 
   /** The last so many entries, behind a gap that stands for the others. */
@@ -197,7 +217,7 @@ public record Admissions(List<Admission> list) {
             .mapToLong(Admission::attempt)
             .max()
             .orElse(0);
-    return new Admissions(list.subList(cut, list.size())).noted(dropped);
+    return new Admissions(list.subList(cut, list.size()), receipts).noted(dropped);
   }
 
   private boolean lists(long attempt) {
@@ -224,7 +244,7 @@ public record Admissions(List<Admission> list) {
       Admission folded = all.remove(first);
       all.set(first, folded.foldInto(all.get(first)));
     }
-    return new Admissions(List.copyOf(all));
+    return new Admissions(List.copyOf(all), receipts);
   }
 
   /**
@@ -265,8 +285,13 @@ public record Admissions(List<Admission> list) {
         .filter(limit -> !limit.covers(EarlyClosures.resumable(applied.lsn())));
   }
 
+  /** Whether an operator has since given up what this attempt put into the copies. */
+  public boolean isGivenUp(long attempt) {
+    return list.stream().anyMatch(it -> it.kind() == Kind.RESYNCED && it.attempt() > attempt);
+  }
+
   private Stream<Admission> after(long attempt) {
-    return list.stream().anyMatch(it -> it.kind() == Kind.RESYNCED && it.attempt() > attempt)
+    return isGivenUp(attempt)
         ? list.stream().filter(each -> each.kind() == Kind.INTERRUPTED)
         : list.stream().filter(each -> each.attempt() > attempt);
   }

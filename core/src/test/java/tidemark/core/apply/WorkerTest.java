@@ -70,6 +70,20 @@ class WorkerTest {
   }
 
   @Test
+  void aNewPartBelowWhatIsPublishedStopsTheChannel() {
+    Worker idle =
+        new Worker(0, ChannelProgress.start(at(0), QueueOffset.start(at(0))), at(20).lsn());
+    ByteWriter body = new ByteWriter(0);
+    new FrameItem.Part(at(10), 10, FrameItem.NO_STREAM, List.of(insertInto(TABLE))).writeTo(body);
+    idle.receive(new Frame(0, 1, false, idle.received(), at(10), false, body.toArray()));
+    ApplyLimit limit = new ApplyLimit(at(30), TimedLsn.MAX, DurableWatermark.UNKNOWN);
+
+    assertThatThrownBy(() -> idle.fill(batch, limit, NOTHING_STAGED, BATCH_BYTES))
+        .hasMessageContaining("without the commit at");
+    assertThat(writes()).isEmpty();
+  }
+
+  @Test
   void everyCommittedVersionOfARowIsKept() {
     receive(10, change(UPDATE, "1", "a", "x"));
     receive(20, change(UPDATE, "1", "b", "x"));

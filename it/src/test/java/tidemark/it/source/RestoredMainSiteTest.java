@@ -1,6 +1,5 @@
 package tidemark.it.source;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -10,13 +9,12 @@ import static tidemark.it.source.Sources.createSource;
 import static tidemark.it.source.Sources.overtake;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +26,7 @@ import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
+import tidemark.it.fixture.SteadyWriter;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
@@ -518,15 +517,15 @@ class RestoredMainSiteTest {
 
   /**
    * The second site is made to look as if one attempt had read both histories, as after a restore
-   * with the node's memory, and as if the queues had given it up.
+   * with the node's memory, and as if the queues had given it up. No time is missing in between.
    */
   @SideBySide
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSecondSiteKeepsACommitFromATimeInWhichTheSourceHasNone(boolean isRestored) {
+  @CsvSource({"false, true", "true, false", "true, true"})
+  void aSecondSiteIsEmptiedOnlyIfItsReceiptHasWhatItPublished(
+      boolean isRestored, boolean onlyTheSourceKeepsIt) {
     try (TwoSites sites = new TwoSites()) {
       Replication replication = sites.replication;
-      replication.assertSameAfter("UPDATE t SET k = k");
       sites.goAheadOfAnImage();
       if (isRestored) {
         sites.restoreMainSite();
@@ -534,26 +533,67 @@ class RestoredMainSiteTest {
         replication.run().kill();
       }
       sites.farServer.stop();
-      sites.source.execute("SELECT pg_sleep(10)");
       overtake(sites.source);
       replication.run().restart();
       replication.assertSameAfter("INSERT INTO t VALUES (5)");
-      sites.awaitGap();
+      sites.awaitReceipt();
       replication.run().kill();
       sites.farServer.restart();
       sites.changeCursors(
           "attempt = %s; UPDATE tidemark_data.setup SET queues = 0"
               .formatted(sites.notedAttempt()));
+      sites.farServer.stop();
+      if (onlyTheSourceKeepsIt) {
+        sites.directory().erase();
+        replication
+            .replica()
+            .execute(
+                "SET tidemark.own_session = on; UPDATE tidemark_data.admissions SET list = NULL");
+      }
       sites.forgetLog();
-      replication.run().restart();
+      Sources.restartAndAwait(replication, "following the source's WAL");
+      sites.farServer.restart();
 
       if (isRestored) {
-        sites.assertLeftAlone("the source has none of that time");
+        sites.assertLeftAlone("is not among the commits which followed");
         finish(replication.cluster().command("resync", "--all", "--yes"), 0);
         sites.awaitOnSecondSite("1", "5", "404");
       } else {
         sites.awaitOnSecondSite("1", "2", "5", "404");
       }
+    }
+  }
+
+  /** It has published commits that nothing had recorded yet, and no operator is needed. */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondSiteThatDiesWithTheNodeUnderLoadIsRebuilt(boolean directoryIsLost)
+      throws SQLException {
+    try (TwoSites sites = new TwoSites()) {
+      Replication replication = sites.replication;
+      try (SteadyWriter writer =
+          new SteadyWriter(sites.source, Duration.ZERO, random -> "UPDATE t SET k = k")) {
+        writer.awaitWrites(2000);
+        replication.run().kill();
+        sites.farServer.stop();
+      }
+      if (directoryIsLost) {
+        sites.directory().erase();
+      }
+      sites.forgetLog();
+      replication.run().restart();
+      sites.awaitReceipt();
+      replication.run().kill();
+      sites.farServer.restart();
+      sites.far.execute("SET tidemark.own_session = on; UPDATE tidemark_data.setup SET queues = 0");
+      sites.forgetLog();
+      replication.run().restart();
+
+      eventually(() -> assertThat(sites.log()).containsPattern(MAY_BE_LOST + "|building copy"));
+      assertThat(sites.log()).doesNotContain(MAY_BE_LOST);
+      replication.assertSameAfter("INSERT INTO t VALUES (2)");
+      sites.awaitOnSecondSite("1", "2");
     }
   }
 
@@ -705,21 +745,8 @@ class RestoredMainSiteTest {
       eventually(() -> assertThat(replication.replica().rows(saved)).hasSize(1));
     }
 
-    /** Only its log tells what the ZooKeeper inside {@code run} has stored. */
-    void awaitGap() {
-      eventually(
-          () -> {
-            StringBuilder logs = new StringBuilder();
-            try (Stream<Path> files = Files.walk(directory().folder())) {
-              for (Path log :
-                  files.filter(it -> it.toString().matches(".*/version-2/log\\..*")).toList()) {
-                logs.append(Files.readString(log, ISO_8859_1).replace("\0", ""));
-              }
-            } catch (UncheckedIOException e) {
-              // Another file was removed meanwhile.
-            }
-            assertThat(logs.indexOf("/commit-gaps")).isNotNegative();
-          });
+    void awaitReceipt() {
+      eventually(() -> assertThat(log()).contains("copy other has a receipt"));
     }
 
     void changeCursors(String change) {

@@ -161,6 +161,30 @@ class SourceRestoreTest {
     }
   }
 
+  /** Only the note goes back. That is all that sessions which outlive a revert could see of it. */
+  @SideBySide
+  @Test
+  void aSourceThatIsSetBackBeneathItsSessionsStopsIt() {
+    try (Replication replication = Replication.of(TABLE)) {
+      String note = " FROM pg_class WHERE relname = 'commit_limit'";
+      replication.catchUp();
+      replication.assertSameAfter("UPDATE t SET k = k");
+      String before = replication.source().value("SELECT pg_sequence_last_value(oid)" + note);
+      replication.assertSameAfter("INSERT INTO t VALUES (2)");
+      try (ReplicaLock lock = ReplicaLock.onTable(replication.replica(), "t")) {
+        // The slot stays before this commit, as it would in the snapshot.
+        replication.source().execute("DELETE FROM t WHERE k = 2");
+        eventually(() -> assertThat(lock.blocksAWorker()).isTrue());
+        replication
+            .source()
+            .execute(
+                "SELECT setval(oid, %s)".formatted(before) + note, "INSERT INTO t VALUES (404)");
+        replication.assertStoppedBecause("has lost WAL that Tidemark had already read");
+      }
+      replication.awaitRows(replication.replica(), "TABLE t", "1");
+    }
+  }
+
   /** Capture is gone before it can note the commit, and only the queues know of it. */
   @SideBySide
   @ParameterizedTest

@@ -18,6 +18,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.capture.Admissions;
 import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.NewQueues;
+import tidemark.core.capture.Receipt;
 import tidemark.core.controller.Pause;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -118,7 +119,6 @@ public final class ClusterBootstrap {
         if (config.source() instanceof DatabaseUri) {
           String run = FullResyncRequest.sourceRun(installation.session());
           Lsn limit = FullResyncRequest.sourceLimit(installation.session());
-          StoredCommitGaps.forget(leadership);
           Admissions resynced =
               StoredAdmissions.update(
                   zooKeeper, leadership, all -> all.resynced(attempt, limit, run));
@@ -448,7 +448,7 @@ public final class ClusterBootstrap {
     long lastAttempt = noted.isPresent() ? noted.get().attempt() : 0;
     Admissions duplicate = noted.isPresent() ? noted.get().admissions() : Admissions.NONE;
     StoredAdmissions.update(
-        zooKeeper, leadership, known -> known.completedBy(duplicate).noted(lastAttempt));
+        zooKeeper, leadership, known -> known.completedBySource(duplicate).noted(lastAttempt));
     attach(targets, setup, zooKeeper, leadership);
     return setup;
   }
@@ -573,7 +573,9 @@ public final class ClusterBootstrap {
       long noted = wal.notedAttempt();
       String run = wal.incarnation().started();
       Admissions duplicate = wal.notedAdmissions();
-      StoredAdmissions.update(zooKeeper, leadership, known -> known.completedBy(duplicate));
+      StoredAdmissions.update(zooKeeper, leadership, known -> known.completedBySource(duplicate));
+      Receipt receipt = new Receipt(new TimedLsn(released, 0), wal.commitsReread());
+      issueReceipts(scope, earlier, receipt, zooKeeper, leadership);
       long attempt = StoredAdmissions.nextAttempt(zooKeeper, leadership, noted);
       Admissions admissions =
           StoredAdmissions.update(
@@ -594,12 +596,34 @@ public final class ClusterBootstrap {
             allHadApplied && Setup.on(each).isPresent() && !each.applied().covers(released);
         StoredAdmissions.checkNotLost(
             hasGoneBack ? admissions.withoutGapsIn(run) : admissions, copy, each, earlier);
+        new ReceiptCheck(config, earlier).checkStored(admissions, copy, each);
       }
       StoredAdmissions.saveAmidResync(first.session(), admissions);
       wal.noteTimeline();
     }
     new FullResync(config).check(first.session(), Lsn.ZERO);
     FullResyncRequest.make(first.session());
+  }
+
+  /** For the copies that do not answer. Until now the slot has stood for their receipts. */
+  private void issueReceipts(
+      Scope parent, Setup setup, Receipt receipt, ZooKeeperSession zooKeeper, Leadership leadership)
+      throws Exception {
+    for (Copy copy : config.copies()) {
+      try (Scope scope = parent.own(new Scope())) {
+        Database.replica(copy.uri()).open(scope, "check").ping();
+      } catch (SQLException e) {
+        ReceiptCheck check = new ReceiptCheck(config, setup);
+        StoredAdmissions.update(
+            zooKeeper,
+            leadership,
+            known ->
+                check.storedFor(copy, known.receipts()).isPresent()
+                    ? known
+                    : known.withReceipts(
+                        known.receipts().with(copy.name(), copy.uri().location(), receipt)));
+      }
+    }
   }
 
   private static void checkNothingLost(Lsn consistent, Lsn released) {

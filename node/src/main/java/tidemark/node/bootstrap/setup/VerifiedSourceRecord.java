@@ -1,7 +1,9 @@
 package tidemark.node.bootstrap.setup;
 
+import java.util.Objects;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
@@ -15,13 +17,19 @@ import tidemark.node.io.source.WalFingerprint;
  * @param knownCommit a recent commit, which the source must still have at the next connection
  * @param copied how far the copies had applied when they were last asked
  * @param amidLargeTransaction a hint for the next capture, on how best to read
+ * @param shared how far every copy without a stored receipt is known to share the source's history
  */
 public record VerifiedSourceRecord(
     Source.Incarnation incarnation,
     WalFingerprint.KnownCommit knownCommit,
     Lsn copied,
-    boolean amidLargeTransaction) {
+    boolean amidLargeTransaction,
+    TimedLsn shared) {
   private static final String PATH = Znodes.VERIFIED_SOURCE;
+
+  public VerifiedSourceRecord {
+    shared = Objects.requireNonNullElse(shared, knownCommit.commit());
+  }
 
   public static Optional<VerifiedSourceRecord> read(ZooKeeperSession zooKeeper) throws Exception {
     return zooKeeper.read(PATH, VerifiedSourceRecord.class);

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.capture.Admissions;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.source.SourceEncoding;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
@@ -43,6 +44,8 @@ final class PostgresWal implements Source.Wal {
   private final SourceEncoding encoding;
   private Optional<WalRereader> reread = Optional.empty();
   private boolean promoted;
+  private Lsn foundReleased = Lsn.ZERO;
+  private List<TimedLsn> commitsReread = List.of();
   private Lsn readLimit = Lsn.MAX;
   private Admissions.Limits limits = new Admissions.Limits(Lsn.ZERO, Lsn.ZERO);
 
@@ -96,6 +99,16 @@ final class PostgresWal implements Source.Wal {
   }
 
   @Override
+  public Lsn released() {
+    return foundReleased;
+  }
+
+  @Override
+  public List<TimedLsn> commitsReread() {
+    return commitsReread;
+  }
+
+  @Override
   public long notedAttempt() throws SQLException {
     return new SourceNotes(session, slot).attempt();
   }
@@ -143,6 +156,7 @@ final class PostgresWal implements Source.Wal {
     }
     // Up to its confirmed flush LSN we have read this slot, and therefore this WAL.
     Lsn released = PostgresSource.released(session, slot);
+    foundReleased = released;
     if (!released.covers(fingerprint.copies().initialSyncLsn())) {
       throw SlotProblems.restored(
           "The source's slot begins before the snapshot of the initial sync.");
@@ -205,6 +219,7 @@ final class PostgresWal implements Source.Wal {
     // The slot's last holder may have moved it meanwhile.
     WalRereader again = new WalRereader(stream, from.max(PostgresSource.released(session, slot)));
     Lsn lastCommit = again.check(fingerprint);
+    commitsReread = again.takeCommits();
     if (again.rewindTo(resume)) {
       reread = Optional.of(again);
     } else {

@@ -116,9 +116,15 @@ public final class SchemaProbe {
     return session.text("SELECT pg_postmaster_start_time()");
   }
 
-  /** Must return before capture passes on a commit up to this LSN, which was {@link #flushed}. */
-  public void allowCommits(Lsn flushed) throws SQLException {
-    notes.raise(SourceNotes.Note.COMMIT_LIMIT, flushed);
+  /**
+   * Must return before capture passes on a commit up to this LSN, which was {@link #flushed}. A
+   * note that has fallen below {@code earlier} is left so, for the next connection's check to
+   * judge.
+   */
+  public void allowCommits(Lsn flushed, Lsn earlier) throws SQLException {
+    if (!notes.raise(SourceNotes.Note.COMMIT_LIMIT, flushed, earlier).covers(earlier)) {
+      throw new SQLException("the source's note of commits has fallen", "08006");
+    }
   }
 
   /** See {@link SourceCatalog#look}. */

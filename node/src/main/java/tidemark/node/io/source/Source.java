@@ -8,6 +8,7 @@ import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.capture.Admissions;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
 import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
@@ -117,6 +118,16 @@ public interface Source {
     /** As they stood before {@link #checkContinues}, which has to have passed. */
     default Optional<Admissions.Limits> limits() {
       return Optional.empty();
+    }
+
+    /** The slot's confirmed flush LSN, as {@link #checkContinues} found it. */
+    default Lsn released() {
+      return Lsn.ZERO;
+    }
+
+    /** The first commits that {@link #checkContinues} has read again, with capture's times. */
+    default List<TimedLsn> commitsReread() {
+      return List.of();
     }
 
     /** See {@link SourceNotes#attempt}. */

@@ -5,10 +5,13 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import tidemark.core.ProblemException;
 import tidemark.core.capture.EarlyClosures;
+import tidemark.core.capture.Receipts;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.PgOutput;
@@ -30,6 +33,7 @@ final class WalRereader implements Source.Stream {
   private final Source.Stream stream;
   private final Lsn from;
   private final Queue<byte[]> kept = new ArrayDeque<>();
+  private final List<TimedLsn> commits = new ArrayList<>();
   private long rereadBytes;
 
   WalRereader(Source.Stream stream, Lsn from) {
@@ -70,6 +74,9 @@ final class WalRereader implements Source.Stream {
             commitClock.latest().filter(last -> last.commit().covers(commit)).isPresent();
         if (hasChanges && fingerprint.lastKnownLsn().covers(at)) {
           passed = at;
+          if (commits.size() < Receipts.MOST_COMMITS) {
+            commits.add(timed);
+          }
         }
         if (hasChanges
             && !fingerprint.queued().covers(commit)
@@ -118,6 +125,13 @@ final class WalRereader implements Source.Stream {
       stream.release(Lsn.ZERO);
     }
     return message;
+  }
+
+  /** The first of those that {@link #check} has seen after the known one. */
+  List<TimedLsn> takeCommits() {
+    List<TimedLsn> taken = List.copyOf(commits);
+    commits.clear();
+    return taken;
   }
 
   /** Ends the check. Returns whether this can serve as the stream from there on. */

@@ -123,6 +123,9 @@ final class ApplyAssignment implements AutoCloseable {
                     new AssignedChannel(
                         id, new QueueReader(resources.ledgers(), id), new FrameCache(cacheBytes)))
             .toList();
+    if (!resources.setup().madeAt().covers(found.lsn())) {
+      channels.forEach(channel -> channel.published = found.lsn());
+    }
     ChannelScheduler fresh =
         new ChannelScheduler(
             placement, channels, resources.progressed(), resources.config().reportInterval());

@@ -9,6 +9,7 @@ import tidemark.core.apply.MovedRowWait;
 import tidemark.core.apply.Worker;
 import tidemark.core.controller.ChannelProblem;
 import tidemark.core.gate.ApplyLimit;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueEnd;
 import tidemark.core.publish.ResolvedLsn;
 import tidemark.node.io.queue.QueueReader;
@@ -83,6 +84,9 @@ final class AssignedChannel {
 
   private Optional<Claim> claim = Optional.empty();
 
+  /** What the copy had published from these queues when the assignment began. */
+  Lsn published = Lsn.ZERO;
+
   AssignedChannel(int id, QueueReader queue, FrameCache frameCache) {
     this.frameCache = frameCache;
     this.id = id;
@@ -94,7 +98,9 @@ final class AssignedChannel {
   }
 
   void claimed(ChannelPosition stored) {
-    claim = Optional.of(new Claim(new Worker(id, stored.progress()), stored, new CommitPipeline()));
+    claim =
+        Optional.of(
+            new Claim(new Worker(id, stored.progress(), published), stored, new CommitPipeline()));
     note(stored.progress());
   }
 

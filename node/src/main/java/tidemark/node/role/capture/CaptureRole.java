@@ -184,6 +184,7 @@ public final class CaptureRole {
         new SourceDivergenceCheck(config, setup, zooKeeper, leadership, attempt, scope::fail);
     if (electionId.partitionNumber() == 0) {
       scope.spawnQuietlyWithRetry("saving the admissions", divergenceCheck::saveAdmissions);
+      divergenceCheck.keepReceipts(scope);
     }
     RowLimits rowLimits = recordRowLimits(scope, setup, attempt, leadership);
     Source own = source.limitedTo(setup.plan(), setup.partition(electionId.partitionNumber()));

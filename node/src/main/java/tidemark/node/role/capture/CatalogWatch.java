@@ -210,7 +210,7 @@ final class CatalogWatch {
     Optional<Lsn> commit = captureLoop.heldCommit().map(held -> held.commit().lsn());
     if (commit.isPresent() && !commitLimit.covers(commit.get())) {
       Lsn flushed = probe.flushed();
-      probe.allowCommits(flushed);
+      probe.allowCommits(flushed, commitLimit);
       commitLimit = flushed;
     }
     return commit.isPresent();

@@ -3,24 +3,23 @@ package tidemark.node.role.capture;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import tidemark.core.ProblemException;
 import tidemark.core.capture.Admissions;
-import tidemark.core.capture.CommitGaps;
+import tidemark.core.capture.Receipts;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.WalEvent;
 import tidemark.node.base.config.Config;
-import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Signal;
 import tidemark.node.bootstrap.setup.PauseOnCopies;
 import tidemark.node.bootstrap.setup.ReceivedWal;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
-import tidemark.node.bootstrap.setup.StoredCommitGaps;
 import tidemark.node.bootstrap.setup.StoredPause;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.Leadership;
@@ -67,7 +66,11 @@ final class SourceDivergenceCheck {
   private final MonotonicCommitClock commitClock;
   private final ReleaseLimit releaseLimit = new ReleaseLimit();
   private final SingleWalsenderHint hint = new SingleWalsenderHint();
-  private final CountDownLatch admitted = new CountDownLatch(1);
+  private final ReceiptKeeper receipts;
+
+  /** Raised when the first copy's duplicate of the admissions is out of date. */
+  private final Signal unsaved = new Signal();
+
   private volatile Optional<VerifiedSourceRecord> lastVerified;
 
   /**
@@ -77,12 +80,6 @@ final class SourceDivergenceCheck {
   private Optional<Refusal> refusal = Optional.empty();
 
   private Optional<WalFingerprint.KnownCommit> passedOn = Optional.empty();
-
-  /** For the reader's thread. */
-  private TimedLsn lastCommit;
-
-  private volatile CommitGaps gaps = CommitGaps.NONE;
-  private Lsn gapsRecordedTo = Lsn.ZERO;
 
   SourceDivergenceCheck(
       Config config,
@@ -103,7 +100,13 @@ final class SourceDivergenceCheck {
     queued = attempt.highestWatermark();
     lastVerified = VerifiedSourceRecord.read(zooKeeper);
     commitClock = new MonotonicCommitClock(resume);
-    lastCommit = resume;
+    receipts =
+        new ReceiptKeeper(
+            config, setup, recordedShared(), captureLoop::lowestWatermark, this::changeReceipts);
+  }
+
+  void keepReceipts(Scope attempt) {
+    receipts.start(attempt);
   }
 
   /**
@@ -136,21 +139,24 @@ final class SourceDivergenceCheck {
       comparePause(wal);
     }
     if (wal.limits().isPresent()) {
-      addAdmission(wal, !before.equals(Optional.of(now)));
+      Admissions admissions = addAdmission(wal, !before.equals(Optional.of(now)));
+      wal.commitsReread().forEach(receipts::saw);
+      receipts.saw(resume);
+      receipts.accepted(admissions, wal.released(), wal.readAtMost());
     }
     record(
         now,
         lastVerified.map(VerifiedSourceRecord::copied).orElse(Lsn.ZERO).max(copies.furthest()));
-    admitted.countDown();
+    unsaved.raise();
   }
 
   /** The source's note follows the entry, so a note without one means that entries were lost. */
-  private void addAdmission(Source.Wal wal, boolean isAnotherRun) throws Exception {
+  private Admissions addAdmission(Source.Wal wal, boolean isAnotherRun) throws Exception {
     long noted = wal.notedAttempt();
     Admissions duplicate = wal.notedAdmissions();
     Admissions found =
         StoredAdmissions.update(
-            zooKeeper, leadership, known -> known.completedBy(duplicate).noted(noted));
+            zooKeeper, leadership, known -> known.completedBySource(duplicate).noted(noted));
     if (found.last() > attemptNumber) {
       IOException outdated = new IOException("a capture attempt with a higher number is on record");
       failAttempt.accept(outdated);
@@ -169,17 +175,41 @@ final class SourceDivergenceCheck {
                     wal.incarnation().started()));
     wal.noteAttempt(attemptNumber, admissions);
     wal.noteTimeline();
+    return admissions;
+  }
+
+  /** The source has to know of a receipt before its slot passes the copy. */
+  private Admissions changeReceipts(UnaryOperator<Receipts> change) throws Exception {
+    Admissions admissions =
+        StoredAdmissions.update(
+            zooKeeper, leadership, known -> known.withReceipts(change.apply(known.receipts())));
+    try (Scope scope = new Scope()) {
+      SourceNotes notes = Source.of(config).notes(scope, setup.slot()).orElseThrow();
+      notes.keep(admissions);
+      if (notes.admissions().receipts().version() < admissions.receipts().version()) {
+        // It keeps no duplicate. A further entry lets its note tell if this one is lost.
+        String run = lastVerified.map(it -> it.incarnation().started()).orElse("");
+        admissions =
+            StoredAdmissions.update(
+                zooKeeper,
+                leadership,
+                known -> known.accepted(known.last() + 1, Admissions.Limits.UNLIMITED, false, run));
+        notes.raise(SourceNotes.Note.ATTEMPT, new Lsn(admissions.last()));
+      }
+    }
+    unsaved.raise();
+    return admissions;
   }
 
   /**
    * Gives the first copy its duplicate of the admissions: at once, since cursors may name this
-   * attempt already, and again when it has accepted the source.
+   * attempt already, and again after each change.
    */
   void saveAdmissions(Scope scope) throws Exception {
-    exchangeAdmissions(scope);
-    admitted.await();
-    exchangeAdmissions(scope);
-    Thread.sleep(Long.MAX_VALUE);
+    while (true) {
+      exchangeAdmissions(scope);
+      unsaved.await(Long.MAX_VALUE);
+    }
   }
 
   /** The copy has more than a ZooKeeper that has come back with an old disk. */
@@ -214,9 +244,8 @@ final class SourceDivergenceCheck {
   /** Returns the event as capture is to see it. For the reader's thread. */
   WalEvent observe(WalEvent event) {
     WalEvent seen = commitClock.observe(event);
-    if (seen instanceof WalEvent.Commit next && !lastCommit.covers(next.commit())) {
-      gaps = gaps.seen(setup.queues(), lastCommit.micros(), next.commit());
-      lastCommit = next.commit();
+    if (seen instanceof WalEvent.Commit next) {
+      receipts.saw(next.commit());
     }
     if (commitClock.isBetweenTransactions()) {
       hint.sawNoOpenTransaction(commitClock.latest().isPresent());
@@ -232,10 +261,12 @@ final class SourceDivergenceCheck {
 
   /**
    * How far the slot's flush LSN may be confirmed: up to the gate, but never past the last known
-   * commit from which the next check could start. For the reader's thread.
+   * commit from which the next check could start, nor past a copy without its receipt. For the
+   * reader's thread.
    */
   Lsn releasable(TimedLsn gate) {
-    return releaseLimit.advance(gate, recordedCommit(), commitClock.latestUnadjusted());
+    return releaseLimit.advance(
+        gate.min(receipts.shared()), recordedCommit(), commitClock.latestUnadjusted());
   }
 
   /**
@@ -252,24 +283,17 @@ final class SourceDivergenceCheck {
           record(lastVerified.get().incarnation(), lastVerified.get().copied());
         }
       }
-      recordGaps();
     }
   }
 
-  /** The source may yet lose a commit that is not queued, and go on from the one before it. */
-  private void recordGaps() throws Exception {
-    if (config.source() instanceof DatabaseUri) {
-      Lsn gate = captureLoop.lowestWatermark().lsn();
-      StoredCommitGaps.add(zooKeeper, leadership, gaps.between(gapsRecordedTo, gate));
-      gapsRecordedTo = gate;
-    }
-  }
-
-  /** The source has no note yet of a commit that capture still holds. */
+  /**
+   * The source has no note yet of a commit that capture still holds. And the next attempt rereads
+   * only what follows this one, which must include all that a receipt may need.
+   */
   private Optional<WalFingerprint.KnownCommit> latestOncePassedOn() throws InterruptedException {
     Optional<WalFingerprint.KnownCommit> latest = commitClock.latest();
     for (long waited = 0; latest.isPresent() && waited < RECORD_MILLIS; waited += HELD_MILLIS) {
-      if (captureLoop.read().covers(latest.get().commit().lsn())) {
+      if (receipts.shared().covers(latest.get().commit())) {
         return latest;
       }
       Thread.sleep(HELD_MILLIS);
@@ -279,7 +303,12 @@ final class SourceDivergenceCheck {
 
   private void record(Source.Incarnation incarnation, Lsn copied) throws Exception {
     VerifiedSourceRecord next =
-        new VerifiedSourceRecord(incarnation, knownCommit(), copied, amidLargeTransaction());
+        new VerifiedSourceRecord(
+            incarnation,
+            knownCommit(),
+            copied,
+            amidLargeTransaction(),
+            recordedShared().max(receipts.shared()));
     if (!lastVerified.equals(Optional.of(next))) {
       next.write(leadership);
       lastVerified = Optional.of(next);
@@ -295,6 +324,10 @@ final class SourceDivergenceCheck {
     return hint.amidLargeTransaction()
         .or(() -> lastVerified.map(VerifiedSourceRecord::amidLargeTransaction))
         .orElse(false);
+  }
+
+  private TimedLsn recordedShared() {
+    return lastVerified.map(VerifiedSourceRecord::shared).orElse(TimedLsn.ZERO);
   }
 
   private WalFingerprint.KnownCommit recordedCommit() {

@@ -41,10 +41,10 @@ import tidemark.node.bootstrap.load.SyncProgressMeter;
 import tidemark.node.bootstrap.setup.DifferenceCheck;
 import tidemark.node.bootstrap.setup.FullResync;
 import tidemark.node.bootstrap.setup.KeptSiteCheck;
+import tidemark.node.bootstrap.setup.ReceiptCheck;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
-import tidemark.node.bootstrap.setup.StoredCommitGaps;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.SyncProgress;
@@ -159,6 +159,8 @@ final class CopyRebuild {
         new PeerSnapshot(scope, new Replica(config, peer, setup.id(), setup.queues()));
     StoredAdmissions.checkNotLost(
         StoredAdmissions.read(zooKeeper), peer, snapshot.installation(), setup);
+    new ReceiptCheck(config, setup)
+        .checkStored(StoredAdmissions.read(zooKeeper), peer, snapshot.installation());
     checkReached(scope, copy, "copy " + peer.name(), snapshot.applied());
     checkStaysWhole(scope, List.of(copy), snapshot.readableCatalog());
     LOG.info("building copy {} from {}", copy.name(), peer.name());
@@ -381,7 +383,7 @@ final class CopyRebuild {
             "capture has not accepted the source's WAL, so the copy is left as it is");
       }
       new KeptSiteCheck(config, StoredAdmissions.read(zooKeeper), setup).check(scope, copy, target);
-      StoredCommitGaps.checkNotLost(zooKeeper, copy, target);
+      new ReceiptCheck(config, setup).check(zooKeeper, copy, target);
     }
   }
 

@@ -1,0 +1,22 @@
+# A revert can splice two histories into one replication stream
+
+Unavoidable. Wrong answer.
+
+**Found by.** Reading the checks of the source's history, then shown with a proxy.
+
+**How it shows.** The source's machine is reverted to a snapshot with its memory, and Tidemark's connections survive. The replica keeps a commit that the source has lost, lacks the one that took its place, and goes on. `tidemark verify` finds it.
+
+All of this has to hold:
+- Tidemark has sent nothing on the replication connection since the snapshot. Otherwise the server misses bytes that will never be sent again, and the connection times out. A running capture answers every 0.1 s under load.
+- It has passed on no commit since the snapshot. Each takes a question on a second connection, which breaks in the same way. If something hides that, [the note on the source has fallen](a-source-that-went-back-beneath-its-sessions-was-followed.md).
+- The new history's first messages are exactly as long as the lost ones, and their transactions have the same ids.
+
+**Proof.** Take two runs from one snapshot. In the first, the source commits A, and sends it. In the second it does the same, but is reverted while A is in flight, and commits B, which differs from A only in a value. It sends B
+under the same TCP sequence numbers, so the receiver discards it as a repetition. Both go on alike. Every byte that Tidemark receives is the same in both runs: the protocol has no checksum over earlier messages, and no LSN, transaction id
+or note depends on the value. In the first run it must go on, so it does in the second. A standby is in the same position, since a WAL record's checksum does not cover the records before it.
+
+The proof assumes that Tidemark reads each change once. A second reading, begun after the first has ended, does show the difference, though only after A was received. `verify` is such a reading. To decode all WAL twice would double the cost on the source.
+
+**How to avoid it.** Restart PostgreSQL before a reverted machine takes writes, or run `tidemark verify` afterwards.
+
+**Test.** `revert_splices_the_replication_stream` in [it/known-issues](../../it/known-issues), expected to fail. Its proxy delivers the bytes of the second run. It reverts no machine.

@@ -1,0 +1,108 @@
+package tidemark.node.bootstrap.setup;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.ProblemException;
+import tidemark.core.capture.Admissions;
+import tidemark.core.capture.Receipt;
+import tidemark.core.capture.Receipts;
+import tidemark.core.log.TimedLsn;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.replica.Installation;
+
+/** Compares what a copy has published with its {@link Receipt}. */
+public record ReceiptCheck(Config config, Setup setup) {
+  private static final long POLL_MILLIS = 100;
+
+  /** Capture records about once a second how far the copies share the source's history. */
+  private static final int POLLS = 50;
+
+  /** An old snapshot keeps many versions of that row, and the index leads to the visible one. */
+  private static final String PUBLISHED =
+      """
+      SELECT greatest(lsn, durable_lsn), greatest(micros, durable_micros) FROM tidemark.consistent
+      WHERE EXISTS (SELECT FROM tidemark_data.setup WHERE id = ? AND setup IS NOT NULL)
+      ORDER BY writer DESC LIMIT 1
+      """;
+
+  private static final String APPLIED =
+      "SELECT applied_lsn, applied_micros FROM tidemark_data.channel ORDER BY applied_lsn DESC LIMIT 1";
+
+  /** Empty unless the database is a completely loaded copy of this replicator. */
+  public Optional<TimedLsn> published(Session copy) throws SQLException {
+    return copy.hasRelation("tidemark_data.setup")
+        ? copy.first(PUBLISHED, Session::timedLsn, setup.id())
+        : Optional.empty();
+  }
+
+  public Receipt.Holdings holdings(Copy copy, Session session, TimedLsn published)
+      throws SQLException {
+    TimedLsn applied = session.first(APPLIED, Session::timedLsn).orElse(TimedLsn.ZERO);
+    return new Receipt.Holdings(published, applied, copy.shard().count() > 1);
+  }
+
+  public Optional<Receipts.Stored> storedFor(Copy copy, Receipts receipts) {
+    List<String> configured = config.copies().stream().map(it -> it.uri().location()).toList();
+    return receipts.of(copy.name(), copy.uri().location(), configured);
+  }
+
+  /** Whether the operator's last {@code resync --all} has given up all that the copy holds. */
+  public static boolean isGivenUp(Admissions admissions, Installation copy) throws SQLException {
+    return StoredAdmissions.fed(copy).stream().allMatch(it -> admissions.isGivenUp(it.attempt()));
+  }
+
+  /** Comes before a copy is emptied. */
+  public void check(ZooKeeperSession zooKeeper, Copy copy, Installation installation)
+      throws Exception {
+    Optional<TimedLsn> published = published(installation.session());
+    if (published.isEmpty() || !(config.source() instanceof DatabaseUri)) {
+      return;
+    }
+    Receipt.Holdings holdings = holdings(copy, installation.session(), published.get());
+    for (int polls = 0; polls < POLLS; polls++, Thread.sleep(POLL_MILLIS)) {
+      // Read in this order. A copy gets its receipt before the record passes it.
+      TimedLsn shared =
+          VerifiedSourceRecord.read(zooKeeper)
+              .map(VerifiedSourceRecord::shared)
+              .orElse(new TimedLsn(setup.madeAt(), 0));
+      Admissions admissions = StoredAdmissions.read(zooKeeper);
+      if (storedFor(copy, admissions.receipts()).isPresent()) {
+        checkStored(admissions, copy, installation);
+        return;
+      } else if (new Receipt(shared, List.of(shared)).vouchesFor(holdings)
+          || isGivenUp(admissions, installation)) {
+        return;
+      }
+    }
+    throw new IOException(
+        "capture has yet to find the commits of copy %s in the source's WAL, so it is left as it is"
+            .formatted(copy.name()));
+  }
+
+  /** Passes if the copy has no stored receipt. */
+  public void checkStored(Admissions admissions, Copy copy, Installation installation)
+      throws SQLException {
+    Optional<Receipts.Stored> stored = storedFor(copy, admissions.receipts());
+    Optional<TimedLsn> published = published(installation.session());
+    if (stored.isPresent()
+        && published.isPresent()
+        && !stored
+            .get()
+            .receipt()
+            .vouchesFor(holdings(copy, installation.session(), published.get()))
+        && !isGivenUp(admissions, installation)) {
+      throw new ProblemException(
+          "copy %s may hold WAL that the source has lost, and is left as it is"
+              .formatted(copy.name()),
+          "The copy has published %s. It went away at about %s, and that is not among the commits which followed in the source's WAL."
+              .formatted(published.get(), stored.get().shared()),
+          StoredAdmissions.KEPT_COPY_HINT);
+    }
+  }
+}
