@@ -28,6 +28,8 @@ class UpgradeObstaclesTest {
   private static final String TABLE =
       "CREATE TABLE accounts (id int PRIMARY KEY, v int); INSERT INTO accounts SELECT g, 0 FROM generate_series(1, 20) g";
 
+  private static final String ACCEPTED = "[\"plain-role\", \"type:xml\"]";
+
   private static final String WRITE = "UPDATE accounts SET v = v + 1";
 
   @SideBySide
@@ -36,7 +38,10 @@ class UpgradeObstaclesTest {
     Database source = Servers.newDatabase();
     Database replica = Servers.newDatabase();
     String role = "plain_" + source.name();
-    source.execute(TABLE, "CREATE ROLE %s LOGIN".formatted(role));
+    source.execute(
+        TABLE,
+        "CREATE TABLE pages (id int PRIMARY KEY, body xml); INSERT INTO pages VALUES (1, '<a/>')",
+        "CREATE ROLE %s LOGIN".formatted(role));
     replica.execute(
         "GRANT pg_signal_backend TO %1$s; ALTER DATABASE %2$s OWNER TO %1$s"
             .formatted(role, replica.name()));
@@ -57,23 +62,30 @@ class UpgradeObstaclesTest {
         replication.run().kill();
         releases.useThis();
         replication.run().restart();
-        // assertThat(finish(replication.run(), 2)).contains("plain-role");
-        // cluster.set("accept", "[\"plain-role\"]");
+        assertThat(finish(replication.run(), 2)).contains("plain-role");
+        String oldFile = Files.readString(cluster.configFile());
+        cluster.set("accept", "[\"plain-role\"]");
         replication.run().restart();
-        assertThat(finish(replication.run(), 2)).contains("tidemark grants");
+        assertThat(finish(replication.run(), 2)).contains("type:xml", "tidemark grants");
+        cluster.set("accept", ACCEPTED);
         assertCommandsSayWhatToDo(cluster);
 
         assertThat(replica.value("SELECT format FROM tidemark_data.setup")).isEqualTo("5");
         assertThat(Files.readString(cluster.dataFolder("run").resolve("format"))).isEqualTo("5\n");
         grant(releases, source, sourceUri);
         releases.useFirst();
+        Files.writeString(cluster.configFile(), oldFile);
         replication.run().restart();
         replication.assertSameAfter(WRITE);
 
+        List<String> storage = storage(replica);
         releases.useThis();
+        cluster.set("accept", ACCEPTED);
         replication.run().restart();
         eventually(() -> assertThat(isUpgraded(replica)).as(cluster::logTails).isTrue());
         replication.assertSameAfter(WRITE, "ALTER TABLE accounts ADD w int DEFAULT 3");
+        replication.assertSameAfter("ALTER TABLE pages ADD w int; UPDATE pages SET body = '<b/>'");
+        assertThat(storage(replica)).isEqualTo(storage);
         replication.assertSameAfter(
             "CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (1)");
         replication.run().stop();
@@ -233,6 +245,16 @@ class UpgradeObstaclesTest {
       replication.assertSame();
       replication.run().kill();
       releases.useThis();
+
+      // As a planned promotion of the older release leaves it, if it is killed early.
+      String stop = "SCHEMA tidemark_stop_" + "0".repeat(32);
+      source.execute("CREATE " + stop);
+      replication.run().restart();
+      assertThat(finish(replication.run(), 2)).contains("has stopped the source");
+      assertThat(finish(replication.cluster().command("destroy", "--yes"), 1))
+          .contains("has stopped the source");
+      source.execute("DROP " + stop);
+
       finish(replication.cluster().command("destroy", "--yes"), 0);
       assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'"))
           .isEmpty();
@@ -249,6 +271,6 @@ class UpgradeObstaclesTest {
   }
 
   private static List<String> storage(Database copy) {
-    return copy.rows("SELECT relfilenode FROM pg_class WHERE relname ^@ 'current_'");
+    return copy.rows("SELECT relfilenode FROM pg_class WHERE relname ^@ 'current_' ORDER BY 1");
   }
 }

@@ -6,11 +6,12 @@ import tidemark.core.Problem;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceUpgrade;
 
-/** Whether Tidemark's role could upgrade an older release's objects on the source. */
+/** Whether an older release's objects on the source could be upgraded. */
 public final class SourceUpgradeCheck {
   private SourceUpgradeCheck() {}
 
@@ -20,7 +21,9 @@ public final class SourceUpgradeCheck {
       return Optional.empty();
     }
     try (Scope scope = new Scope()) {
-      return SourceUpgrade.obstacle(Database.source(uri).open(scope, "check"), slot.name());
+      Session source = Database.source(uri).open(scope, "check");
+      Optional<Problem> stop = SourceUpgrade.olderStop(source);
+      return stop.isPresent() ? stop : SourceUpgrade.obstacle(source, slot.name());
     } catch (SQLException e) {
       return Optional.empty();
     }

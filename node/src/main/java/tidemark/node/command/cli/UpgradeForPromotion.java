@@ -26,7 +26,8 @@ final class UpgradeForPromotion {
           NotUpgradedException.HINT);
     }
     System.err.println(
-        "The replica is from an older release, and is upgraded first. Stop any node of that release: it can then no longer apply what its queues hold.");
+        "The replica is from an older release, and is upgraded first. Stop any node of that release: it can then no longer apply what its queues hold."
+            + " If that release is at hand, prefer its own \"promote\", which can make more of the source's last DDL.");
     confirmation.ask("Upgrade the replica?", "nothing was changed");
     site.runAtOnce(System.err::println);
   }

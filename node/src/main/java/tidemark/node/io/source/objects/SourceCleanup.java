@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.postgres.Session;
@@ -44,6 +45,10 @@ public final class SourceCleanup {
    */
   public static SourceCleanup plan(Session session, Predicate<Found> chosen, boolean keepGrants)
       throws SQLException, InterruptedException {
+    Optional<Problem> stop = SourceUpgrade.olderStop(session);
+    if (stop.isPresent()) {
+      throw new ProblemException(List.of(stop.get()));
+    }
     return plan(session, Optional.empty(), chosen, keepGrants);
   }
 

@@ -58,6 +58,22 @@ public final class SourceUpgrade {
   }
 
   /**
+   * Present if the first release's {@code promote} has stopped the source. Only that release knows
+   * how to take its triggers and indexes off the user's tables.
+   */
+  public static Optional<Problem> olderStop(Session session) throws SQLException {
+    return session.first(
+        "SELECT nspname FROM pg_namespace"
+            + " WHERE nspname ~ '^tidemark_stop_[0-9a-f]{32}$' AND pg_has_role(nspowner, current_user, 'MEMBER')",
+        row ->
+            new Problem(
+                "an older release of Tidemark has stopped the source for a promotion",
+                "This release cannot undo that, or remove the schema %s."
+                    .formatted(row.getString(1)),
+                "Run the older release's \"tidemark promote\" again, or its \"tidemark destroy\"."));
+  }
+
+  /**
    * Comes before capture relies on the installation, at every connection: a source that was
    * restored, or has failed over, may have the older one again.
    *
