@@ -1,9 +1,14 @@
 """What a promotion still gets wrong, after a loss or with a hostile user."""
+import json
+import re
+
 from runner import *
 
 
 def promote(rig, *options):
     code, said = rig.command("promote", "--yes", *options)
+    if line := re.search(r"accept = (\[.*\])", said):
+        code, said = rig.command("promote", "--yes", *options, *(f"--accept={entry}" for entry in json.loads(line[1])))
     if code:
         raise RuntimeError(said)
 

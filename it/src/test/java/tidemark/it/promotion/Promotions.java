@@ -1,7 +1,6 @@
 package tidemark.it.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Copies.currentTable;
 import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tidemark.it.fixture.OldSources;
+import tidemark.it.fixture.PlannedPromotions;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Schemas;
 import tidemark.it.fixture.Servers;
@@ -95,14 +95,29 @@ final class Promotions {
     return report;
   }
 
+  /**
+   * Accepts what a planned promotion refuses for beforehand. It must then end with 1 if, and only
+   * if, it has left out more.
+   */
   static PromotionReport promoteLeavingTheSource(LocalCluster cluster, String... options) {
     List<String> arguments = new ArrayList<>(List.of("promote", "--yes", "--json"));
     arguments.addAll(List.of(options));
-    ChildProcess command = cluster.command(arguments.toArray(String[]::new));
-    finish(command, 0);
-    return Json.read(
-        command.log().lines().filter(line -> line.startsWith("{")).findFirst().orElseThrow(),
-        PromotionReport.class);
+    ChildProcess command = PlannedPromotions.accepting(cluster, arguments);
+    int code = command.awaitExit(TIMEOUT);
+    String log = command.log();
+    PromotionReport report =
+        Json.read(
+            log.lines()
+                .filter(line -> line.startsWith("{"))
+                .findFirst()
+                .orElseThrow(() -> new AssertionError(log)),
+            PromotionReport.class);
+    boolean equal =
+        !report.sourceLost()
+            && whatIsLeftOut(report).stream()
+                .allMatch(what -> arguments.contains("--accept=without:" + what));
+    assertThat(code).as(log).isEqualTo(equal || arguments.contains("--source-lost") ? 0 : 1);
+    return report;
   }
 
   static List<String> whatIsLeftOut(PromotionReport report) {

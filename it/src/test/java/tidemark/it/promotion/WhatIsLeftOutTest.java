@@ -60,9 +60,10 @@ class WhatIsLeftOutTest {
         schema,
         replication -> {
           awaitDefinitions(replication, replication.replica());
-          String output = finish(replication.cluster().command("promote", "--yes"), 0);
+          String output =
+              finish(replication.cluster().command("promote", "--yes", "--source-lost"), 0);
 
-          assertThat(output.substring(0, output.indexOf("catching up"))).contains(lacking);
+          assertThat(output.substring(0, output.indexOf("will be lost"))).contains(lacking);
           assertThat(output.substring(output.indexOf("Promoted at")))
               .contains(lacking)
               .doesNotContain("all that the source committed");

@@ -36,7 +36,9 @@ public record Accepted(List<String> entries) {
     /** A setting of the database that stays as the replica has it. */
     SETTING("NAME"),
     /** A type whose values or comparisons differ on the replica. */
-    TYPE("NAME");
+    TYPE("NAME"),
+    /** Something of the source's that a planned promotion leaves out, as its report names it. */
+    WITHOUT("WHAT");
 
     /** What stands for the subject in messages; empty if this kind takes none. */
     private final String placeholder;

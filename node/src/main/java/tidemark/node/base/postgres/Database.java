@@ -33,8 +33,8 @@ public final class Database {
 
   /**
    * Nothing that the server's or the role's defaults say may change what our statements do. Nobody
-   * reads notices during a {@code COPY}, so they would block it. The guards of a stopped source,
-   * and the replica's trigger on grants, look for {@code tidemark.own_session}.
+   * reads notices during a {@code COPY}, so they would block it. The replica's trigger on grants
+   * looks for {@code tidemark.own_session}.
    */
   private static final String SESSION =
       """
@@ -122,10 +122,9 @@ public final class Database {
   }
 
   /**
-   * A planned promotion leaves the source read-only by default. A login trigger that writes then
-   * admits nobody, and among several hosts the driver takes that one for a standby. The option is
-   * not sent at first, since poolers refuse it, and since a host that takes writes is the better
-   * choice.
+   * A database may be read-only by default. A login trigger that writes then admits nobody, and
+   * among several hosts the driver takes that one for a standby. The option is not sent at first,
+   * since poolers refuse it, and since a host that takes writes is the better choice.
    */
   private Connection connect(Scope scope, DriverSettings settings) throws SQLException {
     try {

@@ -10,15 +10,18 @@ import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.quarantine.PromotionChoice;
 import tidemark.node.Json;
+import tidemark.node.base.config.Accepted;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
+import tidemark.node.command.promote.Differences;
 import tidemark.node.command.promote.Promotion;
 import tidemark.node.command.promote.PromotionInputs;
 import tidemark.node.command.promote.PromotionReport;
@@ -85,39 +88,49 @@ final class PromoteCommand implements Callable<Integer> {
           "Promote although this closed table is missing. Repeat it for each, as schema.table.")
   private List<String> withoutTables = List.of();
 
+  @Mixin private AcceptOption accept;
   @Mixin private ConfirmationPrompt confirmation;
 
   @Override
   public Integer call() throws Exception {
     Optional<Config> config =
-        replica.isPresent() ? Optional.empty() : Optional.of(replicator.databases());
+        replica.isPresent() ? Optional.empty() : Optional.of(accept.addTo(replicator.databases()));
     List<DatabaseUri> servers =
         config
             .map(known -> site(known).servers())
             .orElseGet(() -> Promotion.serversBehind(OptionConverters.replica(replica.get())));
     Optional<String> id = config.flatMap(this::checkBelongsTogether);
     UpgradeForPromotion.run(servers, sourceLost, confirmation);
+    Optional<PromotionReport> report;
     try {
-      while (!attempt(config, id, servers)) {
+      while ((report = attempt(config, id, servers)).isEmpty()) {
         System.err.println("going on with the other steps");
       }
-      return 0;
     } catch (ProblemException e) {
       if (!sourceLost && config.filter(PromoteCommand::canBePlanned).isPresent()) {
         Promotion.warnIfSourceIsClosed((DatabaseUri) config.get().source(), System.err::println);
       }
       throw e;
     }
+    System.out.println(replicator.json ? Json.write(report.get()) : report.get().text());
+    Accepted accepted = config.map(Config::accepted).orElse(Accepted.NOTHING);
+    Optional<Problem> difference =
+        sourceLost ? Optional.empty() : Differences.in(report.get(), accepted);
+    if (difference.isPresent()) {
+      throw new ProblemException(List.of(difference.get()));
+    }
+    return 0;
   }
 
-  /** Returns whether it has finished. Putting a step off costs it its session. */
-  private boolean attempt(Optional<Config> config, Optional<String> id, List<DatabaseUri> servers)
-      throws Exception {
+  /** Empty unless it has finished. Putting a step off costs it its session. */
+  private Optional<PromotionReport> attempt(
+      Optional<Config> config, Optional<String> id, List<DatabaseUri> servers) throws Exception {
     try (Scope scope = new Scope()) {
-      scope.runInterruptibly("promote", () -> promote(scope, config, id, servers));
-      return true;
+      AtomicReference<PromotionReport> report = new AtomicReference<>();
+      scope.runInterruptibly("promote", () -> report.set(promote(scope, config, id, servers)));
+      return Optional.of(report.get());
     } catch (StepPutOffException e) {
-      return false;
+      return Optional.empty();
     } catch (SQLException e) {
       throw new ProblemException(
           "the promotion was interrupted",
@@ -138,7 +151,7 @@ final class PromoteCommand implements Callable<Integer> {
     return check.replicator();
   }
 
-  private void promote(
+  private PromotionReport promote(
       Scope scope, Optional<Config> config, Optional<String> id, List<DatabaseUri> servers)
       throws Exception {
     Promotion promotion = new Promotion(scope, servers, System.err::println);
@@ -150,10 +163,8 @@ final class PromoteCommand implements Callable<Integer> {
     if (begun.isEmpty() && id.isPresent()) {
       promotion.checkBelongsTo(id.get()); // A server may have been too slow for the first check.
     }
-    PromotionReport report =
-        promotion.run(
-            begun.isPresent() ? resume(promotion, begun.get(), config) : drain(promotion, config));
-    System.out.println(replicator.json ? Json.write(report) : report.text());
+    return promotion.run(
+        begun.isPresent() ? resume(promotion, begun.get(), config) : drain(promotion, config));
   }
 
   private PromotionInputs resume(
@@ -189,7 +200,7 @@ final class PromoteCommand implements Callable<Integer> {
     } else if (given.isEmpty()) {
       promotion.checkHeadNotReplaced();
     }
-    promotion.previewWarnings(withQueues).forEach(System.err::println);
+    promotion.previewWarnings(sourceLost, withQueues).forEach(System.err::println);
     if (!withQueues) {
       confirm("No queues are left: what has not reached the replica will be lost.");
       return PromotionInputs.withoutQueues();
@@ -207,7 +218,10 @@ final class PromoteCommand implements Callable<Integer> {
       AtomicReference<PromotionInputs> basis = new AtomicReference<>();
       Task task =
           () ->
-              basis.set(sourceLost ? promotion.drainQueues(config) : promotion.drainSource(config));
+              basis.set(
+                  sourceLost
+                      ? promotion.drainQueues(config)
+                      : promotion.drainSource(accept.addTo(config)));
       scope.runInterruptibly("drain", task);
       return basis.get();
     }

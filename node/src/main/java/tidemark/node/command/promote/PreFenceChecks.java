@@ -11,10 +11,12 @@ import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
+import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
+import tidemark.node.command.promote.contents.SourceContents;
 import tidemark.node.command.promote.convert.ConversionCheck;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedTables;
@@ -27,17 +29,19 @@ import tidemark.node.io.sequence.SequenceReader;
 /** Refuses a promotion whose conversion would go wrong, while nothing has been changed. */
 record PreFenceChecks(ReachableServers.Best best) {
   /** For a planned promotion, while the source still takes writes. It can afford to be strict. */
-  void beforeStopping(DatabaseUri uri) throws SQLException {
+  void beforeStopping(Config config) throws SQLException {
     requireRoom();
     Set<Problem> problems = new LinkedHashSet<>();
     PromotedTables tables;
+    SourceContents contents;
     try (Scope scope = new Scope()) {
-      Session source = Database.source(uri).open(scope, "promote");
+      Session source = Database.source((DatabaseUri) config.source()).open(scope, "promote");
       DefinitionReader reader = new DefinitionReader(source);
       Optional<DefinitionReading> reading = reader.tryRead();
       reader.obstacle().or(reader::shortfall).ifPresent(problems::add);
       tables = reading.isPresent() ? tablesOf(reading.get().body()) : storedTables();
       problems.addAll(new SequenceReader(source).unreadable());
+      contents = SourceContents.of(source, best.primary().session(), config.selection());
     }
     problems.addAll(takenNames(tables));
     refuseFor(problems); // What follows would use those names.
@@ -48,7 +52,23 @@ record PreFenceChecks(ReachableServers.Best best) {
       problems.addAll(new ConversionCheck(session, tables).misfitPartitions());
       session.withNetworkTimeout(usual);
     }
+    differences(contents, tables, config).ifPresent(problems::add);
     refuseFor(problems);
+  }
+
+  /** The contents of the closed source. Fails if more would differ than has been accepted. */
+  SourceContents contentsOf(Session source, PromotionInputs inputs, Config config)
+      throws SQLException {
+    SourceContents contents =
+        SourceContents.of(source, best.primary().session(), config.selection());
+    Optional<Problem> refusal = differences(contents, tablesOf(inputs.definitions()), config);
+    refuseFor(refusal.map(Set::of).orElse(Set.of()));
+    return contents;
+  }
+
+  private static Optional<Problem> differences(
+      SourceContents contents, PromotedTables tables, Config config) {
+    return Differences.beforeFencing(contents.differences(tables.omissions()), config.accepted());
   }
 
   /** For every promotion. After a disaster, what can be left out is no reason to refuse. */
@@ -58,14 +78,15 @@ record PreFenceChecks(ReachableServers.Best best) {
   }
 
   /** What is known to be left out, by the last reading of the definitions. */
-  List<String> preview() throws SQLException {
+  List<String> preview(boolean planned) throws SQLException {
     PromotedTables tables = storedTables();
     List<PromotionReport.LeftOut> omissions = new ArrayList<>();
     tables
         .omissions()
         .forEach((what, why) -> omissions.add(new PromotionReport.LeftOut(what, why)));
+    omissions.removeIf(each -> planned && each.what().equals(SourceContents.LARGE_OBJECTS));
     List<String> lines = new ArrayList<>(PromotionReport.lines("To be left out", omissions));
-    tables.emptied().ifPresent(lines::add);
+    tables.emptied().filter(unused -> !planned).ifPresent(lines::add);
     lines.addAll(new ConversionCheck(firstCopy(), tables).untriedPartitions());
     return lines;
   }

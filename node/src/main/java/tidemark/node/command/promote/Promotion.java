@@ -17,9 +17,12 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.FullResyncRequest;
+import tidemark.node.command.promote.contents.ContentsCopy;
+import tidemark.node.command.promote.contents.SourceContents;
 import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.io.replica.PromotedCheck;
@@ -41,6 +44,7 @@ public final class Promotion {
   private List<Site> otherSites = List.of();
   private List<String> warnedOf = List.of();
   private volatile Optional<OldSource> source = Optional.empty();
+  private volatile Optional<Config> planned = Optional.empty();
 
   /** {@code servers} are the site's heads and copies. Not all have to answer. */
   public Promotion(Scope scope, List<DatabaseUri> servers, ProgressListener listener)
@@ -151,7 +155,7 @@ public final class Promotion {
   }
 
   /** What the operator should know before agreeing. Fails if the site cannot be promoted. */
-  public List<String> previewWarnings(boolean withQueues) throws SQLException {
+  public List<String> previewWarnings(boolean sourceLost, boolean withQueues) throws SQLException {
     ReachableServers.Best best = reachable.best();
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -168,7 +172,7 @@ public final class Promotion {
     }
     reachable.absent().forEach(problem -> lines.add("Left as it is: " + problem.message() + "."));
     OwnerCheck.warning(best.primary().session()).ifPresent(lines::add);
-    lines.addAll(new PreFenceChecks(best).preview());
+    lines.addAll(new PreFenceChecks(best).preview(!sourceLost));
     for (SiteServer shard : best.shards()) {
       shard.warningOfRestore().ifPresent(lines::add);
     }
@@ -200,6 +204,7 @@ public final class Promotion {
    */
   public PromotionInputs drainSource(Config config)
       throws IOException, SQLException, InterruptedException {
+    planned = Optional.of(config);
     source = Optional.of(OldSource.open(scope, (DatabaseUri) config.source(), listener));
     return new ReplicationDrain(config, reachable, listener).everything(scope, source.get());
   }
@@ -336,7 +341,21 @@ public final class Promotion {
       checkOtherSites(
           inputs.sourceLost() ? Optional.of(last) : Optional.empty(), best.primary().uri());
     }
-    return convert(fence(inputs.withNotes(doubts)), started);
+    PromotionInputs complete = planned.isPresent() ? withContents(inputs, planned.get()) : inputs;
+    return convert(fence(complete.withNotes(doubts)), started);
+  }
+
+  /** Copies what the WAL does not carry, while the source can still be given back. */
+  private PromotionInputs withContents(PromotionInputs inputs, Config config)
+      throws IOException, SQLException {
+    ReachableServers.Best best = reachable.best(inputs.gate());
+    Session closed = source.orElseThrow().session();
+    SourceContents contents = new PreFenceChecks(best).contentsOf(closed, inputs, config);
+    if (!contents.tables().isEmpty() || contents.largeObjects() > 0) {
+      listener.say("copying the rows of unlogged tables, and large objects");
+    }
+    new ContentsCopy(closed, best.primary().session()).stage(contents);
+    return inputs.withContents(contents);
   }
 
   /**

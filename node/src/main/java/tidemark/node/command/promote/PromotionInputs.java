@@ -3,6 +3,7 @@ package tidemark.node.command.promote;
 import java.util.List;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
+import tidemark.node.command.promote.contents.SourceContents;
 import tidemark.node.io.sequence.SequenceReading;
 import tidemark.node.io.source.objects.SourceStop;
 
@@ -15,6 +16,7 @@ import tidemark.node.io.source.objects.SourceStop;
  * @param sequences likewise
  * @param stop the {@link SourceStop#version} of the source that has stopped; empty if it is not
  *     known to have stayed so
+ * @param contents what has been staged from that source, and what could not be; otherwise null
  */
 public record PromotionInputs(
     Lsn gate,
@@ -22,7 +24,8 @@ public record PromotionInputs(
     SequenceReading sequences,
     String stop,
     List<String> notes,
-    double seconds) {
+    double seconds,
+    SourceContents contents) {
   /** For a promotion with neither the source nor the queues. */
   public static PromotionInputs withoutQueues() {
     return ofLostSource(
@@ -32,7 +35,7 @@ public record PromotionInputs(
   }
 
   static PromotionInputs ofLostSource(Lsn gate, List<String> notes, double seconds) {
-    return new PromotionInputs(gate, "", SequenceReading.NONE, "", notes, seconds);
+    return new PromotionInputs(gate, "", SequenceReading.NONE, "", notes, seconds, null);
   }
 
   /** The same, when there is no telling whether the source has stayed stopped. */
@@ -45,7 +48,8 @@ public record PromotionInputs(
         sequences,
         "",
         Stream.concat(notes.stream(), Stream.of(note)).toList(),
-        seconds);
+        seconds,
+        contents);
   }
 
   PromotionInputs withNotes(List<String> more) {
@@ -55,11 +59,16 @@ public record PromotionInputs(
         sequences,
         stop,
         Stream.concat(notes.stream(), more.stream()).toList(),
-        seconds);
+        seconds,
+        contents);
   }
 
   PromotionInputs withStop(String version) {
-    return new PromotionInputs(gate, definitions, sequences, version, notes, seconds);
+    return new PromotionInputs(gate, definitions, sequences, version, notes, seconds, contents);
+  }
+
+  PromotionInputs withContents(SourceContents staged) {
+    return new PromotionInputs(gate, definitions, sequences, stop, notes, seconds, staged);
   }
 
   boolean sourceLost() {

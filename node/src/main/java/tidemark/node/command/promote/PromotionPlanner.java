@@ -10,6 +10,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.contents.StagedContents;
 import tidemark.node.command.promote.convert.ClosedTableParts;
 import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.command.promote.convert.ConversionPlanner;
@@ -129,6 +130,12 @@ final class PromotionPlanner {
     new ConversionPlanner(server.session(), promotedTables, steps).plan(closed);
     List<Session> shards = chosen.copies().stream().map(SiteServer::session).toList();
     new SequencePlanner(promotedTables, shards, inputs.sequences(), lsn).addTo(steps);
+    if (inputs.contents() == null) {
+      promotedTables.emptied().ifPresent(steps::note);
+      StagedContents.discard(server.session(), steps);
+    } else {
+      StagedContents.addTo(steps, inputs.contents());
+    }
     return steps;
   }
 }

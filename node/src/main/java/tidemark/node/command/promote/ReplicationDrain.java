@@ -70,7 +70,7 @@ final class ReplicationDrain {
     // Again, since a gate may not have known at first where the queues end.
     checkNotBehind(source);
     source.checkIsRead(slot);
-    new PreFenceChecks(reachable.best()).beforeStopping((DatabaseUri) config.source());
+    new PreFenceChecks(reachable.best()).beforeStopping(config);
     for (int round = 1; ; round++) {
       listener.say("closing the source, and ending its sessions");
       source.stopWrites();
@@ -80,7 +80,7 @@ final class ReplicationDrain {
         SequenceReading sequences = source.sequences();
         String stop = source.checkStillStopped();
         return new PromotionInputs(
-            end, definitions, sequences, stop, List.of(source.describeStop()), seconds());
+            end, definitions, sequences, stop, List.of(source.describeStop()), seconds(), null);
       } else if (round == MAX_ROUNDS) {
         throw new ProblemException(
             "tables keep being closed while the source is stopped",

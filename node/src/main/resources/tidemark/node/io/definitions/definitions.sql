@@ -576,7 +576,6 @@ WITH locked AS MATERIALIZED (
   SELECT 'UNSUPPORTED', 0, 0, format('the revocation of %s on the database from PUBLIC', privilege), ''
   FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege
   WHERE {with_rest} AND NOT has_database_privilege('public', current_database(), privilege)
-    AND (privilege, current_setting('tidemark.revoked_connect', true)) IS DISTINCT FROM ('CONNECT', 'true')
   UNION ALL
   SELECT DISTINCT 'UNSUPPORTED', 0::oid, 0::oid,
     format('the grant of %s on the database to %s', privilege_type, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), ''

@@ -325,7 +325,6 @@ public final class ConversionPlanner {
 
   private void reportWhatCannotBe() {
     promotedTables.omissions().forEach(steps::leaveOut);
-    promotedTables.emptied().ifPresent(steps::note);
     noteAny(
         "These domains have a check in the place of NOT NULL: %s.",
         promotedTables.all(Constraint.class).stream()

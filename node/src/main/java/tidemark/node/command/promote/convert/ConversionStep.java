@@ -145,6 +145,10 @@ public final class ConversionStep {
     failure = reason;
   }
 
+  boolean isNeverRunFor(String what) {
+    return phase == ConversionPhase.NEVER && subject.equals(what);
+  }
+
   Set<Integer> created() {
     return created;
   }

@@ -18,6 +18,7 @@ public final class ConversionSteps {
   static final String DEFINITIONS = "definitions";
 
   private final List<ConversionStep> steps = new ArrayList<>();
+  private final Set<ConversionStep> withdrawn = new HashSet<>();
   private final List<String> notes = new ArrayList<>();
   private final Set<Integer> awaitedFunctions = new HashSet<>();
   private final Certainty certainty;
@@ -75,7 +76,12 @@ public final class ConversionSteps {
     }
   }
 
-  void leaveOut(String subject, String reason) {
+  /** Takes back {@link #leaveOut}, for what is made in another way. */
+  public void withdraw(String subject) {
+    withdrawn.addAll(steps.stream().filter(step -> step.isNeverRunFor(subject)).toList());
+  }
+
+  public void leaveOut(String subject, String reason) {
     add(ConversionPhase.NEVER, subject, "").leaveOut(reason);
   }
 
@@ -103,7 +109,10 @@ public final class ConversionSteps {
         FROM json_populate_recordset(NULL::tidemark.promotion_step, ?::json)
         """,
         Json.write(
-            steps.stream().map(step -> step.row(names, planned, awaitedFunctions)).toList()));
+            steps.stream()
+                .filter(step -> !withdrawn.contains(step))
+                .map(step -> step.row(names, planned, awaitedFunctions))
+                .toList()));
     session.call(
         "UPDATE tidemark.promotion SET notes = ?, trusted = ?, definitions_proven = ?",
         Json.write(notes),

@@ -1,0 +1,56 @@
+package tidemark.node.command.promote;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.node.base.config.Accepted;
+import tidemark.node.command.promote.PromotionReport.LeftOut;
+
+/** In what the result of a planned promotion is not the source, and the operator has not agreed. */
+public final class Differences {
+  private Differences() {}
+
+  /** For a source that can still be given back. {@code differences} has the reason for each. */
+  static Optional<Problem> beforeFencing(Map<String, String> differences, Accepted accepted) {
+    return unaccepted(
+        "the promoted database would not equal the source",
+        differences.entrySet().stream()
+            .map(each -> new LeftOut(each.getKey(), each.getValue()))
+            .toList(),
+        "Remove the cause, and try again.",
+        accepted);
+  }
+
+  /** For a promotion that was asked for as a planned one, and has finished. */
+  public static Optional<Problem> in(PromotionReport report, Accepted accepted) {
+    if (report.sourceLost()) {
+      return Optional.of(
+          new Problem(
+              "the replica has been promoted, but is not known to have all that the source committed",
+              "It takes writes.",
+              "To accept that, add --source-lost."));
+    }
+    return unaccepted(
+        "the replica has been promoted, but does not equal the source",
+        report.leftOut(),
+        "It takes writes. Remove the cause, and run \"tidemark promote\" again to make what is missing.",
+        accepted);
+  }
+
+  private static Optional<Problem> unaccepted(
+      String message, List<LeftOut> all, String remedy, Accepted accepted) {
+    List<LeftOut> open =
+        all.stream().filter(each -> !accepted.has(Accepted.Kind.WITHOUT, each.what())).toList();
+    if (open.isEmpty()) {
+      return Optional.empty();
+    }
+    List<String> entries =
+        open.stream().map(each -> Accepted.Kind.WITHOUT.entry(each.what())).toList();
+    return Optional.of(
+        new Problem(
+            message,
+            String.join(" ", PromotionReport.lines("Missing", open)),
+            remedy + " " + accepted.hint(entries)));
+  }
+}
