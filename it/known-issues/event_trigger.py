@@ -63,12 +63,13 @@ def partition_comes_and_goes_unreported(rig):
                 "TABLE public.postings", "SET event_triggers = off; DROP TABLE two")
 
 
-@expected_to_fail("ddl-that-the-look-at-the-catalogs-misses", fails_with=r"and the replica 42P01")
-@case()
-def table_made_under_explain_is_dropped(rig):
-    """All triggers are on."""
-    rig.follow()
-    ask_between(rig, "EXPLAIN ANALYZE CREATE TABLE made AS SELECT 1 AS id", "TABLE public.made", "DROP TABLE made")
+@expected_to_fail("ddl-that-the-look-at-the-catalogs-misses", fails_with=r"and the replica \[\(1, 5\)\]")
+@case(rig=lambda: Rig(source={"binaries": release("18")}), config='on-closed-table = "continue"')
+def unreported_rewrite_is_hidden_by_a_reported_one(rig):
+    """The second rewrite accounts for the table's new file."""
+    rig.follow("CREATE TABLE fees (id int PRIMARY KEY, amount int); INSERT INTO fees VALUES (1, 5)")
+    ask_between(rig, "SET event_triggers = off; ALTER TABLE fees ALTER amount TYPE int USING amount * 2",
+                "TABLE public.fees", "RESET event_triggers; ALTER TABLE fees ALTER amount TYPE int8")
 
 
 @expected_to_fail("a-commit-that-comes-again-with-other-changes-stops-the-site", fails_with=r"has come again with other changes")

@@ -26,6 +26,7 @@ public final class SourceMessageCodec implements SourceMessage.Codec {
               SchemaChange.Open.class,
               SchemaChange.End.class,
               SourceMessage.Piece.class,
+              SourceMessage.UnpublishedDrops.class,
               SourceMessage.DefinitionsChanged.class,
               SourceMessage.Obstacle.class)
           .collect(Collectors.toMap(Class::getSimpleName, kind -> kind));

@@ -90,11 +90,11 @@ final class SchemaMessageHandler {
       into.addChangedNames(savepoint, names);
     } else if (message instanceof SchemaChange.Open open) {
       into.atCommit(() -> open(open, nameOf(event), into));
-    } else {
+    } else if (message instanceof SchemaChange change) {
       if (message instanceof SchemaChange.Ddl ddl && ddl.origin() == SchemaChange.Origin.TRIGGER) {
         into.recordDdl(savepoint, ddl.snapshot().transaction());
       }
-      raise((SchemaChange) message, savepoint, nameOf(event), into);
+      raise(change, savepoint, nameOf(event), into);
     }
   }
 

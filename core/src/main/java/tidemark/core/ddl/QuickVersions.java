@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import tidemark.core.log.Lsn;
 
 /**
  * By id, a number for each of the source's lasting tables that changes with its rows in the system
@@ -16,6 +17,7 @@ public record QuickVersions(Map<Integer, Long> byId) {
 
   private static final int TEXT_SEARCH = 1;
   private static final int TRIGGERS = 2;
+  private static final int UNPUBLISHED_DROP = 3;
   private static final long DISABLED = -1;
 
   /** The event triggers' version: zero while they are as installed, and empty if one is gone. */
@@ -32,6 +34,11 @@ public record QuickVersions(Map<Integer, Long> byId) {
   public boolean triggersLapsedDuring(Set<Integer> changed) {
     return changed.contains(TRIGGERS)
         || (!changed.isEmpty() && triggers().equals(OptionalLong.of(DISABLED)));
+  }
+
+  /** Where the WAL was when a table was last dropped that had not been published. */
+  public Lsn lastUnpublishedDrop() {
+    return new Lsn(byId.getOrDefault(UNPUBLISHED_DROP, 0L));
   }
 
   public boolean hasTextSearchOf(QuickVersions other) {

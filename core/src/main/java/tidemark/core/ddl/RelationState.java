@@ -87,6 +87,10 @@ public record RelationState(
     OWN_CLASS,
     /** The transaction wrote one of its columns, perhaps more than once under the same version. */
     OWN_COLUMNS,
+    /** The transaction has created or rewritten it. */
+    OWN_FILE,
+    /** It has no key, or one that the transaction has made. */
+    NO_OLD_KEY,
     /**
      * The snapshot shows the relation's latest state: either the snapshot is fresh, or the
      * transaction created the relation.
@@ -155,6 +159,23 @@ public record RelationState(
     public String toString() {
       return detail + " " + fix + ".";
     }
+  }
+
+  /** The outline of a table of which only the name is known. */
+  static RelationState named(int id, int schemaId, String name) {
+    return new RelationState(
+        id,
+        Kind.TABLE,
+        schemaId,
+        name,
+        List.of(),
+        null,
+        List.of(Flag.OUTLINE),
+        null,
+        null,
+        null,
+        0,
+        null);
   }
 
   static RelationState invisible(int id) {

@@ -1,10 +1,13 @@
 package tidemark.core.ddl;
 
+import java.util.List;
+
 /** A logical message that Tidemark's functions on the source send to capture through the WAL. */
 public sealed interface SourceMessage
     permits SchemaChange,
         SourceMessage.Piece,
         SourceMessage.Obstacle,
+        SourceMessage.UnpublishedDrops,
         SourceMessage.DefinitionsChanged {
 
   /** Turns logical messages into text and back. The format is the caller's. */
@@ -22,6 +25,14 @@ public sealed interface SourceMessage
 
   /** What format 5 wrote in place of {@link SchemaChange.Redefined}. Retained WAL may have it. */
   record DefinitionsChanged(long transaction) implements SourceMessage {}
+
+  /**
+   * These tables were dropped without having been published. Most were never replicated, but one
+   * may have been made without a report.
+   */
+  record UnpublishedDrops(List<DroppedTable> tables) implements SourceMessage {}
+
+  record DroppedTable(int id, int schemaId, String schema, String name) {}
 
   /** A problem that no resync would fix. */
   record Obstacle(String detail) implements SourceMessage {}

@@ -14,10 +14,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.core.ddl.RelationState.Flag;
 import tidemark.core.ddl.RelationState.Kind;
+import tidemark.core.ddl.SourceMessage.DroppedTable;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.ParentTable;
@@ -36,16 +39,26 @@ public final class UnreportedDdl {
       Pattern.compile("CREATE (TABLE.*|FOREIGN TABLE|SCHEMA)|SELECT INTO|IMPORT FOREIGN SCHEMA");
 
   /**
-   * That a relation or a schema has changed.
+   * That a relation, a type or a schema has changed.
    *
    * @param described whether the report would add the relation to a catalog that lacks it
    * @param created whether the command made the relation
    * @param result what became of the relation. A report that does not say so accounts for any
    *     state.
+   * @param drop present if it was dropped without having been published
    */
-  public record Report(int id, boolean described, boolean created, Optional<Result> result) {
+  public record Report(
+      int id,
+      boolean described,
+      boolean created,
+      Optional<Result> result,
+      Optional<DroppedTable> drop) {
     private Report(int id, boolean described) {
-      this(id, described, false, Optional.empty());
+      this(id, described, false, Optional.empty(), Optional.empty());
+    }
+
+    private Report(DroppedTable table) {
+      this(table.id(), false, false, Optional.empty(), Optional.of(table));
     }
 
     private static Report of(String command, RelationState state) {
@@ -56,7 +69,8 @@ public final class UnreportedDdl {
               && (state.has(Flag.OWN_COLUMNS) || state.columns().isEmpty()),
           Optional.of(state)
               .filter(it -> it.isDescribed() && !it.has(Flag.OUTLINE))
-              .map(it -> new Result(digest(it), it.storage())));
+              .map(it -> new Result(digest(it), it.storage(), Set.copyOf(it.flags()))),
+          Optional.empty());
     }
 
     private boolean leadsTo(RelationState state) {
@@ -68,7 +82,7 @@ public final class UnreportedDdl {
   }
 
   /** A relation's state in a few bytes, since a migration can report thousands. */
-  public record Result(int digest, Storage storage) {}
+  public record Result(int digest, Storage storage, Set<Flag> flags) {}
 
   private final CatalogDraft known;
   private final SchemaChange.Ddl outlines;
@@ -80,6 +94,9 @@ public final class UnreportedDdl {
   private final Set<Integer> doubted = new TreeSet<>();
 
   private final Set<Integer> existing;
+
+  /** Present if the report of an {@link SourceMessage.UnpublishedDrops} may lie ahead. */
+  private Optional<Predicate<String>> selectsDropped = Optional.empty();
 
   /**
    * @param outlines those of the {@code examined} relations that exist and are replicated, in a
@@ -105,6 +122,20 @@ public final class UnreportedDdl {
     if (!withBrokenTypes.isEmpty()) {
       differing.add(TYPES);
     }
+  }
+
+  /**
+   * A table has been dropped since the catalog's LSN, and may be one that the catalog never had.
+   *
+   * @param selects whether a table of that qualified name would be replicated
+   */
+  public void expectUnpublishedDrop(Predicate<String> selects) {
+    selectsDropped = Optional.of(selects);
+  }
+
+  /** Whether more reports than these can change what has to be closed. */
+  public boolean needsMoreThan(Set<Report> reported) {
+    return selectsDropped.isPresent() || !closing(reported).isEmpty();
   }
 
   /** The generated columns of these tables depend on something that has changed. */
@@ -137,9 +168,12 @@ public final class UnreportedDdl {
       ddl.relations().forEach(state -> reports.add(Report.of(ddl.command(), state)));
       ddl.dropped().forEach(id -> reports.add(new Report(id, false)));
       ddl.schemas().keySet().forEach(id -> reports.add(new Report(id, false)));
-      if (ddl.alteredTypes().size() + ddl.droppedTypes().size() + ddl.schemas().size() > 0) {
+      ddl.alteredTypes().forEach(id -> reports.add(new Report(id, false)));
+      if (ddl.droppedTypes().size() + ddl.schemas().size() > 0) {
         reports.add(new Report(TYPES, true));
       }
+    } else if (message instanceof SourceMessage.UnpublishedDrops drops) {
+      drops.tables().forEach(table -> reports.add(new Report(table)));
     } else if (message instanceof SchemaChange.Republished republished) {
       reports.add(new Report(republished.table(), false));
     } else if (message instanceof SchemaChange.Close close && close.cause() == Cause.UNPUBLISHED) {
@@ -164,10 +198,98 @@ public final class UnreportedDdl {
     return reports.stream().anyMatch(Report::described) && (proven || isNameTaken(state));
   }
 
+  /**
+   * Whether a report will have the table resynced for a rewrite or a key that is no reported
+   * command's doing. It has been wrong since some earlier LSN then.
+   */
+  private boolean showsEarlierChange(List<Report> reports, int id) {
+    if (!known.tracked.containsKey(id) || known.partitioned.contains(id)) {
+      return false;
+    }
+    Storage before = known.tracked.get(id).storage();
+    List<Result> results = reports.stream().flatMap(it -> it.result().stream()).toList();
+    Set<Long> files = new HashSet<>(Set.of(before.filenode()));
+    Set<Long> keys = new HashSet<>(Set.of(before.keyVersion()));
+    for (Result result : results) {
+      boolean empty = result.flags().contains(Flag.EMPTY);
+      if (empty
+          || result.flags().contains(Flag.OWN_FILE)
+          || onlyMovesRows(result, before, results)) {
+        files.add(result.storage().filenode());
+      }
+      if (empty || result.flags().contains(Flag.NO_OLD_KEY)) {
+        keys.add(result.storage().keyVersion());
+      }
+    }
+    return results.stream()
+        .map(Result::storage)
+        .anyMatch(it -> !files.contains(it.filenode()) || !keys.contains(it.keyVersion()));
+  }
+
+  /** As {@link UnchangedRows#inStorage}, for reports whose order is not known. */
+  private static boolean onlyMovesRows(Result result, Storage before, List<Result> all) {
+    return !result.flags().contains(Flag.OWN_COLUMNS)
+        && Stream.concat(Stream.of(before), all.stream().map(Result::storage))
+            .anyMatch(
+                other ->
+                    other.filenode() != result.storage().filenode()
+                        && other.columnsVersion() == result.storage().columnsVersion());
+  }
+
+  /** The tables with a broken type that none of these reported ids is a part of. */
+  private List<Integer> withUnreportedTypes(Set<Integer> reported) {
+    Set<Integer> altered = new HashSet<>(reported);
+    for (UserType type : known.types.values()) {
+      if (type.parts().stream().anyMatch(altered::contains)) {
+        altered.add(type.id());
+      }
+    }
+    return withBrokenTypes.stream().filter(id -> !known.relations.get(id).uses(altered)).toList();
+  }
+
+  /** The tables that came without a report, and have gone. They get their names meanwhile. */
+  private Optional<SchemaChange> addingVanished(
+      Map<Integer, List<Report>> reports, List<RelationState> moved) {
+    List<RelationState> added = new ArrayList<>();
+    Map<Integer, String> schemas = new TreeMap<>();
+    Set<String> names = new HashSet<>();
+    moved.forEach(it -> names.add(outlines.schemas().get(it.schemaId()) + "." + it.name()));
+    for (List<Report> ofOne : new TreeMap<>(reports).values()) {
+      for (DroppedTable table : ofOne.stream().flatMap(it -> it.drop().stream()).toList()) {
+        String name = table.schema() + "." + table.name();
+        boolean isNewSchema = !known.schemas.containsKey(table.schemaId());
+        if (!known.tracked.containsKey(table.id())
+            && !existing.contains(table.id())
+            && ofOne.stream().noneMatch(Report::created)
+            && selectsDropped.filter(selects -> selects.test(name)).isPresent()
+            && !(isNewSchema && known.schemas.containsValue(table.schema()))
+            && !isNameTaken(
+                known.schemas.getOrDefault(table.schemaId(), table.schema()), table.name())
+            && names.add(name)) {
+          added.add(RelationState.named(table.id(), table.schemaId(), table.name()));
+          if (isNewSchema) {
+            schemas.put(table.schemaId(), table.schema());
+          }
+        }
+      }
+    }
+    return added.isEmpty() ? Optional.empty() : Optional.of(outlines.reducedTo(added, schemas));
+  }
+
+  /** False if the change adds tables that are gone by now, and so have no file. */
+  public static boolean holdsAtPresent(SchemaChange change) {
+    return !(change instanceof SchemaChange.Ddl ddl
+        && ddl.relations().stream()
+            .anyMatch(it -> it.kind() == Kind.TABLE && it.storage().filenode() == 0));
+  }
+
   private boolean isNameTaken(RelationState state) {
-    String schema = outlines.schemas().get(state.schemaId());
+    return isNameTaken(outlines.schemas().get(state.schemaId()), state.name());
+  }
+
+  private boolean isNameTaken(String schema, String name) {
     return known.relations.values().stream()
-        .anyMatch(other -> other.name().equals(state.name()) && other.schema().equals(schema));
+        .anyMatch(other -> other.name().equals(name) && other.schema().equals(schema));
   }
 
   public Set<Integer> differing() {
@@ -187,10 +309,13 @@ public final class UnreportedDdl {
     for (int id : differing) {
       RelationState state = present.get(id);
       TrackedRelation tracked = known.tracked.get(id);
+      if (showsEarlierChange(reports.getOrDefault(id, List.of()), id)) {
+        tables.add(id);
+      }
       if (accountFor(reports.getOrDefault(id, List.of()), id)) {
         continue;
       } else if (id == TYPES) {
-        tables.addAll(withBrokenTypes);
+        tables.addAll(withUnreportedTypes(reports.keySet()));
         continue;
       } else if (state == null) {
         tables.add(id);
@@ -216,24 +341,35 @@ public final class UnreportedDdl {
         }
       }
     }
-    return close(tables, moved, schemas);
+    List<SchemaChange> changes = close(tables, moved, schemas);
+    addingVanished(reports, moved).ifPresent(changes::add);
+    return changes;
   }
 
   /**
    * For when not all reports can be known. The triggers publish a new table if it is empty, so one
-   * that is not published will be closed in any case, and its parents with it.
+   * that is not published will be closed in any case, and its parents with it. So will one whose
+   * rows are not proven.
    *
-   * @param addsTables whether such a table is added. Otherwise only its parents are closed.
+   * @param willGoOn whether capture can get to the present. Otherwise the replica stays as it is,
+   *     and only the parents of new tables are closed.
    */
-  public List<SchemaChange> closingWhateverIsReported(boolean addsTables) {
+  public List<SchemaChange> closingWhateverIsReported(boolean willGoOn) {
     Set<Integer> tables = new TreeSet<>(doubted);
+    if (willGoOn) {
+      tables.addAll(withBrokenTypes);
+      outlines.relations().stream()
+          .filter(state -> known.tracked.containsKey(state.id()))
+          .filter(state -> !hasRowsOf(known.tracked.get(state.id()).storage(), state))
+          .forEach(state -> tables.add(state.id()));
+    }
     List<RelationState> added = new ArrayList<>();
     for (RelationState state : outlines.relations()) {
       if (!known.tracked.containsKey(state.id())
           && state.kind() == Kind.TABLE
           && state.storage().publishedAs() == 0) {
         state.parents().stream().filter(known.partitioned::contains).forEach(tables::add);
-        if (addsTables && !isNameTaken(state) && !isSchemaRenamed(state)) {
+        if (willGoOn && !isNameTaken(state) && !isSchemaRenamed(state)) {
           added.add(state);
         }
       }

@@ -53,6 +53,28 @@ class AcceptTest {
 
   @SideBySide
   @Test
+  void soIsASourceWhoseDdlFiresNoTriggerByDefault() throws IOException {
+    Database source = Servers.newDatabase(Postgres.Version.V18);
+    source.execute(
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        "ALTER ROLE postgres IN DATABASE %s SET event_triggers = off".formatted(source.name()));
+    try (Scratch scratch = Scratch.create("accept")) {
+      String databases =
+          "source = \"%s\"\nreplica = \"%s\"\n"
+              .formatted(source.uri(), Servers.newDatabase().uri());
+      Path file = Files.writeString(scratch.folder().resolve("tidemark.toml"), databases);
+      String line = "accept = [\"event-triggers-off\"]";
+
+      assertThat(finish(Commands.start(scratch, "check", List.of("check", "-c" + file)), 2))
+          .contains("event_triggers is off on the source for role postgres", line);
+
+      Files.writeString(file, line + "\n" + databases);
+      finish(Commands.start(scratch, "again", List.of("check", "-c" + file)), 0);
+    }
+  }
+
+  @SideBySide
+  @Test
   void nothingIsPublishedOnAReplicaWhileItsFsyncIsOff() {
     Database source = Servers.newDatabase();
     source.execute("CREATE TABLE t (id int PRIMARY KEY)");

@@ -82,6 +82,36 @@ class UnreportedHistoryTest {
 
   @SideBySide
   @Test
+  void behindALaterReport() throws SQLException {
+    String off = "SET LOCAL event_triggers = off; ";
+    Database source = Servers.newDatabase(Postgres.Version.V17);
+    source.execute("CREATE TYPE other AS ENUM ('a')");
+    try (Replication replication = replicate(source)) {
+      assertNeverWrong(
+          replication,
+          new History(
+              "EXPLAIN ANALYZE CREATE TABLE made AS SELECT 1 AS id",
+              "TABLE made",
+              "DROP TABLE made; CREATE TABLE made (id int PRIMARY KEY)"),
+          new History(off + DOUBLE_FEES, "TABLE fees", "ALTER TABLE fees ADD note text"),
+          new History(
+              off
+                  + "ALTER TABLE codes DROP CONSTRAINT codes_pkey, ADD PRIMARY KEY (code); UPDATE codes SET id = 2",
+              "SELECT * FROM codes ORDER BY code",
+              "ALTER TABLE codes ADD note text"),
+          new History(
+              off + "ALTER TYPE state RENAME VALUE 'open' TO 'shut'",
+              "TABLE cases",
+              "ALTER TYPE other ADD VALUE 'b'"));
+      replication.awaitOpen();
+      replication.assertSameAfter("INSERT INTO made VALUES (2)");
+      assertThat(replication.run().log())
+          .doesNotContain("resyncing table public.bystander", "tidemark_unnamed");
+    }
+  }
+
+  @SideBySide
+  @Test
   void whileTheTriggersWereDisabled() throws SQLException {
     try (Replication replication = replicate(Servers.newDatabase(Postgres.Version.V17))) {
       assertNeverWrong(
@@ -107,6 +137,7 @@ class UnreportedHistoryTest {
         Replication replication = replicate(server.createDatabase("source"))) {
       assertNeverWrong(
           replication,
+          new History("SET LOCAL event_triggers = off; " + DOUBLE_FEES, "TABLE fees", "SELECT"),
           new History(
               "EXPLAIN ANALYZE CREATE TABLE made AS SELECT 1 AS id",
               "TABLE made",

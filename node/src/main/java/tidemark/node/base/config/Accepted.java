@@ -20,6 +20,8 @@ public record Accepted(List<String> entries) {
 
   /** What may differ. In the file it is written in lower case, with hyphens. */
   public enum Kind {
+    /** A source on which some sessions' DDL fires no event trigger. */
+    EVENT_TRIGGERS_OFF(""),
     /** A replica that loses published transactions in a power cut. */
     FSYNC_OFF(""),
     /** A replica that sorts or folds text differently. */

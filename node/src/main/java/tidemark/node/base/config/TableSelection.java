@@ -2,6 +2,7 @@ package tidemark.node.base.config;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +36,17 @@ public record TableSelection(List<String> include, List<String> exclude, Accepte
     return Stream.concat(include.stream(), exclude.stream())
         .filter(pattern -> !pattern.contains("*") && !pattern.contains("?"))
         .toList();
+  }
+
+  /** Whether the patterns select this qualified name, whatever they say of the table's parents. */
+  public boolean selects(String name) {
+    return include.stream().anyMatch(pattern -> matches(pattern, name))
+        && exclude.stream().noneMatch(pattern -> matches(pattern, name));
+  }
+
+  private static boolean matches(String pattern, String name) {
+    return name.matches(
+        "(?s)" + Pattern.quote(pattern).replace("*", "\\E.*\\Q").replace("?", "\\E.\\Q"));
   }
 
   /** The patterns as SQL's {@code LIKE} takes them. */

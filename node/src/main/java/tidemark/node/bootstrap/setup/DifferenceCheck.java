@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
+import tidemark.node.base.config.Accepted;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
@@ -14,6 +16,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.DatabaseLocale;
 import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.ServerDifferences;
@@ -44,7 +47,26 @@ public record DifferenceCheck(Config config) {
             .flatMap(server -> of(server.getKey(), server.getValue(), source).stream())
             .distinct()
             .toList();
-    return ServerDifferences.refusals(found, config.accepted());
+    Optional<Difference> unreported = source.isPresent() ? unreportedDdl() : Optional.empty();
+    return ServerDifferences.refusals(
+        Stream.concat(unreported.stream(), found.stream()).toList(), config.accepted());
+  }
+
+  private Optional<Difference> unreportedDdl() {
+    Accepted.Kind kind = Accepted.Kind.EVENT_TRIGGERS_OFF;
+    if (config.accepted().has(kind) || !(config.source() instanceof DatabaseUri uri)) {
+      return Optional.empty();
+    }
+    String query = Sql.load(DifferenceCheck.class, "event-triggers-off.sql");
+    return ask(Database.source(uri), session -> Optional.of(session.texts(query)))
+        .filter(whom -> !whom.isEmpty())
+        .map(
+            whom ->
+                new Difference(
+                    kind.entry(),
+                    "event_triggers is off on the source for " + String.join(", ", whom),
+                    "Tidemark would miss their DDL if it is undone, as when a partition is made and dropped again.",
+                    "Reset event_triggers with ALTER ROLE, ALTER DATABASE or ALTER SYSTEM."));
   }
 
   /**

@@ -194,7 +194,12 @@ public final class CaptureRole {
         .start(
             scope,
             new CatalogWatch(
-                source, setup.slot(), attempt.captureLoop(), earlyClosures, scannedBacklog),
+                source,
+                setup.slot(),
+                attempt.captureLoop(),
+                earlyClosures,
+                scannedBacklog,
+                this::selected),
             config.areFramesRedundant() && config.captures() == 1);
     // A leader that was replaced during an initial sync can wake up later and still create its
     // slot.

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.capture.SettledWal;
@@ -27,6 +28,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.UserType;
 import tidemark.core.source.WalEvent;
 import tidemark.node.RateLimitedLog;
+import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.EarlyClosureRecord;
@@ -77,6 +79,7 @@ final class CatalogWatch {
   record ScannedBacklog(String slot, String sourceStart, Lsn end, XidSnapshot snapshot) {}
 
   private final AtomicReference<Optional<ScannedBacklog>> scannedBacklog;
+  private final Supplier<TableSelection> selection;
   private final Source source;
   private final Source.Slot slot;
   private final CaptureLoop captureLoop;
@@ -122,7 +125,9 @@ final class CatalogWatch {
       Source.Slot slot,
       CaptureLoop captureLoop,
       EarlyClosureRecord record,
-      AtomicReference<Optional<ScannedBacklog>> scannedBacklog) {
+      AtomicReference<Optional<ScannedBacklog>> scannedBacklog,
+      Supplier<TableSelection> selection) {
+    this.selection = selection;
     this.scannedBacklog = scannedBacklog;
     this.source = source;
     this.slot = slot;
@@ -287,6 +292,9 @@ final class CatalogWatch {
         probe.withOtherBasis(
             catalog.tables().stream().filter(table -> examined.contains(table.id())).toList()));
     ddl.doubtValuesOf(probe.withRowsElsewhere(catalog));
+    if (!captureLoop.read().covers(versions.lastUnpublishedDrop())) {
+      ddl.expectUnpublishedDrop(selection.get()::selects);
+    }
     if (versions.triggersLapsedSince(baseline.triggers())) {
       Set<Integer> changed = changedSinceBaseline(probe, catalog, versions);
       if (versions.triggersLapsedDuring(changed)) {
@@ -330,10 +338,10 @@ final class CatalogWatch {
   /** What the triggers have reported, as far as it can matter. Empty if that cannot be known. */
   private Optional<Set<Report>> reportsFor(SchemaProbe probe, UnreportedDdl ddl)
       throws IOException, SQLException, InterruptedException {
-    if (!ddl.closing(reported()).isEmpty()) {
+    if (ddl.needsMoreThan(reported())) {
       for (Lsn end = probe.flush(); !captureLoop.received().covers(end); Thread.sleep(1)) {
         if (captureLoop.holdsAllItCan() && !captureLoop.received().covers(end)) {
-          return ddl.closing(reported()).isEmpty() ? Optional.of(reported()) : scan(probe, end);
+          return ddl.needsMoreThan(reported()) ? scan(probe, end) : Optional.of(reported());
         }
       }
     }
@@ -397,7 +405,9 @@ final class CatalogWatch {
     captureLoop.closeEarly(commit, record.at(commit));
     // For copies that have passed that LSN, since their queues were lost.
     for (SchemaChange change : changes) {
-      probe.announce(change);
+      if (UnreportedDdl.holdsAtPresent(change)) {
+        probe.announce(change);
+      }
     }
     return true;
   }

@@ -79,6 +79,7 @@ public final class SourceObjects {
           "resume_publishing",
           "report_objects",
           "report_definitions",
+          "report_unpublished_drops",
           "set_identity",
           "restore_identity",
           "lock_briefly",

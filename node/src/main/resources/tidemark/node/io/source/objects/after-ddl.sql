@@ -135,6 +135,9 @@ BEGIN
   IF _installed AND _lasting THEN
     PERFORM {name}.report_definitions(tg_event, tg_tag);
   END IF;
+  IF _installed AND tg_event = 'sql_drop' AND _dropped IS NOT NULL THEN
+    PERFORM {name}.report_unpublished_drops();
+  END IF;
   IF _named = '{}' AND num_nonnulls(_types, _schemas, _dropped, _dropped_types, _dropped_schemas) = 0
     AND _publication IS NOT TRUE THEN
     RETURN;
@@ -146,8 +149,7 @@ BEGIN
   -- PostgreSQL alters no table without locking it, so the locks say where to look. They decide nothing.
   SELECT array_agg(DISTINCT relation) FILTER (
       WHERE locktype = 'relation' AND relation >= 16384 AND coalesce(relation = ANY (_named), true)),
-    array_agg(relation) FILTER (
-      WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND coalesce(relation = ANY (_named), true)),
+    array_agg(relation) FILTER (WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'),
     max((transactionid::text::int8 - pg_current_xact_id()::text::int8) & 4294967295)
   INTO _examined, _exclusive, _savepoint
   FROM pg_lock_status()

@@ -15,6 +15,16 @@ SELECT id,
         CASE WHEN is_empty THEN 'EMPTY' END,
         CASE WHEN {in_trigger} AND age(c.xmin) BETWEEN -100000000 AND 0 THEN 'OWN_CLASS' END,
         CASE WHEN {in_trigger} AND columns.own THEN 'OWN_COLUMNS' END,
+        -- A rewrite takes the file of a transient table, which is named for that table's OID and stays locked.
+        CASE WHEN {in_trigger} AND c.relfilenode = ANY ({locked_exclusively}) THEN 'OWN_FILE' END,
+        CASE
+          WHEN {in_trigger}
+              AND (
+                SELECT true FROM pg_index
+                WHERE indrelid = id AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
+                  AND NOT {is_own_row}
+                LIMIT 1) IS NULL
+            THEN 'NO_OLD_KEY' END,
         CASE
           WHEN {in_trigger}
               AND CASE

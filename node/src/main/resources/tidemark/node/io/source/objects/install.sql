@@ -150,6 +150,8 @@ CREATE SEQUENCE {name}_notes.paused_at MINVALUE 0;
 CREATE SEQUENCE {name}_notes.resumed_from MINVALUE 0;
 CREATE SEQUENCE {name}_notes.waited_until MINVALUE 0;
 CREATE SEQUENCE {name}_notes.attempt MINVALUE 0;
+-- The event trigger sets this one; see report-unpublished-drops.sql.
+CREATE SEQUENCE {name}_notes.unpublished_drop MINVALUE 0;
 {make_notes_private}
 GRANT USAGE ON SCHEMA {name}_notes TO PUBLIC;
 GRANT SELECT ON ALL SEQUENCES IN SCHEMA {name}_notes TO PUBLIC;
@@ -201,6 +203,8 @@ CREATE FUNCTION {name}.not_yet_reported(oid[]) RETURNS oid[]
 CREATE FUNCTION {name}.report_objects(text, text) RETURNS void
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {report_objects};
 
+CREATE FUNCTION {name}.report_unpublished_drops() RETURNS void
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' AS {report_unpublished_drops};
 CREATE FUNCTION {name}.report_definitions(text, text) RETURNS void
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' AS {report_definitions};
 -- Joins are probes, whatever the statistics say. A hash table takes its estimated size up front, within work_mem.

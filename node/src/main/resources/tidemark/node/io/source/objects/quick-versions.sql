@@ -3,6 +3,7 @@
 -- are those of QuickVersions.
 SELECT id::int4, sum(hashtext(xmin::text || other_xmin::text)) AS version FROM ({quick_rows}) parts
 GROUP BY id HAVING bool_or(counts)
+UNION ALL SELECT 3, coalesce(pg_sequence_last_value(to_regclass('{name}_notes.unpublished_drop')), 0)
 UNION ALL
 -- A trigger is as installed if the transaction that made its function was the last to write it.
 SELECT 2,
