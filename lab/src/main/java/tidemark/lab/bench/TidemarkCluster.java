@@ -8,6 +8,8 @@ import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.ResourceUsage;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.security.CertificateFolder;
+import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.status.PauseClient;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
@@ -21,12 +23,20 @@ final class TidemarkCluster implements Replicator {
     this.cluster = cluster;
   }
 
-  /** Read at first use: {@code run} says where its nodes listen only when it has started. */
+  /** {@code run} has certificates of its own, and a new port at each start. */
   private synchronized Config config() {
     if (config == null) {
       config = cluster.runningConfig();
+      config
+          .tls()
+          .map(CertificateFolder::new)
+          .ifPresent(folder -> TlsIdentity.assume(folder, folder.forCommand(config.members())));
     }
     return config;
+  }
+
+  private synchronized void findAgain() {
+    config = config == null ? null : cluster.runningConfig();
   }
 
   @Override
@@ -51,7 +61,11 @@ final class TidemarkCluster implements Replicator {
 
   private Optional<Status> status() {
     try {
-      return StatusClient.ask(config());
+      Optional<Status> status = StatusClient.ask(config());
+      if (status.isEmpty()) {
+        findAgain();
+      }
+      return status;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return Optional.empty();
@@ -94,6 +108,7 @@ final class TidemarkCluster implements Replicator {
 
   private void ask(Request request) {
     try {
+      findAgain();
       request.send(config());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -34,8 +34,8 @@ record SchemaChanges(Traffic traffic) {
 
   /** After this many changes, the first transaction whose rows a daily table still has. */
   long oldestKept(CoreTable table, int steps) {
-    long rolls = steps / IN_A_DAY + (steps % IN_A_DAY > 1 + table.index() - JOURNAL ? 1 : 0);
-    return (rolls - 1) * traffic.transactionsInADay();
+    int rolls = steps / IN_A_DAY + (steps % IN_A_DAY > 1 + table.index() - JOURNAL ? 1 : 0);
+    return (rolls - 1L) * traffic.transactionsInADay();
   }
 
   CoreTable table(int step) {
