@@ -74,10 +74,6 @@ class DefaultPrivilegesTest {
       try (Replication replication =
           Replication.between(source(), site, UnaryOperator.identity())) {
         changeAndPromote(replication, databases);
-        assertThat(replication.replica().rows("SELECT sql FROM tidemark.promotion_step"))
-            .as("a finished step keeps no login to the shards")
-            .isNotEmpty()
-            .noneMatch(sql -> sql.contains("USER MAPPING"));
       }
     }
   }

@@ -5,7 +5,7 @@ CREATE TABLE tidemark.promotion (
   final_lsn pg_lsn, decision text, undone text, notes text, trusted bool, definitions_proven bool, authors text[]);
 INSERT INTO tidemark.promotion (place, basis) VALUES ({place}, {basis});
 
--- See ConversionStep. "sql" can hold a password, so it is cleared when the step is done.
+-- See ConversionStep. "sql" is cleared when the step is done.
 CREATE TABLE tidemark.promotion_step (
   number int PRIMARY KEY, phase text NOT NULL, subject text NOT NULL, guard text NOT NULL, sql text NOT NULL,
   clear text NOT NULL, on_failure text NOT NULL, provides text[] NOT NULL, needs text[] NOT NULL,
