@@ -27,4 +27,11 @@ So the server runs `df` through `COPY FROM PROGRAM`. A role that may not do that
 `pg_database_size` is tried first, as it takes no lock. It counts old row versions too, so the tables are measured before anything is refused.
 
 ## Measured
-A million rows on three shards, in a first trial with one connection, on two cores: 4.9 s from the fence until the tables took writes.
+From the fence until the tables take writes, on PostgreSQL 15, with the three shards in one server:
+
+| Rows | How | Seconds |
+|---|---|---|
+| One million | A first trial, with one connection, on two cores | 4.9 |
+| Three million, in three tables with a key and one more index each. Two million are copied | Six connections, on four cores of an overloaded machine; two runs | 11.4 and 11.8 |
+
+The tables' hashes equalled the source's in the run that compared them. The rows go into tables that have their indexes. Dropping those and building them afterwards may be faster for large tables, and was not tried.

@@ -289,7 +289,8 @@ class NamesakesTest {
         """
         CREATE ROLE clerk; CREATE TABLE accounts (id int PRIMARY KEY, branch text);
         INSERT INTO accounts VALUES (1, 'other'), (2, 'clerk');
-        ALTER TABLE accounts ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON accounts USING (branch = current_user)
+        ALTER TABLE accounts ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON accounts USING (branch = current_user);
+        GRANT SELECT ON accounts TO clerk
         """;
     onOneServer(
         schema,
