@@ -236,12 +236,9 @@ class UpgradeTest {
     }
     assertThat(isUpgraded(replica)).isFalse();
     releases.useFirst();
-    ChildProcess last = nodes.get(nodes.size() - 1);
-    last.restart();
-    if (single) {
-      assertThat(last.awaitExit(Replication.TIMEOUT)).isNotZero();
-      assertThat(last.log()).contains("is from a newer release of Tidemark");
-    }
+    ChildProcess older = nodes.get(nodes.size() - 1);
+    older.restart();
+    assertThat(finish(older, 2)).contains("is from a newer release of Tidemark");
     releases.useThis();
     nodes.forEach(ChildProcess::restart);
   }

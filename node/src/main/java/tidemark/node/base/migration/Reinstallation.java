@@ -52,6 +52,8 @@ public final class Reinstallation {
   private Reinstallation() {}
 
   /**
+   * The script that upgrades what an older form of {@code installation} has made.
+   *
    * @param kept functions whose present body is state, and which are only created if missing
    */
   public static String of(String installation, Set<String> kept) {

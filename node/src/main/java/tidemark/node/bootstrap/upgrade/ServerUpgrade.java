@@ -90,9 +90,7 @@ public final class ServerUpgrade {
     return layout.format() < WRITTEN && new Installation(session).isBeingFed();
   }
 
-  /**
-   * @param evictAfter how long readers may hold it up
-   */
+  /** Upgrades it, or goes on with that. A reader may hold each step up for {@code evictAfter}. */
   public void run(Duration evictAfter) throws SQLException {
     Installation.requireRestored(session);
     LOG.info("upgrading {}", uri);

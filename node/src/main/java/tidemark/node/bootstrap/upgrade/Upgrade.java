@@ -29,9 +29,7 @@ public final class Upgrade {
   private final Task clearance;
   private boolean isCleared;
 
-  /**
-   * @param clearance runs once before anything is changed, and fails if nothing may be
-   */
+  /** The {@code clearance} runs once before anything is changed, and fails if nothing may be. */
   public Upgrade(Config config, ZooKeeperSession zooKeeper, Task clearance) {
     this.config = config;
     this.zooKeeper = zooKeeper;
