@@ -143,7 +143,7 @@ class ReceiptTest {
     for (int place = 1; place <= SLOTS; place++) {
       boolean hasParted = place > fork;
       if (((hasParted ? after : before) >> (place - 1) & 1) == 1) {
-        commits.add(new TimedLsn(lsn(place), 100 + 10 * place + (hasParted ? clock : 0)));
+        commits.add(new TimedLsn(lsn(place), 100 + 10L * place + (hasParted ? clock : 0)));
       }
     }
     return commits;

@@ -14,7 +14,7 @@ class GateHistoryTest {
   void commitsWhoseTimesStandStillAreBoundedByTheirArrival() {
     GateHistory history = new GateHistory(ONE_SECOND);
     for (int commit = 1; commit <= 500; commit++) {
-      history.record(at(commit, 2 * commit), millis(10 * commit));
+      history.record(at(commit, 2L * commit), millis(10L * commit));
     }
     for (int consistent = 0; consistent < 400; consistent++) {
       assertThat(history.limit(new Lsn(consistent)).bits() - consistent).isBetween(70L, 105L);
@@ -26,7 +26,7 @@ class GateHistoryTest {
     GateHistory history = new GateHistory(ONE_SECOND);
     history.record(at(10, 2), 0);
     for (int keepalive = 1; keepalive <= 50; keepalive++) {
-      history.record(at(10 + keepalive, 2), millis(1000 * keepalive));
+      history.record(at(10L + keepalive, 2), millis(1000L * keepalive));
     }
     history.record(at(100, 4), millis(60_000));
 

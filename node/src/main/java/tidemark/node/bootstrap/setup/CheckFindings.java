@@ -206,7 +206,7 @@ public record CheckFindings(
                 "This release upgrades it when it starts, and the older one then refuses it.",
                 "See docs/upgrading.md."));
         Setup.on(first)
-            .flatMap(setup -> SourceUpgradeCheck.obstacle(config, setup.slot()))
+            .flatMap(older -> SourceUpgradeCheck.obstacle(config, older.slot()))
             .ifPresent(errors::add);
       }
       try (Scope scope = new Scope()) {
