@@ -14,6 +14,9 @@ The cover refuses with 40001, as the new view would until then. Event triggers r
 `pg_class` and `pg_type`, as a head already did to get past a frozen reader. It takes only a lock that readers do not conflict with and workers do, so a worker that is changing the view again is passed over.
 A cover takes over the columns of the one before it, so any number of changes can be unpublished. It has the true types of the columns that stay, or a statement that is prepared on it would keep a stand-in.
 
+A new type may need a dropped table's name before the drop is published. A query looks a table up in `pg_class` and a type in `pg_type`, so the cover then has the name only in the former, and a composite type's own
+row there gives way meanwhile. No `CREATE` statements could restore that state, so `pg_dump` raises 40001 while it lasts.
+
 All of that takes a superuser. With any other role no cover is made, since a lost `REVOKE` is worse than an early error.
 
 An active head usually changes its views in the transaction that publishes them, and needed none of this. A spare, and a change in several steps, did. Heads now use the same placeholders and the same trigger. Their state is

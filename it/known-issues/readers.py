@@ -18,20 +18,6 @@ def emptied_replica_denies_a_table(rig):
     assert refused(answer), answer
 
 
-@expected_to_fail("a-name-can-still-go-before-it-is-published", fails_with=r"42P01")
-@case()
-def table_is_denied_early_when_a_type_takes_its_name(rig):
-    """The row lock stands for a slow commit of the gate."""
-    rig.follow("CREATE TABLE notes (id int PRIMARY KEY, note text)")
-    with contextlib.closing(connect(rig.replica.uri, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")):
-        rig.source.sql("DROP TABLE notes; CREATE TYPE notes AS ENUM (); CREATE TABLE memos (kind notes)")
-        deadline = time.monotonic() + 100
-        while time.monotonic() < deadline:
-            answer = attempt(rig.replica, "SELECT note FROM notes")
-            assert answer == [] or refused(answer), answer
-            time.sleep(0.1)
-
-
 @expected_to_fail("plain-role-cannot-follow-a-moved-extension", fails_with=r"the table is closed: .*must be owner of")
 @case(config="channels = 1")
 def moved_extension_closes_a_plain_roles_table(rig):

@@ -9,7 +9,7 @@ Fixed. Wrong answer.
 **Cause.** The selection goes by each table's latest name, and a dropped table has none.
 
 **Fix.** A table without a latest name goes by the one in the snapshot (`is-selected.sql`). It is then closed, as it is without a selection.
-One that is renamed out of the selection in that moment [is still left out early](a-name-can-still-go-before-it-is-published.md).
+One that is renamed out of the selection in that moment [goes by that name too](column-was-denied-before-its-drop-was-published.md).
 
 **Cost.** None.
 

@@ -21,4 +21,4 @@ So the replica answers such a snapshot as the source does.
 
 **How to avoid it.** Begin with `SELECT tidemark.consistent_lsn()`, which fails on a server that is empty, old or cut off.
 
-**Test.** `emptied_replica_denies_a_table` in [it/known-issues](../../it/known-issues), expected to fail. The forms that could be mended [were](column-was-denied-before-its-drop-was-published.md), but for [three](a-name-can-still-go-before-it-is-published.md).
+**Test.** `emptied_replica_denies_a_table` in [it/known-issues](../../it/known-issues), expected to fail. The forms that could be mended [were](column-was-denied-before-its-drop-was-published.md).

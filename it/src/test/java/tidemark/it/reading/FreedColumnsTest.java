@@ -29,6 +29,9 @@ class FreedColumnsTest {
       INSERT INTO notes VALUES (1, 'up', 'a', 2)
       """;
 
+  private static final String TYPES_OF_THOSE_NAMES =
+      "CREATE TYPE notes AS ENUM ('a'); CREATE TYPE memos AS (n int); CREATE TABLE heir (a notes, b memos)";
+
   /** Nothing is published while this row is locked. */
   private static final String HOLD = "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE";
 
@@ -81,6 +84,26 @@ class FreedColumnsTest {
 
   @SideBySide
   @Test
+  void aTableKeepsItsNameBesideANewTypeOfThatName() throws SQLException {
+    try (Replication replication = Replication.of(NOTES)) {
+      Database replica = replication.replica();
+      replication.catchUp();
+      try (OpenTransaction holder = OpenTransaction.on(replica, HOLD)) {
+        change(replication, "DROP TABLE notes");
+        change(replication, "DROP TABLE memos; " + TYPES_OF_THOSE_NAMES);
+        assertThat(refusal(replica, "SELECT note, memo FROM notes, memos")).isEqualTo(RETRY);
+        holder.execute("ROLLBACK");
+      }
+      replication.assertSameAfter("INSERT INTO heir VALUES ('a', ROW(1))");
+      assertThat(refusal(replica, "TABLE notes")).isEqualTo("42P01");
+      assertThat(replica.rows("SELECT relkind FROM pg_class WHERE relname ~ '^(memos$|_tm_)'"))
+          .containsExactly("c");
+      assertThat(replica.value("SELECT 'memos'::regclass")).isEqualTo("memos");
+    }
+  }
+
+  @SideBySide
+  @Test
   void nothingIsMadeOnAPlaceholder() throws SQLException {
     try (Replication replication = Replication.of(NOTES)) {
       Database replica = replication.replica();
@@ -127,6 +150,7 @@ class FreedColumnsTest {
         each(
             numbers,
             "CREATE TABLE kept_%1$d (k int, gone int); CREATE TABLE dropped_%1$d (k int)"));
+    source.execute(NOTES);
     try (Site site = Site.start(new Site.Layout(1, 1, 2, false), FreedColumnsTest::withFewLocks);
         Replication replication =
             Replication.between(source, site, cluster -> cluster.set("apply.evict-after", "1h"))) {
@@ -153,6 +177,18 @@ class FreedColumnsTest {
       for (Database head : List.of(active, spare)) {
         eventually(() -> assertThat(refusal(head, "SELECT gone FROM kept_0")).isEqualTo("42703"));
       }
+
+      try (OpenTransaction reader =
+          OpenTransaction.on(active, "BEGIN; LOCK memos IN ACCESS SHARE MODE")) {
+        source.execute("DROP TABLE notes, memos; " + TYPES_OF_THOSE_NAMES);
+        eventually(() -> assertThat(refusal(spare, "TABLE heir")).isEqualTo(RETRY));
+        assertThat(refusal(spare, "SELECT note, memo FROM notes, memos")).isEqualTo(RETRY);
+        reader.execute("ROLLBACK");
+      }
+      for (Database head : List.of(active, spare)) {
+        eventually(() -> assertThat(refusal(head, "TABLE notes")).isEqualTo("42P01"));
+      }
+      assertThat(refusal(active, "TABLE heir")).isEmpty();
     }
   }
 

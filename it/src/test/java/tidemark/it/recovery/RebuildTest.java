@@ -166,8 +166,9 @@ class RebuildTest {
   }
 
   @SideBySide
-  @Test
-  void anInitialSyncKnowsATableThatIsDroppedJustAfterItsSnapshot() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE dropped", "ALTER TABLE dropped SET SCHEMA other"})
+  void anInitialSyncKnowsATableThatIsDroppedJustAfterItsSnapshot(String leaving) throws SQLException {
     try (Postgres sourceServer = Postgres.start(Postgres.Version.V18, Map.of());
         Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer)) {
       Database source = sourceServer.createDatabase("source");
@@ -176,9 +177,10 @@ class RebuildTest {
       try (OpenTransaction holder = OpenTransaction.on(source, "SELECT pg_advisory_lock(1)");
           Replication replication = replicate(source, site, selecting)) {
         eventually(() -> assertThat(source.rows(HELD)).isNotEmpty());
-        source.execute("DROP TABLE dropped");
+        source.execute(leaving);
         holder.execute("SELECT pg_advisory_unlock(1)");
 
+        source.execute("DROP TABLE IF EXISTS other.dropped");
         replication.assertSameAfter("INSERT INTO kept VALUES (2)");
         assertThat(refusal(replication.replica(), "TABLE dropped")).isEqualTo("42P01");
         // Readers get this catalog until the drop has arrived.

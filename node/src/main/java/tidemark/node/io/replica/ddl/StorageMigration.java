@@ -35,11 +35,18 @@ final class StorageMigration {
   private final RetiredObjects retired;
   private final ReversibleScript steps = new ReversibleScript();
   private boolean changesViews = true;
+  private boolean holdsNames = true;
 
   StorageMigration(Session session, boolean behindHead, RetiredObjects retired) {
     this.session = session;
     this.behindHead = behindHead;
     this.retired = retired;
+  }
+
+  /** For a promotion, which publishes nothing more, and needs its locks for many tables. */
+  StorageMigration withoutPlaceholders() {
+    holdsNames = false;
+    return this;
   }
 
   /**
@@ -100,9 +107,8 @@ final class StorageMigration {
   /** The middle of {@link #run}: the views are suspended, and the {@link DerivedObjects} follow. */
   String changeStorage(CatalogDiff diff, Map<Integer, Map<Integer, String>> fills)
       throws SQLException {
-    if (!behindHead) {
-      new FreedNames(session).releaseForTypes(diff);
-    }
+    FreedColumns.Earlier takenByTypes =
+        behindHead ? FreedColumns.Earlier.NONE : new FreedNames(session).releaseForTypes(diff);
     retired.changeTypes(diff, steps);
     Map<Integer, Table> before = diff.before().tablesById();
     Map<Integer, Table> after = diff.after().tablesById();
@@ -120,6 +126,7 @@ final class StorageMigration {
       }
     }
     execute(diff, steps.forward());
+    new FreedColumns(session).cover(takenByTypes, retired.since());
     return steps.backward();
   }
 
@@ -138,7 +145,9 @@ final class StorageMigration {
           String.join(
               ";\n", views.create(id -> lastChanges.getOrDefault(id, retired.since()), "")));
       views.reattachDependents(session);
-      views.holdFreedNames(session, earlier, retired.since(), LockBudget.placeholders(session));
+      if (holdsNames) {
+        views.holdFreedNames(session, earlier, retired.since());
+      }
     }
   }
 

@@ -21,7 +21,6 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.ddl.ReversibleScript;
 import tidemark.node.io.replica.layout.CatalogDiff;
@@ -100,12 +99,13 @@ public record HeadLayout(
   void follow(Session session, CatalogDiff diff, Lsn since) throws SQLException {
     ReaderViews views = new ReaderViews(diff);
     FreedColumns.Earlier earlier = views.reclaimFreedNames(session);
-    new FreedNames(session).releaseForTypes(diff);
+    FreedColumns.Earlier takenByTypes = new FreedNames(session).releaseForTypes(diff);
     views.lock(session);
     views.freeNames(session);
     session.execute(steps(diff, views, since).forward());
     views.reattachDependents(session);
-    views.holdFreedNames(session, earlier, since, LockBudget.placeholders(session));
+    views.holdFreedNames(session, earlier, since);
+    new FreedColumns(session).cover(takenByTypes, since);
     RetiredObjects.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE, List.of());
   }
 

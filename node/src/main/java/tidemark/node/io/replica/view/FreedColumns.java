@@ -13,7 +13,9 @@ import tidemark.node.base.postgres.Session;
  */
 public record FreedColumns(Session session) {
   /** For some names, the columns that readers could use before a change, as JSON. */
-  public record Earlier(String columns) {}
+  public record Earlier(String columns) {
+    public static final Earlier NONE = new Earlier("{}");
+  }
 
   /** Comes before the views of these names are changed. The names are quoted as in SQL. */
   Earlier uncover(Stream<String> names) throws SQLException {
@@ -22,10 +24,15 @@ public record FreedColumns(Session session) {
             "SELECT tidemark_data.uncover(?::text[])", (Object) names.toArray(String[]::new)));
   }
 
-  /** Follows the change, for up to {@code most} of its views. */
-  void cover(Earlier earlier, Lsn until, int most) throws SQLException {
-    session.call(
-        "SELECT tidemark_data.cover(?::jsonb, ?, ?)", earlier.columns(), until.bits(), most);
+  /** Follows the change. It also keeps the names of tables that new types have taken. */
+  public void cover(Earlier earlier, Lsn until) throws SQLException {
+    if (!earlier.equals(Earlier.NONE)) {
+      session.call(
+          "SELECT tidemark_data.cover(columns, until), tidemark_data.cover_types(columns, until)"
+              + " FROM (SELECT ?::jsonb, ?::int8) given(columns, until)",
+          earlier.columns(),
+          until.bits());
+    }
   }
 
   void uncoverAll() throws SQLException {

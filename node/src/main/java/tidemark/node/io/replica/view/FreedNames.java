@@ -30,11 +30,11 @@ public record FreedNames(Session session) {
     return Sql.load(FreedNames.class, "copy-placeholders.sql");
   }
 
-  /** Keeps up to {@code most} of the names that this change of the views has left free. */
-  void hold(CatalogDiff diff, Lsn since, int most) throws SQLException {
+  /** Keeps the names that this change of the views has left free. */
+  void hold(CatalogDiff diff, Lsn since) throws SQLException {
     PlaceholderViews placeholders = new PlaceholderViews(session);
     List<Table> lost = placeholders.missing(diff.before(), diff.views()::contains);
-    for (Table table : lost.subList(0, Math.min(most, lost.size()))) {
+    for (Table table : lost) {
       placeholders.createForAll(table, until(table, since));
     }
   }
@@ -93,19 +93,21 @@ public record FreedNames(Session session) {
     return "COMMENT ON VIEW %s IS 'The table lost this name at %d'".formatted(view, lsn.bits());
   }
 
-  /** Gives up the names that the change's new types need. */
-  public void releaseForTypes(CatalogDiff diff) throws SQLException {
-    release(ReaderViews.newTypes(diff).stream().map(UserType::name));
+  /** Gives up the names that the change's new types need. {@link FreedColumns#cover} keeps them. */
+  public FreedColumns.Earlier releaseForTypes(CatalogDiff diff) throws SQLException {
+    return release(ReaderViews.newTypes(diff).stream().map(UserType::name));
   }
 
   /** The names are qualified, and quoted as in SQL. */
-  public void release(Stream<String> names) throws SQLException {
+  public FreedColumns.Earlier release(Stream<String> names) throws SQLException {
     String[] wanted = names.toArray(String[]::new);
-    if (wanted.length > 0) {
-      new FreedColumns(session).uncover(Stream.of(wanted));
+    if (wanted.length == 0) {
+      return FreedColumns.Earlier.NONE;
+    }
+    FreedColumns.Earlier earlier = new FreedColumns(session).uncover(Stream.of(wanted));
       // Not by to_regclass(), which fails in a schema that our role may not use.
       remove("ARRAY[nspname, relname] IN (SELECT parse_ident(unnest(?::text[])))", (Object) wanted);
-    }
+    return earlier;
   }
 
   public void releaseAll() throws SQLException {

@@ -114,7 +114,8 @@ public final class ReaderViews {
     return names.length > 0
         && session.queryBoolean(
             "SELECT EXISTS (SELECT FROM unnest(?::text[]) name JOIN pg_class ON oid = to_regclass(name)"
-                + " WHERE relkind = 'v' AND oid NOT IN (SELECT view FROM tidemark_data.freed_names))",
+                + " WHERE relkind = 'v' AND oid NOT IN (SELECT view FROM tidemark_data.freed_names"
+                + " UNION ALL SELECT cover FROM tidemark_data.covers WHERE NOT tidemark.is_replicated_view(covered)))",
             (Object) names);
   }
 
@@ -312,13 +313,11 @@ public final class ReaderViews {
   /**
    * Comes last. Keeps the names of tables and columns that the change has taken away, until {@code
    * since} is published.
-   *
-   * @param most how many placeholders of each kind the transaction has room for
    */
-  public void holdFreedNames(Session session, FreedColumns.Earlier earlier, Lsn since, int most)
+  public void holdFreedNames(Session session, FreedColumns.Earlier earlier, Lsn since)
       throws SQLException {
-    new FreedNames(session).hold(diff, since, most);
-    new FreedColumns(session).cover(earlier, since, most);
+    new FreedNames(session).hold(diff, since);
+    new FreedColumns(session).cover(earlier, since);
   }
 
   /** Frees the old names, and the columns that are about to change. */

@@ -13,6 +13,10 @@ BEGIN
     OR current_setting('tidemark.allow_partial_dump', true) = 'on' OR to_regclass('tidemark.promotion') IS NOT NULL THEN
     RETURN 'guard';
   END IF;
+  IF EXISTS (SELECT FROM pg_type JOIN pg_class c ON c.oid = typrelid WHERE typname ^@ '_tm_beside_' AND relname <> typname) THEN
+    RAISE 'a placeholder has the name of a new type, so this dump could not be restored' USING ERRCODE = '40001',
+      HINT = 'Try again, once the schema change is published. See "tidemark status".';
+  END IF;
   IF EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnamespace('tidemark_data') AND relname = 'head') THEN
     RAISE 'a dump of a head would have no rows of replicated tables' USING ERRCODE = '0A000',
       DETAIL = 'The rows are on the shards.',
