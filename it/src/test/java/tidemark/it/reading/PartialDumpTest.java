@@ -73,7 +73,8 @@ class PartialDumpTest {
       replica.execute("CREATE ROLE keeper LOGIN; ALTER DATABASE copy OWNER TO keeper");
       String uri = replica.uri().replace("postgres@", "keeper@");
       try (Replication replication =
-          Replication.between(source, replica, cluster -> cluster.set("replica", uri).accept("plain-role"))) {
+          Replication.between(
+              source, replica, cluster -> cluster.set("replica", uri).accept("plain-role"))) {
         replication.catchUp();
         replication.run().stop();
         replica.execute("ALTER ROLE keeper SUPERUSER");

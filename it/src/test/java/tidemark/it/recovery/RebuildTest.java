@@ -168,7 +168,8 @@ class RebuildTest {
   @SideBySide
   @ParameterizedTest
   @ValueSource(strings = {"DROP TABLE dropped", "ALTER TABLE dropped SET SCHEMA other"})
-  void anInitialSyncKnowsATableThatIsDroppedJustAfterItsSnapshot(String leaving) throws SQLException {
+  void anInitialSyncKnowsATableThatIsDroppedJustAfterItsSnapshot(String leaving)
+      throws SQLException {
     try (Postgres sourceServer = Postgres.start(Postgres.Version.V18, Map.of());
         Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer)) {
       Database source = sourceServer.createDatabase("source");

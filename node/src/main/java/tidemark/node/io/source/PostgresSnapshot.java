@@ -73,8 +73,11 @@ final class PostgresSnapshot implements Source.Snapshot {
     session.execute(export.begin());
     horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
     nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
-    Catalog described =
-        new SourceCatalog(slot.name()).read(SourceObjects.guarded(session, slot.name()));
+    Session guarded = SourceObjects.guarded(session, slot.name());
+    // Read-only, so that tables are selected by their names in the snapshot; see is-selected.sql.
+    session.execute("SAVEPOINT describing; SET TRANSACTION READ ONLY");
+    Catalog described = new SourceCatalog(slot.name()).read(guarded);
+    session.execute("RELEASE describing");
     catalog =
         ObjectNames.compare(session, described)
             .applyTo(described)

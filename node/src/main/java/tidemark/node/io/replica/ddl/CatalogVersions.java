@@ -254,7 +254,8 @@ public final class CatalogVersions {
             "SELECT revert FROM tidemark_data.catalog WHERE " + above + " ORDER BY number DESC");
     if (!scripts.isEmpty()) {
       StorageMigration migration =
-          new StorageMigration(session, behindHead, new RetiredObjects(lsn, 0)).withoutPlaceholders();
+          new StorageMigration(session, behindHead, new RetiredObjects(lsn, 0))
+              .withoutPlaceholders();
       // First forward: a column that was widened stays so, and its view has to be made anew.
       Optional<CatalogDiff> unshown = unshown();
       if (unshown.isPresent()) {

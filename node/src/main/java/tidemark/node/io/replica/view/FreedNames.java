@@ -105,8 +105,8 @@ public record FreedNames(Session session) {
       return FreedColumns.Earlier.NONE;
     }
     FreedColumns.Earlier earlier = new FreedColumns(session).uncover(Stream.of(wanted));
-      // Not by to_regclass(), which fails in a schema that our role may not use.
-      remove("ARRAY[nspname, relname] IN (SELECT parse_ident(unnest(?::text[])))", (Object) wanted);
+    // Not by to_regclass(), which fails in a schema that our role may not use.
+    remove("ARRAY[nspname, relname] IN (SELECT parse_ident(unnest(?::text[])))", (Object) wanted);
     return earlier;
   }
 
