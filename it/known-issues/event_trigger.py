@@ -73,7 +73,7 @@ def unreported_rewrite_is_hidden_by_a_reported_one(rig):
 
 
 @expected_to_fail("a-commit-that-comes-again-with-other-changes-stops-the-site", fails_with=r"has come again with other changes")
-@case(config="channels = 1")
+@case(config='channels = 1\non-closed-table = "continue"')
 def large_commit_comes_again_with_other_changes(rig):
     """It has a row that cannot be carried, and that table is closed while it is open. The queues are lost when the channel is amid it."""
     def until(query, server=rig.replica):

@@ -3,7 +3,7 @@ from cluster import *
 
 
 @expected_to_fail("table-refuses-though-the-spare-copy-has-it", fails_with="a reader gets: 40001")
-@case(Cluster, **TWO_COPIES)
+@case(Cluster, **TWO_COPIES, config='channels = 4\non-closed-table = "continue"')
 def table_refuses_though_the_spare_copy_has_it(rig):
     """One copy has closed a table, since it rejects a row. The other has it whole, but the resync closes it there too."""
     rig.follow(BANK + "CREATE TABLE holds (id int PRIMARY KEY, amount int)")

@@ -19,7 +19,7 @@ def emptied_replica_denies_a_table(rig):
 
 
 @expected_to_fail("plain-role-cannot-follow-a-moved-extension", fails_with=r"the table is closed: .*must be owner of")
-@case(config="channels = 1")
+@case(config='channels = 1\non-closed-table = "continue"')
 def moved_extension_closes_a_plain_roles_table(rig):
     """Tidemark's role on the replica is no superuser, and has created the extension, as a rebuild does. Then the source moves it."""
     rig.replica.sql("CREATE ROLE plain LOGIN IN ROLE pg_signal_backend; ALTER DATABASE postgres OWNER TO plain")

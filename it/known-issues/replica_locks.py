@@ -57,5 +57,6 @@ def renamed_table_refuses_while_another_shard_is_stalled(rig):
         rig.source.sql("UPDATE accounts SET balance = balance + 1")
         rig.source.sql("ALTER TABLE holds RENAME TO former_holds")
         staged(lambda: rig.a.sql("SELECT 1 FROM pg_class WHERE relname ~ '^current_former_holds'"), "the rename has not arrived")
+        staged(lambda: not rig.a.sql("SELECT 1 FROM tidemark_data.catalog WHERE NOT shown"), "its transaction has not ended")
         answer = attempt(rig.head, "SELECT count(*) FROM holds")
     assert answer == [(50000,)], f"a reader gets: {answer}"

@@ -25,7 +25,7 @@ def machine_that_gets_its_address_back_answers_with_less(rig):
 
 
 @expected_to_fail("many-changes-behind-a-frozen-read-stop-the-site", fails_with="the site stands still")
-@case(shards=1, config='channels = 4\napply.evict-after = "1s"',
+@case(shards=1, config='channels = 4\napply.evict-after = "1s"\non-closed-table = "continue"',
       replica={"extra": "max_connections = 100\nmax_locks_per_transaction = 32"})
 def many_changes_behind_a_frozen_read_stop_the_site(rig):
     """A prepared transaction stands for the reader. The head can keep 106 names."""

@@ -4,7 +4,7 @@ Open. Stall.
 
 **Found by.** Known before this round.
 
-**How it showed.** One copy rejected a row. The table raised 40001 at every site until its resync had ended.
+**How it showed.** One copy rejected a row. The table raised 40001 at every site until its resync had ended. That is with `on-closed-table = "continue"`; a site that waits stands still for that time.
 
 **Cause.** A copy gets a table's rows again only by a resync, which closes it everywhere.
 
