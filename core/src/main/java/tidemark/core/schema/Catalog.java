@@ -126,6 +126,14 @@ public record Catalog(
         limits);
   }
 
+  /** Whether it has the relation, other than as a new one whose rows have yet to come. */
+  public boolean hasBeenWhole(int relation) {
+    return source.relations().containsKey(relation)
+        && (!closed.containsKey(relation)
+            || closed.get(relation).hold() == SiteHold.ALWAYS
+            || closed.get(relation).hold() == SiteHold.ONCE_DAMAGED);
+  }
+
   /** Whether some relation is closed that sites wait for. */
   public boolean holdsSites() {
     return !closed.isEmpty() && closed.values().stream().anyMatch(each -> each.hold().holds());

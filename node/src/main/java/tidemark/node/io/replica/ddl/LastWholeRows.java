@@ -6,7 +6,6 @@ import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +15,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ClosureHistory;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.StorageForm;
-import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.Catalog;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
@@ -153,29 +152,42 @@ public record LastWholeRows(Session session) {
    */
   public List<QuarantinedRelation> quarantined() throws SQLException {
     List<QuarantinedRelation> all = new QuarantineTable(session).all();
-    Map<Lsn, Set<Integer>> onceWhole = new HashMap<>();
+    if (all.stream().allMatch(each -> each.form() == StorageForm.FULL)) {
+      return all;
+    }
+    Lsn examined = examined();
+    Set<Integer> recorded = all().keySet();
+    Map<Lsn, Catalog> catalogs = new HashMap<>();
     List<QuarantinedRelation> judged = new ArrayList<>();
     for (QuarantinedRelation each : all) {
-      Lsn since = each.since().lsn();
-      if (each.form() != StorageForm.FULL && !onceWhole.containsKey(since)) {
-        onceWhole.put(since, withParents(at(since).keySet(), since));
+      boolean isRecorded = examined.covers(each.since().lsn());
+      Lsn lsn = isRecorded ? examined : each.since().justBefore().lsn();
+      if (!catalogs.containsKey(lsn)) {
+        Catalog source = new CatalogVersions(session).at(lsn).source();
+        catalogs.put(lsn, isRecorded ? QuarantinedRelation.closeIn(source, lsn, all) : source);
       }
-      boolean isNew = each.form() != StorageForm.FULL && !onceWhole.get(since).contains(each.id());
-      judged.add(isNew ? each.asNew() : each);
+      boolean wasWhole =
+          each.form() == StorageForm.FULL
+              || (isRecorded
+                  ? hasRows(each.id(), catalogs.get(lsn), recorded)
+                  : catalogs.get(lsn).hasBeenWhole(each.id()));
+      judged.add(wasWhole ? each : each.asNew());
     }
-    return judged;
+    // A sweep may have forgotten those catalogs meanwhile.
+    return examined.equals(examined()) ? judged : quarantined();
   }
 
-  /** The closed tables that have earlier rows, and the parents of those or of an open table. */
-  private Set<Integer> withParents(Set<Integer> tables, Lsn lsn) throws SQLException {
-    Set<Integer> closed = closedAt(lsn);
-    Set<Integer> relations = new HashSet<>(tables);
-    for (ParentTable parent : new CatalogVersions(session).at(lsn).source().parents()) {
-      if (parent.members().stream().anyMatch(id -> tables.contains(id) || !closed.contains(id))) {
-        relations.add(parent.id());
-      }
-    }
-    return relations;
+  private Lsn examined() throws SQLException {
+    return new Lsn(session.number("SELECT examined FROM tidemark_data.shard"));
+  }
+
+  /** Whether the closed relation has recorded rows, or is the parent of such or of an open table. */
+  private static boolean hasRows(int relation, Catalog catalog, Set<Integer> recorded) {
+    return recorded.contains(relation)
+        || catalog.parents().stream()
+            .filter(parent -> parent.id() == relation)
+            .flatMap(parent -> parent.members().stream())
+            .anyMatch(id -> recorded.contains(id) || !catalog.closed().containsKey(id));
   }
 
   /**
@@ -245,7 +257,7 @@ public record LastWholeRows(Session session) {
   private ClosureHistory<SQLException> history() throws SQLException {
     CatalogVersions catalogVersions = new CatalogVersions(session);
     return new ClosureHistory<>(
-        new Lsn(session.number("SELECT examined FROM tidemark_data.shard")),
+        examined(),
         lsn -> {
           CatalogVersions.Entry entry = catalogVersions.at(lsn);
           return new ClosureHistory.Held(entry.since(), entry.catalog());
