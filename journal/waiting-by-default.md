@@ -22,6 +22,8 @@ Copies do not all have one history: one that is rebuilt from the source, or that
 therefore states the hold, and does not derive it (`SchemaChange.Close.holds`). We had expected that to be enough. The simulation then found that
 [the gate's list of catalogs](bugs/gate-forgot-that-a-table-was-closed-beside-a-rebuilt-copy.md) relied on the longer wait beginning where the others had a closed table too.
 
+In the simulation, requested resyncs are a kind of run of their own (`REQUESTS`). At first all kinds had them, which led the recorded seeds past their bugs.
+
 A table that one server cannot create is closed there alone, and the catalog knows nothing of it. It holds no site if the copy has no last whole rows of it. That needs nothing stored. The first version searched the history of catalogs for each such table, in the session that publishes;
 ten of them stalled a site on a busy machine. It now reads one catalog for each.
 A new table whose *rows* the replica rejects still holds: its resyncs close it at the source for all sites, and another may have had it whole.

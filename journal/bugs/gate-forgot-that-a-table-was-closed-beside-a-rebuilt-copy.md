@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The simulation (`RESTORES:27` and `RESTORES:564`), once a requested resync held no site.
+**Found by.** The simulation (`REQUESTS:27` and `REQUESTS:564`), once a requested resync held no site.
 
 **How it showed.** The head of a waiting site published an LSN at which two tables were closed, with a catalog from before that.
 
@@ -11,4 +11,4 @@ at which they had none. Their catalog of that commit stayed, those that said "cl
 
 **Fix.** The gate drops only catalogs that hold the site, and never the one at which some copy stands (`PublishedCatalogs.add`).
 
-**Test.** `SimulationTest`, by the invariant `ClosedTables`.
+**Test.** `SimulationTest.aSeedInWhichARebuiltCopyHasALongerWaitKeepsEveryPromise`

@@ -141,7 +141,7 @@ final class Cluster {
   /** Among restores, the source has restarted too: its slot is no further than the copies. */
   void loseQueuesIfCopiesAreBuilt() {
     if (firstCopies().stream().allMatch(CopyServer::isAttached)) {
-      if (scenario.kind() == Scenario.Kind.RESTORES) {
+      if (scenario.kind().restores()) {
         firstCopies().forEach(copy -> source.setBack(copy.durable().lsn()));
       }
       loseQueues();
@@ -233,7 +233,7 @@ final class Cluster {
   }
 
   private void stopAll() {
-    witnessesLost = scenario.kind() == Scenario.Kind.RESTORES;
+    witnessesLost = scenario.kind().restores();
     completeBeforeLoss = completeThrough();
     processes().forEach(Node::kill);
   }

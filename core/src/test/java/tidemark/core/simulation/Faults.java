@@ -23,7 +23,7 @@ final class Faults {
       all.addAll(sequences());
     }
     int percent = isCluster ? world.oneOf(12, 30) : 50;
-    if (cluster.scenario().kind() == Scenario.Kind.RESTORES) {
+    if (cluster.scenario().kind().restores()) {
       restores().stream().filter(kind -> world.percent(30)).forEach(kinds::add);
       kinds.add(world.oneOf(restores()));
       all.stream().filter(kind -> world.percent(5)).forEach(kinds::add);

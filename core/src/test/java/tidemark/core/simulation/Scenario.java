@@ -68,10 +68,16 @@ record Scenario(
     /** A few losses of shards and moved rows, with slow rebuilds, under load that outlasts them. */
     REBUILDS,
     /** One spare copy is filled from the source while its peer is slow, and nothing else fails. */
-    SPARES;
+    SPARES,
+    /** As {@link #RESTORES}, but resyncs are requested by an operator, and so hold no site. */
+    REQUESTS;
+
+    boolean restores() {
+      return this == RESTORES || this == REQUESTS;
+    }
 
     boolean isCluster() {
-      return this == CLUSTER || this == RESTORES || this == REBUILDS || this == SPARES;
+      return this == CLUSTER || restores() || this == REBUILDS || this == SPARES;
     }
   }
 
@@ -80,7 +86,7 @@ record Scenario(
 
   static Scenario draw(World world, Kind kind) {
     boolean cluster = kind.isCluster();
-    boolean restores = kind == Kind.RESTORES;
+    boolean restores = kind.restores();
     boolean spares = kind == Kind.SPARES;
     boolean rebuilds = kind == Kind.REBUILDS || spares;
     int shards = cluster ? world.oneOf(rebuilds ? 3 : 1, 2, 2) : 1;
@@ -146,7 +152,7 @@ record Scenario(
     return switch (kind) {
       case PIPELINE, SAVEPOINTS, SPARES -> NEVER;
       case CLUSTER -> world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER;
-      case RESTORES, REBUILDS -> Duration.ofSeconds(world.oneOf(1, 3, 20));
+      case RESTORES, REQUESTS, REBUILDS -> Duration.ofSeconds(world.oneOf(1, 3, 20));
     };
   }
 

@@ -34,6 +34,7 @@ class SimulationTest {
       case SAVEPOINTS -> 1000;
       case REBUILDS -> 150;
       case SPARES -> 100;
+      case REQUESTS -> 200;
     };
   }
 
@@ -135,6 +136,13 @@ class SimulationTest {
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void theSeedInWhichOnlyOneCopyHasReportedItsWaitKeepsEveryPromise() {
     runOrFail(Scenario.Kind.REBUILDS, 6869);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {27, 564})
+  @DisabledIfSystemProperty(named = SEED, matches = ".+")
+  void aSeedInWhichARebuiltCopyHasALongerWaitKeepsEveryPromise(long seed) {
+    runOrFail(Scenario.Kind.REQUESTS, seed);
   }
 
   private static Simulation.Outcome runOrFail(Scenario.Kind kind, long seed) {

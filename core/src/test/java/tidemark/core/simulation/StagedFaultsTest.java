@@ -37,7 +37,7 @@ class StagedFaultsTest {
     Site site = cluster.sites().get(0);
     CopyServer server = site.copies.get(0);
     cluster.delayResyncs(FAULT_MILLIS);
-    world.after(4000, () -> cluster.workload().closeAsDamaged(1));
+    world.after(4000, () -> cluster.workload().requestResync(1));
     world.after(7000, () -> cutOffFromGate(cluster, site));
     world.after(
         12_000,

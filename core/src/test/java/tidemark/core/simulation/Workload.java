@@ -91,16 +91,17 @@ final class Workload {
     return new Lsn(history.end());
   }
 
-  /** As for a failure on a replica, for which sites wait. */
-  void closeAsDamaged(int table) {
-    history.closes(table);
-    announce(new SchemaChange.Close(List.of(table), ClosureReason.Cause.REPLICA_FAILED, ""));
-  }
-
-  /** As {@code tidemark resync} does, whoever is writing to the table. */
+  /**
+   * As {@code tidemark resync} does, or the gate for a copy that has failed, whoever is writing to
+   * the table.
+   */
   void requestResync(int table) {
     history.closes(table);
-    announce(new SchemaChange.Close(List.of(table), ClosureReason.Cause.REQUESTED, ""));
+    ClosureReason.Cause cause =
+        scenario.kind() == Scenario.Kind.REQUESTS
+            ? ClosureReason.Cause.REQUESTED
+            : ClosureReason.Cause.REPLICA_FAILED;
+    announce(new SchemaChange.Close(List.of(table), cause, ""));
   }
 
   /** One transaction, in which a row that moves is followed by a barrier. */

@@ -181,7 +181,9 @@ public record LastWholeRows(Session session) {
     return new Lsn(session.number("SELECT examined FROM tidemark_data.shard"));
   }
 
-  /** Whether the closed relation has recorded rows, or is the parent of such or of an open table. */
+  /**
+   * Whether the closed relation has recorded rows, or is the parent of such or of an open table.
+   */
   private static boolean hasRows(int relation, Catalog catalog, Set<Integer> recorded) {
     return recorded.contains(relation)
         || catalog.parents().stream()
