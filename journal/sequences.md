@@ -17,7 +17,8 @@ sequence logs at least 96 bytes for every 32 values plus its cache. That bounds 
 
 ## The design
 The look at the catalogs began by asking where the WAL ends. That query now also reads every sequence by OID, so it adds no round trip, and its work is for each look and not for each commit
-(on PostgreSQL 18: 0.01 ms for 10 sequences, 0.1 ms for 100, 1.2 ms for 1,000; medians of 101).
+(on PostgreSQL 18: 0.01 ms for 10 sequences, 0.1 ms for 100, 1.2 ms for 1,000; medians of 101). On 15, 500 take 0.4 ms, and the digest that shows a change to their list 0.12 ms (medians of 41, on a loaded machine).
+A digest without temporary sequences took 0.54 ms, so it is computed only when the quick one has changed.
 
 `SequenceLeaps` keeps a token bucket for each sequence. The WAL fills it at the rate above, up to 30,000 steps, and each step takes from it. If it runs out, the sequence's value goes into the stream as a mark,
 the way an early closure does: recorded in ZooKeeper, and committed one byte after the last LSN that was vouched for. So every copy that has the commit has the mark, in its catalog.

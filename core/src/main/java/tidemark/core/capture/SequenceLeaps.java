@@ -1,7 +1,6 @@
 package tidemark.core.capture;
 
 import static java.math.BigInteger.ZERO;
-import static java.math.BigInteger.valueOf;
 
 import java.math.BigInteger;
 import java.time.Duration;
@@ -38,7 +37,9 @@ public final class SequenceLeaps {
   public record Options(long start, long increment, long min, long max, long cache, boolean cycle) {
     /** Negative if {@code to} comes first. */
     BigInteger steps(long from, long to) {
-      return valueOf(to).subtract(valueOf(from)).divide(valueOf(increment));
+      return BigInteger.valueOf(to)
+          .subtract(BigInteger.valueOf(from))
+          .divide(BigInteger.valueOf(increment));
     }
 
     long further(long one, long other) {
@@ -212,14 +213,17 @@ public final class SequenceLeaps {
       long times = CEILING_NANOS / Math.max(1, nowNanos - markedNanos.getAsLong());
       return options
           .steps(known().get().seen(), seen.value())
-          .multiply(valueOf(Math.min(MAX_CEILING_GROWTH, times)))
+          .multiply(BigInteger.valueOf(Math.min(MAX_CEILING_GROWTH, times)))
           .min(options.maxMargin(seen.value()))
           .max(ZERO);
     }
 
     private SequenceMark at(BigInteger ahead) {
       long raised =
-          ahead.multiply(valueOf(options.increment())).add(valueOf(seen.value())).longValueExact();
+          ahead
+              .multiply(BigInteger.valueOf(options.increment()))
+              .add(BigInteger.valueOf(seen.value()))
+              .longValueExact();
       return new SequenceMark(Kind.KNOWN, commit.bits(), seen.value(), raised);
     }
 

@@ -117,6 +117,7 @@ class SequencesTest {
             OpenTransaction altering =
                 OpenTransaction.on(source, "BEGIN; ALTER SEQUENCE altered CACHE 2")) {
           source.execute(
+              "CREATE TEMP TABLE scratch (id serial)",
               """
               SELECT setval('imported', 8e9::int8, false), setval('archive_id_seq', 6e9::int8, false);
               INSERT INTO used VALUES (setval('tickets', 1e15::int8)), (setval('countdown', -1e15::int8)), (nextval('calm'))

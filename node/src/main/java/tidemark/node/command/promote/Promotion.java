@@ -395,7 +395,7 @@ public final class Promotion {
     run(ConversionPhase.OPEN, runners);
     double conversion = (System.nanoTime() - started) / 1e9;
     listener.say("%s takes writes, from LSN %s on".formatted(chosen.primary().uri(), lsn(chosen)));
-    finish(chosen, runners);
+    finish(runners);
     boolean putOff = false;
     for (StepRunner runner : runners.values()) {
       putOff |= runner.becomePatient();
@@ -404,12 +404,12 @@ public final class Promotion {
       listener.say("running the steps that were put off; their tables refuse writes until then");
       run(ConversionPhase.CONVERT, runners);
       run(ConversionPhase.OPEN, runners);
-      finish(chosen, runners);
+      finish(runners);
     }
     return chosen.report(inputs, conversion);
   }
 
-  private void finish(ChosenServers chosen, Map<SiteServer, StepRunner> runners) throws Exception {
+  private void finish(Map<SiteServer, StepRunner> runners) throws Exception {
     // The conversion comes again for what had to wait for an index, such as its comment.
     for (ConversionPhase phase :
         List.of(

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import tidemark.core.capture.SequenceLeaps.Seen;
 import tidemark.core.log.Lsn;
@@ -28,14 +29,20 @@ public final class SequenceLook {
   /** A lock's end, or a grant, changes no row of {@code pg_sequence}. */
   private static final long RELIST_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final String DIGEST =
+  private static final String QUICK_DIGEST =
       "SELECT count(*) || '/' || coalesce(sum(xmin::text::int8 # seqrelid::int8), 0) FROM pg_sequence";
+
+  /** It takes four times as long, and does not change with each temporary table's sequence. */
+  private static final String DIGEST =
+      QUICK_DIGEST
+          + " WHERE NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = seqrelid AND relpersistence = 't')";
 
   /** A select list is computed from left to right. */
   private static final String QUERY =
       """
-      SELECT pg_current_wal_flush_lsn()::text, pg_current_snapshot()::text, (%s),
+      SELECT pg_current_wal_flush_lsn()::text, pg_current_snapshot()::text, quick, CASE WHEN quick <> ? THEN (%s) END,
         ARRAY(SELECT %s FROM unnest(?::int4[]) id)
+      FROM (%s) digest(quick)
       """;
 
   /**
@@ -54,6 +61,11 @@ public final class SequenceLook {
   private String listedDigest = "";
   private long listedNanos;
 
+  /** The two digests as they were last computed together. */
+  private String quickDigest = "";
+
+  private String digest = "";
+
   /** The session needs a short {@code lock_timeout}. */
   public SequenceLook(Session source) throws SQLException {
     this.source = source;
@@ -63,7 +75,8 @@ public final class SequenceLook {
             DIGEST,
             showsUncalled
                 ? "(pg_get_sequence_data(id::oid)).last_value"
-                : "pg_sequence_last_value(id::oid)");
+                : "pg_sequence_last_value(id::oid)",
+            QUICK_DIGEST);
   }
 
   public Result take() throws SQLException {
@@ -118,9 +131,9 @@ public final class SequenceLook {
   }
 
   private void list() throws SQLException {
-    String digest = source.text(DIGEST);
+    String before = source.text(DIGEST);
     listed = ListedSequence.on(source);
-    listedDigest = digest;
+    listedDigest = before;
     listedNanos = System.nanoTime();
   }
 
@@ -141,18 +154,19 @@ public final class SequenceLook {
         .first(
             query,
             row -> {
-              Long[] read = (Long[]) row.getArray(4).getArray();
+              Long[] read = (Long[]) row.getArray(5).getArray();
               for (int i = 0; i < read.length; i++) {
                 if (read[i] != null) {
                   values.put(some.get(i).id(), read[i]);
                 }
               }
+              quickDigest = row.getString(3);
+              digest = Objects.requireNonNullElse(row.getString(4), digest);
               return new Head(
-                  Lsn.parse(row.getString(1)),
-                  XidSnapshot.parse(row.getString(2)),
-                  row.getString(3));
+                  Lsn.parse(row.getString(1)), XidSnapshot.parse(row.getString(2)), digest);
             },
-            (Object) some.stream().mapToInt(ListedSequence::id).toArray())
+            quickDigest,
+            some.stream().mapToInt(ListedSequence::id).toArray())
         .orElseThrow();
   }
 
