@@ -19,7 +19,7 @@ transaction that marks it. A first trial copied before planning. But planning is
 
 The rows travel as text through the command, since binary `COPY` has the OIDs of users' types in arrays and composites. Shards keep their rows, and tables get their names only after the last row has come.
 
-A closed table's last whole rows are gathered too. Its lists of later changes are not: each has its own order, and its own line for a `TRUNCATE`.
+A closed table's last whole rows are gathered too. If the shards do not all have them as of one LSN and with the same columns, each keeps its part.
 
 ## Room
 PostgreSQL has no function for free disk space. Writing a ballast table would prove it, but takes as long as the copy and can fill the disk under a running replica's WAL.
