@@ -136,6 +136,7 @@ class SourceInstallationTest {
       assertThat(database.rows(WITHOUT_OWN_PATH))
           .containsExactlyInAnyOrder(
               "before_ddl as its owner",
+              "accepted",
               "is_selected",
               "selects_everything",
               "signing_secret_guard");

@@ -11,7 +11,8 @@ COMMENT ON SCHEMA {name} IS {purpose};
 CREATE DOMAIN {name}.anchor AS pg_catalog.bool CONSTRAINT anchor CHECK ('{name}'::pg_catalog.regnamespace IS NOT NULL);
 
 -- The format of the installation; see SourceUpgrade.
-CREATE FUNCTION {name}.stored_format() RETURNS pg_catalog.int4 LANGUAGE sql IMMUTABLE AS 'SELECT {written}';
+CREATE FUNCTION {name}.stored_format() RETURNS pg_catalog.int4 LANGUAGE sql IMMUTABLE
+  SET search_path = pg_catalog, pg_temp AS 'SELECT {written}';
 
 {secret}
 
