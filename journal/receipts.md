@@ -12,7 +12,7 @@ Only the first and the last were built.
 
 | Option | Outcome |
 |---|---|
-| Record gaps of 10 s between commit times | Missed a short loss, a clock that went back too, and a lost data directory. Removed |
+| Record gaps of 10 s between commit times | Missed a short loss, a clock that went back too, and a lost data directory. Only those already on record are still read |
 | The gate stores what it last asked each copy to publish | Exact while the gate lives. But a stored value is stale, so under load every copy that dies with the gate is beyond it, and needs an operator |
 | The same, and the next gate extends it to the queues' end | Needs no operator, but a range of LSNs cannot tell two histories apart. A crash just after the restore loses data again |
 | Store it before each publish | A write on the commit's way |
@@ -39,5 +39,6 @@ To do those by receipts, each copy would have to carry the number of the last on
 
 ## Limits
 - A commit is known by its LSN and its time in microseconds. A lost one passes if the present history has a commit of that very time, and no other between it and the copy's LSN.
+- A row that a key update moves between shards is fetched from any copy that the admissions vouch for. The receipts are not asked, since a copy that capture cannot see would then stall its site. It would take a lost and a present key update at the very same LSN to matter.
 - Only what a copy has published counts. Rows above that were never confirmed.
 - A copy that is taken out of the file while it answers gets no receipt, and is judged by the admissions alone.

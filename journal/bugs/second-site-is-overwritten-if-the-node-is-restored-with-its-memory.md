@@ -14,7 +14,7 @@ When it returned, it did not fit the queues and was rebuilt, and those commits w
 - A copy that has published anything else is not emptied, and no other is filled from it, until it gets an empty database or an operator runs `resync --all`. A shard is judged by its site's last commit, so one that has lost no row of its own is kept too.
 - A worker refuses a new part at or below what its copy has published.
 
-The record of gaps is gone.
+No gaps are recorded any more. Those that an upgraded installation has still count, for a copy that was away before there were receipts.
 
 **Cost.** One session on each copy, and up to ten small queries a second there while the gate moves. The slot is confirmed about 0.1 s later. A copy that goes away or returns costs a write to ZooKeeper, the source and the first copy.
 A copy that takes more than 32,768 commits unseen by capture, and then has to be rebuilt before it has caught up, needs an operator.

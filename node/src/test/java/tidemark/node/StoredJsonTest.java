@@ -32,6 +32,7 @@ class StoredJsonTest {
       Map.ofEntries(
           Map.entry("/admission", "node.bootstrap.setup.VerifiedSourceRecord"),
           Map.entry("/admissions", "core.capture.Admissions"),
+          Map.entry("/commit-gaps", "node.bootstrap.setup.CommitGaps"),
           Map.entry("/catalogs/", "node.bootstrap.setup.SchemaHistory$Delta"), // Or a Catalog.
           Map.entry("/early-closures", "node.bootstrap.setup.EarlyClosureRecord$Stored"),
           Map.entry("/epoch/", NO_JSON),

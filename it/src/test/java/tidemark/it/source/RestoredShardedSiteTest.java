@@ -93,6 +93,9 @@ class RestoredShardedSiteTest {
             () -> assertThat(copy.database().rows("TABLE tidemark_data.handover")).isNotEmpty());
       }
       replication.run().kill();
+      // A batch that was on its way would write the channel's attempt again.
+      String applying = "SELECT FROM pg_stat_activity WHERE application_name ~ '^tidemark apply'";
+      eventually(() -> assertThat(kept.rows(applying)).isEmpty());
       kept.execute(
           "SET tidemark.own_session = on; UPDATE tidemark_data.handover SET columns[2] = '=lost';"
               + " UPDATE tidemark_data."

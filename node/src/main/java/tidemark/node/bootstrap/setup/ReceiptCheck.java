@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.ProblemException;
+import tidemark.core.apply.ChannelProgress;
 import tidemark.core.capture.Admissions;
 import tidemark.core.capture.Receipt;
 import tidemark.core.capture.Receipts;
@@ -13,6 +14,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.Installation;
 
@@ -64,6 +66,7 @@ public record ReceiptCheck(Config config, Setup setup) {
     if (published.isEmpty() || !(config.source() instanceof DatabaseUri)) {
       return;
     }
+    checkNotInAGap(zooKeeper, copy, installation);
     Receipt.Holdings holdings = holdings(copy, installation.session(), published.get());
     for (int polls = 0; polls < POLLS; polls++, Thread.sleep(POLL_MILLIS)) {
       // Read in this order. A copy gets its receipt before the record passes it.
@@ -83,6 +86,29 @@ public record ReceiptCheck(Config config, Setup setup) {
     throw new IOException(
         "capture has yet to find the commits of copy %s in the source's WAL, so it is left as it is"
             .formatted(copy.name()));
+  }
+
+  private static void checkNotInAGap(
+      ZooKeeperSession zooKeeper, Copy copy, Installation installation) throws Exception {
+    Optional<CommitGaps> gaps = zooKeeper.read(Znodes.COMMIT_GAPS, CommitGaps.class);
+    Optional<Setup> its = Setup.on(installation);
+    if (gaps.isEmpty()
+        || its.isEmpty()
+        || isGivenUp(StoredAdmissions.read(zooKeeper), installation)) {
+      return;
+    }
+    for (ChannelProgress channel : installation.progress()) {
+      TimedLsn commit = channel.applied();
+      // An earlier one may have got its time in earlier queues.
+      if (!its.get().madeAt().covers(commit.lsn())
+          && gaps.get().exclude(its.get().queues(), commit)) {
+        throw new ProblemException(
+            "copy %s holds WAL that the source has lost, and is left as it is"
+                .formatted(copy.name()),
+            "The copy has a commit at %s, and the source has none of that time.".formatted(commit),
+            StoredAdmissions.KEPT_COPY_HINT);
+      }
+    }
   }
 
   /** Passes if the copy has no stored receipt. */

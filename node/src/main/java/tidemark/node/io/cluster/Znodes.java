@@ -14,6 +14,7 @@ public final class Znodes {
   // Capture's records.
   public static final String ADMISSIONS = "/admissions";
   public static final String VERIFIED_SOURCE = "/admission";
+  public static final String COMMIT_GAPS = "/commit-gaps";
   public static final String EARLY_CLOSURES = "/early-closures";
   public static final String RESYNCED = "/resynced";
   public static final String ROW_LIMITS = "/row-limits-";
