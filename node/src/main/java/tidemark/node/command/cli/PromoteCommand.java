@@ -103,8 +103,10 @@ final class PromoteCommand implements Callable<Integer> {
     UpgradeForPromotion.run(servers, sourceLost, confirmation);
     Optional<PromotionReport> report;
     try {
-      while ((report = attempt(config, id, servers)).isEmpty()) {
+      report = attempt(config, id, servers);
+      while (report.isEmpty()) {
         System.err.println("going on with the other steps");
+        report = attempt(config, id, servers);
       }
     } catch (ProblemException e) {
       if (!sourceLost && config.filter(PromoteCommand::canBePlanned).isPresent()) {
