@@ -56,5 +56,5 @@ A decoded commit now counts as unread until a poll has begun after its transacti
 The first version took any message with Tidemark's prefix for DDL. Its test still passed with the trigger's message removed, because the schema comparison writes such
 messages too. Those would have been reported as missing DDL.
 
-## Left open
-A partition that was created after the last reading has no known bound. Its parent is left out, and the partitions stay as plain tables.
+## Since then
+[Each command's commit carries the definitions that it has changed](definitions-with-the-commit.md), and the message and the early reading of the last section are gone. The polling stays as the base of those reports, and for DDL that fires no trigger.

@@ -37,8 +37,26 @@ Whose code an object may run is a closure over the whole schema. For a few objec
 
 `ReportedDefinitionsTest` compares the replay with a fresh reading after each of some 150 steps.
 
+## What it costs
+Processor time of the user's backend on PostgreSQL 15, with 2,000 tables, 1,000 partitions, 500 views and 500 functions of an ordinary role. The machine had four times as many
+busy threads as cores, which about doubles such figures: [an idle one](schema-tracking.md#what-it-costs) had given 20 ms where this has 37. One run each; medians of 7 to 20 statements.
+
+| | The trigger without definitions | With them |
+|---|---|---|
+| `ADD COLUMN` | 3.5 ms, 2 kB of WAL | 9.4 ms, 10 kB |
+| A new partition | 12.7 ms | 16.0 ms |
+| Replacing a function | 0.6 ms | 5.2 ms |
+| `GRANT` | 31 ms | 26 ms in one run, 56 in another |
+| The first DDL of a session | 37 ms | 151 ms |
+| `ADD COLUMN` on 1,000 partitions | 0.24 s, 2.4 MB | 1.6 s, 5.2 MB |
+| 150 tables and 1,950 statements | 6.7 s, 10 MB | 20.7 s, 18 MB |
+
+So loading a schema now misses [its goal](schema-tracking.md#what-it-costs) of three times the time without Tidemark by a further factor of three, and a table stays locked for that much longer.
+That was chosen over making every other commit wait. Most of a session's first statement is planning the one large query; a smaller one for plain tables was not tried.
+
 ## What went wrong on the way
 - The first version took 40 ms for one table, of which 10 were spent running. The rest went into allocating hash tables for the planner's estimates. With `work_mem = 256kB` it takes 3 ms.
+- One long pattern for the schemas to leave out took 3 ms at each call on 15. Replacing it by prefixes, and planning what belongs to no object only when it is needed, together took `ADD COLUMN` from 13.9 to 9.4 ms.
 - With nested loops forced, the columns of 100 tables were aggregated 100 times, until that step was materialized.
 - A sequence listed all columns that use it, so each new partition would have printed all its siblings. A use now belongs to its table.
 - `DROP IDENTITY` drops its sequence without an event, and `OWNED BY` does not name the table that a sequence leaves. The replay tidies up after both.

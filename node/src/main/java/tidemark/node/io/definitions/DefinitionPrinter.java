@@ -34,7 +34,6 @@ public record DefinitionPrinter(Session source, long maxBytes) {
       Map.of(
           "partial", "false",
           "chosen", "IS NOT NULL",
-          "with_rest", "true",
           "kept", "MATERIALIZED",
           "probed", "");
 
@@ -43,7 +42,6 @@ public record DefinitionPrinter(Session source, long maxBytes) {
       Map.of(
           "partial", "true",
           "chosen", "= ANY ($1)",
-          "with_rest", "$2",
           "kept", "NOT MATERIALIZED",
           "probed", "OFFSET 0");
 
@@ -66,7 +64,7 @@ public record DefinitionPrinter(Session source, long maxBytes) {
 
   private Optional<ObjectNode> print(int longest) throws SQLException {
     String tooLong = tooLong(longest);
-    String all = query(longest, EVERYTHING);
+    String all = query(longest, EVERYTHING, true);
     String json = UnconvertedText.readJson(source, bounded(all, maxBytes, "''"));
     if (json.isEmpty()) {
       return Optional.empty();
@@ -92,12 +90,9 @@ public record DefinitionPrinter(Session source, long maxBytes) {
     return Optional.of(body);
   }
 
-  /**
-   * The query for the objects in the array {@code $1}, and if {@code $2} is true, for what belongs
-   * to no object.
-   */
-  public static String queryForSome() {
-    return query(LONGEST_STATEMENT.get(0), SOME);
+  /** The query for the objects in the array {@code $1}, and perhaps what belongs to no object. */
+  public static String queryForSome(boolean withRest) {
+    return query(LONGEST_STATEMENT.get(0), SOME, withRest);
   }
 
   /** The definitions in a report of the event trigger, in the form of a reading. */
@@ -114,8 +109,9 @@ public record DefinitionPrinter(Session source, long maxBytes) {
     return body;
   }
 
-  private static String query(int longest, Map<String, String> scope) {
+  private static String query(int longest, Map<String, String> scope, boolean withRest) {
     Map<String, String> values = new HashMap<>(scope);
+    values.put("with_rest", Boolean.toString(withRest));
     values.put("longest", Integer.toString(longest));
     values.put("too_long", tooLong(longest));
     return Sql.template(DefinitionPrinter.class, "definitions.sql", values);

@@ -30,8 +30,10 @@ WITH locked AS MATERIALIZED (
   UNION ALL SELECT oid FROM busy WHERE oid IS NOT NULL
 ), space AS MATERIALIZED (
   SELECT oid, nspname, nspowner, nspacl FROM pg_namespace
-  WHERE nspname !~ '^(pg_|information_schema$|tidemark$|tidemark_data$|tidemark_[0-9a-f]+_[0-9]+$|tidemark_grants_|tidemark_stop_[0-9a-f]+$)'
-    AND nspname !~ '^tidemark_(retired_|portions$|[0-9a-f]+_[0-9]+_notes$)'
+  -- One pattern for all of these would take a third of the trigger's time.
+  WHERE nspname NOT IN ('information_schema', 'tidemark', 'tidemark_data', 'tidemark_portions')
+    AND NOT nspname::text ^@ ANY (ARRAY['pg_', 'tidemark_grants_', 'tidemark_retired_'])
+    AND (NOT nspname ^@ 'tidemark_' OR substr(nspname, 10) !~ '^([0-9a-f]+_[0-9]+(_notes)?|stop_[0-9a-f]+)$')
 ), any_rel AS NOT MATERIALIZED (
   SELECT c.oid, c.oid::regclass::text AS name, relkind, relpersistence, relowner, relacl, relispartition, relpartbound,
     relrowsecurity, relforcerowsecurity, relreplident, relispopulated, reltype,

@@ -255,8 +255,8 @@ record TableSteps(
     if (family.size() < 2 || family.get(0).isPartitioned()) {
       return false;
     }
-    Set<String> nullable = nullableBelow(statement.owner(), family);
-    return nullable.stream()
+    return nullableBelow(statement.owner(), family).stream()
+        .flatMap(quoted -> Stream.of(quoted, SqlText.unquoted(quoted)))
         .anyMatch(name -> statement.sql().contains(" ALTER " + name + " SET NOT NULL;"));
   }
 

@@ -285,11 +285,15 @@ public final class SourceObjects {
         catalog.query(
             "is-selected.sql",
             Map.of("relation", "$1", "included", "%1$L::text[]", "excluded", "%2$L::text[]"));
+    values.put("print_definitions", printingDefinitions(false));
+    values.put("print_definitions_with_rest", printingDefinitions(true));
+    // Joins are probes, whatever the statistics say. A hash table takes its estimated size up
+    // front,
+    // within work_mem.
     values.put(
-        "print_definitions",
-        Sql.literal(
-            "#variable_conflict use_column\nBEGIN RETURN (%s); END"
-                .formatted(DefinitionPrinter.queryForSome())));
+        "few_rows",
+        "SET enable_hashjoin = off SET enable_mergejoin = off SET enable_hashagg = off SET enable_memoize = off"
+            + " SET work_mem = '256kB' SET hash_mem_multiplier = 1 SET max_parallel_workers_per_gather = 0");
     Map<String, String> parts =
         Map.of(
             "is_selected_format", Sql.literal(selected),
@@ -299,6 +303,12 @@ public final class SourceObjects {
       values.put(function, Sql.literal(catalog.query(function.replace('_', '-') + ".sql", parts)));
     }
     return catalog.query("install.sql", values);
+  }
+
+  private static String printingDefinitions(boolean withRest) {
+    return Sql.literal(
+        "#variable_conflict use_column\nBEGIN RETURN (%s); END"
+            .formatted(DefinitionPrinter.queryForSome(withRest)));
   }
 
   /**

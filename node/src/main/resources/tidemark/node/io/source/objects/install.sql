@@ -208,11 +208,11 @@ CREATE FUNCTION {name}.report_unpublished_drops() RETURNS void
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' AS {report_unpublished_drops};
 CREATE FUNCTION {name}.report_definitions(text, text) RETURNS void
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' AS {report_definitions};
--- Joins are probes, whatever the statistics say. A hash table takes its estimated size up front, within work_mem.
-CREATE FUNCTION {name}.print_definitions(oid[], boolean) RETURNS text LANGUAGE plpgsql
-  SET search_path = pg_catalog, pg_temp SET enable_hashjoin = off SET enable_mergejoin = off
-  SET enable_hashagg = off SET enable_memoize = off SET work_mem = '256kB' SET hash_mem_multiplier = 1
-  SET max_parallel_workers_per_gather = 0 AS {print_definitions};
+-- Most commands need only the first, whose plan is smaller.
+CREATE FUNCTION {name}.print_definitions(oid[]) RETURNS text LANGUAGE plpgsql
+  SET search_path = pg_catalog, pg_temp {few_rows} AS {print_definitions};
+CREATE FUNCTION {name}.print_definitions_with_rest(oid[]) RETURNS text LANGUAGE plpgsql
+  SET search_path = pg_catalog, pg_temp {few_rows} AS {print_definitions_with_rest};
 
 CREATE FUNCTION {name}.describe_common(oid[], oid[], {described})
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {describe_common};

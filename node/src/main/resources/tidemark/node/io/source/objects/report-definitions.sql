@@ -192,7 +192,8 @@ BEGIN
       IF _batch = '{}' AND NOT _with_rest THEN
         _body := '{}';
       ELSE
-        _body := {name}.print_definitions(_batch, _with_rest);
+        _body := CASE
+          WHEN _with_rest THEN {name}.print_definitions_with_rest(_batch) ELSE {name}.print_definitions(_batch) END;
         IF octet_length(_body) <= {longest_report} THEN
           FOR _query IN SELECT value ->> 'query' FROM json_array_elements(_body::json -> 'statements') LOOP
             CONTINUE WHEN _query IS NULL;
