@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -118,6 +119,30 @@ class MissingTableTest {
             "--without-table=public.uncreatable");
         assertThat(replica.rows("TABLE archive")).containsExactly("1|2");
       }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aDamagedTableInARequestedResyncHasToBeNamedToo() throws SQLException {
+    Database replica = Servers.newDatabase();
+    try (Postgres server = Site.smallServer();
+        Replication replication = Replication.between(source(server), replica)) {
+      LocalCluster cluster = replication.cluster();
+      replication.catchUp();
+      replica.execute("DELETE FROM " + Copies.currentTable(replica, "archive"));
+      try (OpenTransaction unused =
+          OpenTransaction.on(replication.source(), "BEGIN; INSERT INTO archive VALUES (2)")) {
+        finish(cluster.command("resync", "archive", "--no-wait"), 0);
+        replication.source().execute("UPDATE archive SET v = 2", TICK);
+        replication.awaitRows(replica, TICKS, "1");
+        server.halt();
+      }
+
+      assertThat(finish(cluster.command("promote", "--source-lost", "--yes"), 1))
+          .contains("cannot be brought up to", "add: --without-table public.archive");
+      promote(cluster, "--source-lost", "--without-table=public.archive");
+      assertThat(replica.value(TICKS)).isEqualTo("1");
     }
   }
 

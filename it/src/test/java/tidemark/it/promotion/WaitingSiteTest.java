@@ -91,6 +91,12 @@ class WaitingSiteTest {
 
       assertThat(finish(replication.cluster().command("promote", "--source-lost", "--yes"), 1))
           .contains("being filled anew", "--replica");
+      String only = "--replica=" + readers(site).uri();
+      assertThat(
+              finish(replication.cluster().command("promote", "--source-lost", "--yes", only), 1))
+          .contains("add: --at-last-whole", "add: --without-table public.holds");
+      assertThat(readers(site).value("SELECT to_regclass('tidemark.promotion') IS NULL"))
+          .isEqualTo("t");
       promote(
           replication.cluster(),
           "--source-lost",

@@ -31,7 +31,8 @@ record ClosedTableRecovery(List<SiteServer> copies, Lsn lsn) {
     for (Table table : catalog.tables()) {
       if (!catalog.isClosedIntact(table.id())) {
         continue;
-      } else if (catchUp(table)) {
+      }
+      if (catchUp(table)) {
         closed.remove(table.id());
       } else if (!choice.without().contains(table.qualifiedName())) {
         throw new ProblemException(
