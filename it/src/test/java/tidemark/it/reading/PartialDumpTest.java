@@ -126,6 +126,13 @@ class PartialDumpTest {
       eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
 
       assertThat(finish(dump(scratch, replica, "-t items"), 1)).contains("would have no rows");
+
+      String file = scratch.folder().resolve("whole.dump").toString();
+      finish(dump(scratch, replica, "-Fc -f " + file), 0);
+      String restored = Servers.newDatabase(Postgres.Version.V15).uri();
+      List<String> restore =
+          List.of(Tools.require("pg_restore").toString(), "-1", "-d", restored, file);
+      finish(ChildProcess.start(scratch, "pg_restore", restore), 0);
     }
   }
 

@@ -34,7 +34,8 @@ DECLARE
   placeholders oid[];
   refused regclass;
 BEGIN
-  IF current_setting('tidemark.own_session', true) = 'on' THEN
+  -- A restore in one transaction ends with a refresh, and has locked the placeholders of its dump by then.
+  IF current_setting('tidemark.own_session', true) = 'on' OR tg_tag = 'REFRESH MATERIALIZED VIEW' THEN
     RETURN;
   END IF;
   placeholders := ARRAY(SELECT tidemark_data.placeholders());
