@@ -230,5 +230,6 @@ def revert_splices_the_replication_stream(rig):
     rig.follow("CREATE TABLE words (word text PRIMARY KEY)")
     rig.source.sql("INSERT INTO words VALUES ('row-that-is-kept')")
     replicate(rig, 1, rig.replica)
-    assert rig.command("verify", "--source", rig.source.uri)[0] == 1, "the set-up has failed: verify finds nothing"
+    code, said = rig.command("verify")
+    assert code == 1 and "words" in said, f"the set-up has failed: verify says {code}: {said}"
     assert rig.replica.sql("TABLE words") == [("row-that-is-kept",)], "the replica has the lost row, and goes on"
