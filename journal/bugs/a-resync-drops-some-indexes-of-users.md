@@ -12,7 +12,7 @@ if the table was in quarantine, or is renamed in the same change.
 **What was tried.** [Making such indexes again](resync-drops-a-users-index.md), which covers all others. These would need the checks that
 the source's indexes get (`TrustedNames`), which the statement that makes the storage cannot call. A mistake there would run another role's code with Tidemark's rights.
 
-**Fix.** An index that cannot be made with the new storage is put off, in `tidemark.pending_indexes`. The gate builds it in the background once the table
+**Fix.** An index that cannot be made with the new storage is put off, in `tidemark_data.pending_indexes`. The gate builds it in the background once the table
 is open, after the checks that the source's indexes get. If that fails, the index stays on record with the reason, and is tried again after the next resync
 or restart. The former storage is found by the table's OID, so a rename does not matter.
 

@@ -153,7 +153,8 @@ class PartitionKeysTest {
       Database source = server.database("source");
       Database replica = server.createDatabase("replica");
       source.execute(BY_NAME);
-      try (Replication replication = Replication.between(source, replica)) {
+      try (Replication replication =
+          Replication.between(source, replica, cluster -> cluster.accept("locale"))) {
         replication.catchUp();
 
         assertThat(finish(replication.cluster().command("promote", "--yes"), 1))

@@ -311,7 +311,7 @@ class UsersObjectsTest {
       replication.source().execute("INSERT INTO decks VALUES (2, 0)");
       replication.awaitRows(
           replica,
-          "SELECT name FROM tidemark.pending_indexes WHERE problem ~ 'division by zero'",
+          "SELECT name FROM tidemark_data.pending_indexes WHERE problem ~ 'division by zero'",
           "mine");
       replication.awaitRows(replica, built, "tidemark_data.plain");
 

@@ -64,7 +64,9 @@ final class SqlFragments {
    */
   static final List<String> ACCEPTED =
       Stream.concat(
-              Stream.of("type:regclass", "type:audit.pair"),
+              // The last two are row types in the log of past findings.
+              Stream.of(
+                  "type:regclass", "type:audit.pair", "type:public.parent", "type:public.model"),
               SCHEMA_NAMES.stream()
                   .flatMap(schema -> NAMES.stream().map(name -> schema + "." + name))
                   .flatMap(

@@ -18,7 +18,7 @@ public final class UsersIndexes {
   private static final Logger LOG = LoggerFactory.getLogger(UsersIndexes.class);
 
   private static final String DUE =
-      "SELECT relation, name, is_on_undo, definition FROM tidemark.pending_indexes"
+      "SELECT relation, name, is_on_undo, definition FROM tidemark_data.pending_indexes"
           + " WHERE problem IS NULL AND relation NOT IN (SELECT relation FROM tidemark.quarantined)";
 
   private record Pending(int relation, String name, boolean isOnUndo, String definition) {}
@@ -27,7 +27,8 @@ public final class UsersIndexes {
 
   public UsersIndexes(Session session) throws SQLException {
     this.session = session;
-    session.execute("UPDATE tidemark.pending_indexes SET problem = NULL WHERE problem IS NOT NULL");
+    session.execute(
+        "UPDATE tidemark_data.pending_indexes SET problem = NULL WHERE problem IS NOT NULL");
   }
 
   /** Outside any transaction. The index of a closed table waits until all its rows are there. */
@@ -57,7 +58,7 @@ public final class UsersIndexes {
               .formatted(name, storage, index.definition()));
       // A resync may have replaced the storage meanwhile.
       session.call(
-          "DELETE FROM tidemark.pending_indexes" + own + " AND to_regclass(?) IS NOT NULL",
+          "DELETE FROM tidemark_data.pending_indexes" + own + " AND to_regclass(?) IS NOT NULL",
           index.relation(),
           index.name(),
           "tidemark_data." + name);
@@ -67,12 +68,12 @@ public final class UsersIndexes {
       }
       dropIfInvalid(name);
       session.call(
-          "UPDATE tidemark.pending_indexes SET problem = ?" + own,
+          "UPDATE tidemark_data.pending_indexes SET problem = ?" + own,
           e.getMessage(),
           index.relation(),
           index.name());
       LOG.warn(
-          "cannot build the index {} on {} again, so it waits in tidemark.pending_indexes: {}",
+          "cannot build the index {} on {} again, so it waits in tidemark_data.pending_indexes: {}",
           index.name(),
           table.qualifiedName(),
           e.getMessage());

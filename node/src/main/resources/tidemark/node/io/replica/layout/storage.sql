@@ -10,7 +10,7 @@ END $$;
 
 -- The indexes that users had made on a table's former storage, and that its present one has yet to get (see
 -- UsersIndexes). "problem" says why the last attempt failed.
-CREATE TABLE tidemark.pending_indexes (
+CREATE TABLE tidemark_data.pending_indexes (
   relation int4, name text, is_on_undo bool NOT NULL, definition text NOT NULL, problem text, PRIMARY KEY (relation, name));
 
 -- Gives new, empty storage the indexes that users had made on the storage that it replaces, but none as unique. It puts
@@ -27,7 +27,7 @@ DECLARE
       AND tidemark.has_trusted_owner(c.oid));
   index record;
 BEGIN
-  UPDATE tidemark.pending_indexes SET problem = NULL WHERE relation = id AND problem IS NOT NULL;
+  UPDATE tidemark_data.pending_indexes SET problem = NULL WHERE relation = id AND problem IS NOT NULL;
   FOR index IN
     SELECT relname, substring(pg_get_indexdef(oid) FROM '(?s)^.*? USING (.*)$') AS definition,
       EXISTS (SELECT FROM tidemark.quarantined WHERE relation = id)
@@ -45,7 +45,7 @@ BEGIN
         NULL; -- Its column is gone, or has another type. The later attempt records that.
       END;
     END IF;
-    INSERT INTO tidemark.pending_indexes VALUES (id, index.relname, kind = 'undo', index.definition)
+    INSERT INTO tidemark_data.pending_indexes VALUES (id, index.relname, kind = 'undo', index.definition)
     ON CONFLICT (relation, name) DO UPDATE SET is_on_undo = excluded.is_on_undo, definition = excluded.definition;
   END LOOP;
 END $$;
