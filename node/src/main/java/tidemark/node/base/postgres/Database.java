@@ -194,11 +194,11 @@ public final class Database {
    * Whether the server rejected a statement because of its text, or of the rows and objects that it
    * touches. The other failures concern the connection, the transaction (classes 25 and 40),
    * resources such as disk space (53), a cancellation (57), the operating system (58, except a
-   * missing library), a lock, or a worker that has been replaced.
+   * missing library), a lock, a worker that has been replaced, or a pooler.
    */
   public static boolean isRejection(SQLException failure) {
     return !Objects.toString(failure.getSQLState(), "08000")
-        .matches("(08|25|28|40|53|57|F0)...|58(?!P01)...|55P03|TM00.");
+        .matches("(08|25|28|40|53|57|F0)...|58(?!P01)...|55P03|TM00[13]");
   }
 
   /** The server's message, without the detail and the hint that the driver puts below it. */

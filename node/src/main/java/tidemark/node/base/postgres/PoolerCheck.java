@@ -20,7 +20,7 @@ import tidemark.node.base.task.Scope;
  */
 final class PoolerCheck {
   /** The SQLSTATE of the refusal. */
-  static final String SHARED_SESSIONS = "TM002";
+  static final String SHARED_SESSIONS = "TM003";
 
   /** Beside other clients, one round can find nothing by chance. */
   private static final int ROUNDS = 30;
