@@ -180,7 +180,8 @@ public record Catalog(
   /** The last position up to {@code whole} at which none of its closed relations was closed. */
   public TimedLsn lastWithAllOpen(TimedLsn whole) {
     return closed.values().stream()
-        .map(each -> each.since().equals(TimedLsn.ZERO) ? TimedLsn.ZERO : each.since().justBefore())
+        .map(
+            each -> each.since().lsn().equals(Lsn.ZERO) ? TimedLsn.ZERO : each.since().justBefore())
         .reduce(whole, TimedLsn::min);
   }
 

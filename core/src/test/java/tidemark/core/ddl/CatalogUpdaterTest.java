@@ -15,6 +15,7 @@ import tidemark.core.ddl.SchemaChange.Origin;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.ParentTable;
@@ -513,6 +514,15 @@ class CatalogUpdaterTest {
     assertThat(heldSince(40)).isEqualTo(40);
     catalog = new SchemaChange.GoOn(Lsn.MAX).applyTo(catalog).catalog();
     assertThat(heldSince(50)).as("it counts only once").isEqualTo(40);
+  }
+
+  @Test
+  void noLsnHasEveryTableOpenIfTheFirstSyncClosedOneOnTheReplica() {
+    TimedLsn noticed = new TimedLsn(Lsn.ZERO, 5);
+    Catalog closed =
+        catalog.closing(
+            Map.of(LEAF, ClosureReason.of(Cause.REPLICA_FAILED, "").withSince(noticed)));
+    assertThat(closed.lastWithAllOpen(TimedLsn.MAX)).isEqualTo(TimedLsn.ZERO);
   }
 
   private void close(int table, Cause cause) {

@@ -325,7 +325,8 @@ class OneMachineTest {
   @Test
   void aHeadThatPassesAReaderDeniesNoNameOrValueAndLosesNoRevoke() {
     try (Site site = siteWithSmallLockTables();
-        Replication replication = replicate(site, each -> each.set("apply.evict-after", "1s"))) {
+        Replication replication =
+            replicate(site, each -> Replication.continuing(each).set("apply.evict-after", "1s"))) {
       Database head = replication.replica();
       replication.assertSameAfter(
           "CREATE TYPE state AS ENUM ('open'); CREATE TABLE holds (k int PRIMARY KEY, s state[]);"
@@ -364,7 +365,8 @@ class OneMachineTest {
   @Test
   void aRevokeIsNotLostOnAPlaceholderThatIsNewerThanItsSnapshot() throws SQLException {
     try (Site site = siteWithSmallLockTables();
-        Replication replication = replicate(site, each -> each.set("apply.evict-after", "1s"))) {
+        Replication replication =
+            replicate(site, each -> Replication.continuing(each).set("apply.evict-after", "1s"))) {
       Database head = replication.replica();
       replication.assertSameAfter("CREATE TABLE others (k int PRIMARY KEY)");
       head.execute(HOLD_LOCK.formatted("items"));
@@ -391,7 +393,8 @@ class OneMachineTest {
     String each =
         "DO $$ BEGIN FOR i IN %s LOOP EXECUTE replace('%s', '#', i::text); END LOOP; END $$";
     try (Site site = siteWithSmallLockTables();
-        Replication replication = replicate(site, it -> it.set("apply.evict-after", "1s"))) {
+        Replication replication =
+            replicate(site, it -> Replication.continuing(it).set("apply.evict-after", "1s"))) {
       Database head = replication.replica();
       replication.assertSameAfter(each.formatted("1..25", "CREATE TABLE t# (k int PRIMARY KEY)"));
       head.execute(HOLD_LOCK.formatted("t25"));
