@@ -64,7 +64,7 @@ def partition_comes_and_goes_unreported(rig):
 
 
 @expected_to_fail("ddl-that-the-look-at-the-catalogs-misses", fails_with=r"and the replica \[\(1, 5\)\]")
-@case(rig=lambda: Rig(source={"binaries": release("18")}), config='on-closed-table = "continue"')
+@case(rig=lambda: Rig(source={"binaries": release("18")}, config='on-closed-table = "continue"'))
 def unreported_rewrite_is_hidden_by_a_reported_one(rig):
     """The second rewrite accounts for the table's new file."""
     rig.follow("CREATE TABLE fees (id int PRIMARY KEY, amount int); INSERT INTO fees VALUES (1, 5)")
