@@ -477,7 +477,7 @@ class SchemaTrackingTest {
           answers.add(0, answer(query));
           assertThat(answers.get(0))
               .as(replication.cluster()::logTails)
-              .isNotEqualTo(List.of("40001"));
+              .isNotIn(List.of("40001"), List.of("57P01")); // A replaced type ends the sessions.
         });
     assertThat(answers.get(0)).as(query).isEqualTo(source.rows(query));
   }

@@ -112,6 +112,7 @@ public record DefinitionPrinter(Session source, long maxBytes) {
   private static String query(int longest, Map<String, String> scope, boolean withRest) {
     Map<String, String> values = new HashMap<>(scope);
     values.put("with_rest", Boolean.toString(withRest));
+    values.put("rest", withRest ? Sql.load(DefinitionPrinter.class, "rest.sql") : "");
     values.put("longest", Integer.toString(longest));
     values.put("too_long", tooLong(longest));
     return Sql.template(DefinitionPrinter.class, "definitions.sql", values);

@@ -2,7 +2,7 @@
 -- pg_catalog, so that every name comes out qualified.
 --
 -- Each item has the OID of the object that it belongs to, or 0. The event trigger runs this too, inside users' DDL, with
--- "partial" true: for the objects that are "chosen", and "with_rest" for what belongs to none. Then nothing may scan a
+-- "partial" true: for the objects that are "chosen", and only "with_rest" for what belongs to none (rest.sql). Then nothing may scan a
 -- catalog that grows with the schema.
 --
 -- Printing a definition takes a share lock on the tables that it mentions. So whatever is locked exclusively is
@@ -291,24 +291,6 @@ WITH locked AS MATERIALIZED (
         role::regrole))
   FROM owned
   UNION ALL
-  SELECT 'FOUNDATION', 0, oid, 'extension ' || extname,
-    format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
-  FROM pg_extension WHERE {with_rest} AND extname <> 'plpgsql'
-  UNION ALL
-  -- The column with the locale has another name in each version.
-  SELECT 'FOUNDATION', 0, oid, 'collation ' || oid::regcollation,
-    format(
-      'CREATE COLLATION IF NOT EXISTS %s (%s)', oid::regcollation,
-      concat_ws(
-        ', ',
-        'PROVIDER = ' || CASE collprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END,
-        'DETERMINISTIC = ' || collisdeterministic,
-        'LOCALE = ' || quote_literal(coalesce(fields ->> 'colllocale', fields ->> 'colliculocale')),
-        'RULES = ' || quote_literal(fields ->> 'collicurules'),
-        'LC_COLLATE = ' || quote_literal(collcollate), 'LC_CTYPE = ' || quote_literal(collctype)))
-  FROM pg_collation c, to_jsonb(c) fields
-  WHERE {with_rest} AND collnamespace IN (SELECT oid FROM space) AND oid NOT IN (TABLE foreign_to_us)
-  UNION ALL
   SELECT 'FOUNDATION', y.oid, y.oid, 'type ' || name,
     CASE typtype
       WHEN 'e' THEN format(
@@ -425,25 +407,6 @@ WITH locked AS MATERIALIZED (
       EXCEPT SELECT grantee, privilege_type FROM aclexplode(acl)) revoked
   WHERE acl IS NOT NULL AND privilege_type <> 'MAINTAIN'
   UNION ALL
-  -- The same for what comes with PostgreSQL or an extension. What was granted on those is only listed.
-  SELECT 'REVOCATION', 0, 2, 'a revocation on ' || name,
-    format(
-      'SELECT tidemark.revoke_shipped(%L, %L, %L, %L, %L)', word, name, privilege_type,
-      CASE grantee WHEN 0 THEN 'public' ELSE pg_get_userbyid(grantee) END, oid < 16384)
-  FROM shipped,
-    LATERAL (
-      SELECT grantee, privilege_type FROM aclexplode(initial)
-      EXCEPT SELECT grantee, privilege_type FROM aclexplode(acl)) revoked
-  WHERE grantee <> role AND (grantee = 0 OR grantee IN (SELECT oid FROM pg_roles)) AND privilege_type <> 'MAINTAIN'
-  UNION ALL
-  SELECT DISTINCT 'UNSUPPORTED', 0::oid, 0::oid,
-    format('a grant on %s to %s', name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), ''
-  FROM shipped,
-    LATERAL (
-      SELECT grantee, privilege_type FROM aclexplode(acl)
-      EXCEPT SELECT grantee, privilege_type FROM aclexplode(initial)) granted
-  WHERE grantee <> role AND pg_get_userbyid(grantee) <> current_user
-  UNION ALL
   SELECT 'SECURITY_DEFINER', oid, 4, 'SECURITY DEFINER of ' || name, format('ALTER ROUTINE %s SECURITY DEFINER', name)
   FROM routine WHERE prosecdef
   UNION ALL
@@ -547,44 +510,6 @@ WITH locked AS MATERIALIZED (
   SELECT 'REFRESH', oid, oid, 'the rows of ' || name, 'REFRESH MATERIALIZED VIEW ' || name FROM rel
   WHERE relkind = 'm' AND relispopulated
   UNION ALL
-  SELECT 'UNSUPPORTED', 0, oid, pg_describe_object(class, oid, 0), ''
-  FROM (
-    SELECT tableoid, oid FROM pg_operator WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid FROM pg_opclass WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid FROM pg_cast WHERE oid >= 16384 AND castsource NOT IN (SELECT rngtypid FROM pg_range)
-    UNION ALL SELECT tableoid, oid FROM pg_ts_config WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid FROM pg_ts_dict WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid FROM pg_ts_parser WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid FROM pg_ts_template WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid FROM pg_opfamily WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid FROM pg_conversion WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid FROM pg_language WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid FROM pg_am WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid FROM pg_transform
-    UNION ALL SELECT tableoid, oid FROM pg_type
-    WHERE oid >= 16384 AND (typtype = 'p' OR typtype = 'b' AND typelem = 0)
-    UNION ALL SELECT tableoid, oid FROM pg_foreign_data_wrapper
-    UNION ALL SELECT tableoid, oid FROM pg_foreign_server
-    UNION ALL SELECT 'pg_user_mapping'::regclass, umid FROM pg_user_mappings
-    UNION ALL SELECT 'pg_subscription'::regclass, s.oid FROM pg_subscription s JOIN pg_database d ON d.oid = subdbid
-    WHERE datname = current_database()
-    UNION ALL SELECT tableoid, oid FROM pg_default_acl
-    UNION ALL SELECT tableoid, oid FROM pg_namespace WHERE nspname ~ '^tidemark_(data$|retired_|portions$)'
-    UNION ALL SELECT 'pg_class'::regclass, ftrelid FROM pg_foreign_table
-    UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname !~ '^tidemark_'
-    UNION ALL SELECT tableoid, oid FROM pg_publication WHERE pubname !~ '^tidemark_') other(class, oid)
-  WHERE {with_rest} AND oid NOT IN (SELECT oid FROM foreign_to_us)
-  UNION ALL
-  SELECT 'UNSUPPORTED', 0, 0, format('the revocation of %s on the database from PUBLIC', privilege), ''
-  FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege
-  WHERE {with_rest} AND NOT has_database_privilege('public', current_database(), privilege)
-  UNION ALL
-  SELECT DISTINCT 'UNSUPPORTED', 0::oid, 0::oid,
-    format('the grant of %s on the database to %s', privilege_type, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), ''
-  FROM pg_database, aclexplode(datacl)
-  WHERE {with_rest} AND datname = current_database() AND grantee <> datdba AND pg_get_userbyid(grantee) <> current_user
-    AND (privilege_type = 'CREATE' OR privilege_type = 'TEMPORARY' AND grantee <> 0)
-  UNION ALL
   SELECT 'UNSUPPORTED', owner, 0, concat(what, pg_describe_object(class, id, part)), ''
   FROM (
     SELECT 'the options of ', p.oid, 'pg_proc'::regclass::oid, p.oid, 0
@@ -613,19 +538,6 @@ WITH locked AS MATERIALIZED (
     detail(what, owner, class, id, part)
   WHERE id NOT IN (SELECT oid FROM foreign_to_us)
   UNION ALL
-  SELECT 'UNSUPPORTED', 0, 0, 'the large objects', '' WHERE {with_rest} AND EXISTS (SELECT FROM pg_largeobject_metadata)
-  UNION ALL
-  SELECT 'UNSUPPORTED', 0, 0, 'the security labels', '' WHERE {with_rest} AND EXISTS (SELECT FROM pg_seclabel)
-  UNION ALL
-  SELECT 'UNSUPPORTED', 0, 0, format('the rows of %s, a table of an extension', oid::regclass), '' FROM pg_class c
-  WHERE {with_rest} AND relkind = 'r' AND (tableoid, oid) IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
-  UNION ALL
-  -- Only its name, since a value may be a secret.
-  SELECT 'UNSUPPORTED', 0, 0,
-    concat('the database''s setting ', split_part(setting, '=', 1), ' for ' || nullif(setrole, 0)::regrole), ''
-  FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
-  WHERE {with_rest} AND datname = current_database() AND NOT setting ^@ 'default_transaction_read_only='
-  UNION ALL
   SELECT 'UNSUPPORTED', oid, 0, format('the %s of %s', what, name), ''
   FROM rel JOIN pg_class c USING (oid),
     unnest(
@@ -633,6 +545,7 @@ WITH locked AS MATERIALIZED (
         CASE WHEN reltablespace <> 0 THEN 'tablespace' END, CASE WHEN reloftype <> 0 THEN 'type' END,
         CASE WHEN relam >= 16384 THEN 'access method' END]) what
   WHERE what IS NOT NULL
+  {rest}
 ), deferred(stage, owner, rank, subject, query) AS (
   -- Printing a query keeps its tables locked until the transaction ends. So each of these is left to a query of its
   -- own.

@@ -1,0 +1,90 @@
+-- The statements of definitions.sql that belong to no schema, relation, type or routine. Most DDL needs none of them, and
+-- so neither plans them nor locks their catalogs.
+UNION ALL
+SELECT 'FOUNDATION', 0, oid, 'extension ' || extname,
+  format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
+FROM pg_extension WHERE extname <> 'plpgsql'
+UNION ALL
+-- The column with the locale has another name in each version.
+SELECT 'FOUNDATION', 0, oid, 'collation ' || oid::regcollation,
+  format(
+    'CREATE COLLATION IF NOT EXISTS %s (%s)', oid::regcollation,
+    concat_ws(
+      ', ',
+      'PROVIDER = ' || CASE collprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END,
+      'DETERMINISTIC = ' || collisdeterministic,
+      'LOCALE = ' || quote_literal(coalesce(fields ->> 'colllocale', fields ->> 'colliculocale')),
+      'RULES = ' || quote_literal(fields ->> 'collicurules'),
+      'LC_COLLATE = ' || quote_literal(collcollate), 'LC_CTYPE = ' || quote_literal(collctype)))
+FROM pg_collation c, to_jsonb(c) fields
+WHERE collnamespace IN (SELECT oid FROM space) AND oid NOT IN (TABLE foreign_to_us)
+UNION ALL
+-- The same for what comes with PostgreSQL or an extension. What was granted on those is only listed.
+SELECT 'REVOCATION', 0, 2, 'a revocation on ' || name,
+  format(
+    'SELECT tidemark.revoke_shipped(%L, %L, %L, %L, %L)', word, name, privilege_type,
+    CASE grantee WHEN 0 THEN 'public' ELSE pg_get_userbyid(grantee) END, oid < 16384)
+FROM shipped,
+  LATERAL (
+    SELECT grantee, privilege_type FROM aclexplode(initial)
+    EXCEPT SELECT grantee, privilege_type FROM aclexplode(acl)) revoked
+WHERE grantee <> role AND (grantee = 0 OR grantee IN (SELECT oid FROM pg_roles)) AND privilege_type <> 'MAINTAIN'
+UNION ALL
+SELECT DISTINCT 'UNSUPPORTED', 0::oid, 0::oid,
+  format('a grant on %s to %s', name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), ''
+FROM shipped,
+  LATERAL (
+    SELECT grantee, privilege_type FROM aclexplode(acl)
+    EXCEPT SELECT grantee, privilege_type FROM aclexplode(initial)) granted
+WHERE grantee <> role AND pg_get_userbyid(grantee) <> current_user
+UNION ALL
+SELECT 'UNSUPPORTED', 0, oid, pg_describe_object(class, oid, 0), ''
+FROM (
+  SELECT tableoid, oid FROM pg_operator WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid FROM pg_opclass WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid FROM pg_cast WHERE oid >= 16384 AND castsource NOT IN (SELECT rngtypid FROM pg_range)
+  UNION ALL SELECT tableoid, oid FROM pg_ts_config WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid FROM pg_ts_dict WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid FROM pg_ts_parser WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid FROM pg_ts_template WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid FROM pg_opfamily WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid FROM pg_conversion WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid FROM pg_language WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid FROM pg_am WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid FROM pg_transform
+  UNION ALL SELECT tableoid, oid FROM pg_type
+  WHERE oid >= 16384 AND (typtype = 'p' OR typtype = 'b' AND typelem = 0)
+  UNION ALL SELECT tableoid, oid FROM pg_foreign_data_wrapper
+  UNION ALL SELECT tableoid, oid FROM pg_foreign_server
+  UNION ALL SELECT 'pg_user_mapping'::regclass, umid FROM pg_user_mappings
+  UNION ALL SELECT 'pg_subscription'::regclass, s.oid FROM pg_subscription s JOIN pg_database d ON d.oid = subdbid
+  WHERE datname = current_database()
+  UNION ALL SELECT tableoid, oid FROM pg_default_acl
+  UNION ALL SELECT tableoid, oid FROM pg_namespace WHERE nspname ~ '^tidemark_(data$|retired_|portions$)'
+  UNION ALL SELECT 'pg_class'::regclass, ftrelid FROM pg_foreign_table
+  UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname !~ '^tidemark_'
+  UNION ALL SELECT tableoid, oid FROM pg_publication WHERE pubname !~ '^tidemark_') other(class, oid)
+WHERE oid NOT IN (SELECT oid FROM foreign_to_us)
+UNION ALL
+SELECT 'UNSUPPORTED', 0, 0, format('the revocation of %s on the database from PUBLIC', privilege), ''
+FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege
+WHERE NOT has_database_privilege('public', current_database(), privilege)
+UNION ALL
+SELECT DISTINCT 'UNSUPPORTED', 0::oid, 0::oid,
+  format('the grant of %s on the database to %s', privilege_type, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), ''
+FROM pg_database, aclexplode(datacl)
+WHERE datname = current_database() AND grantee <> datdba AND pg_get_userbyid(grantee) <> current_user
+  AND (privilege_type = 'CREATE' OR privilege_type = 'TEMPORARY' AND grantee <> 0)
+UNION ALL
+SELECT 'UNSUPPORTED', 0, 0, 'the large objects', '' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
+UNION ALL
+SELECT 'UNSUPPORTED', 0, 0, 'the security labels', '' WHERE EXISTS (SELECT FROM pg_seclabel)
+UNION ALL
+SELECT 'UNSUPPORTED', 0, 0, format('the rows of %s, a table of an extension', oid::regclass), '' FROM pg_class c
+WHERE relkind = 'r' AND (tableoid, oid) IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
+UNION ALL
+-- Only its name, since a value may be a secret.
+SELECT 'UNSUPPORTED', 0, 0,
+  concat('the database''s setting ', split_part(setting, '=', 1), ' for ' || nullif(setrole, 0)::regrole), ''
+FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
+WHERE datname = current_database() AND NOT setting ^@ 'default_transaction_read_only='
