@@ -57,6 +57,7 @@ That was chosen over making every other commit wait. Most of a session's first s
 ## What went wrong on the way
 - The first version took 40 ms for one table, of which 10 were spent running. The rest went into allocating hash tables for the planner's estimates. With `work_mem = 256kB` it takes 3 ms.
 - One long pattern for the schemas to leave out took 3 ms at each call on 15. Replacing it by prefixes, and planning what belongs to no object only when it is needed, together took `ADD COLUMN` from 13.9 to 9.4 ms.
+- A branch that is switched off still locks its catalogs, so a lock on `pg_largeobject_metadata` kept a `REVOKE` from being printed. Those branches are now left out of the text. The figures above are from before that.
 - With nested loops forced, the columns of 100 tables were aggregated 100 times, until that step was materialized.
 - A sequence listed all columns that use it, so each new partition would have printed all its siblings. A use now belongs to its table.
 - `DROP IDENTITY` drops its sequence without an event, and `OWNED BY` does not name the table that a sequence leaves. The replay tidies up after both.

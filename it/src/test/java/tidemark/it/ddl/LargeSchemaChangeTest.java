@@ -173,6 +173,8 @@ class LargeSchemaChangeTest {
   private static Connection takeSpareLocks(Database database) throws SQLException {
     Connection connection = database.connect();
     try (Statement statement = connection.createStatement()) {
+      // A replaced type ends all other sessions, and this one has to keep its locks.
+      statement.execute("SET application_name = 'tidemark test'");
       statement.execute(
           """
           DO $$ DECLARE held int := 0; BEGIN

@@ -2,8 +2,8 @@
 -- pg_catalog, so that every name comes out qualified.
 --
 -- Each item has the OID of the object that it belongs to, or 0. The event trigger runs this too, inside users' DDL, with
--- "partial" true: for the objects that are "chosen", and only "with_rest" for what belongs to none (rest.sql). Then nothing may scan a
--- catalog that grows with the schema.
+-- "partial" true: for the objects that are "chosen", and only "with_rest" for what belongs to none (see rest.sql). Then
+-- nothing may scan a catalog that grows with the schema.
 --
 -- Printing a definition takes a share lock on the tables that it mentions. So whatever is locked exclusively is
 -- skipped, and listed as "busy". A statement that is too long is replaced by one that fails.
