@@ -126,7 +126,9 @@ public final class CopyConnection {
     CopyEvent.Answer answer;
     long renewedNanos = System.nanoTime();
     do {
-      answer = run(controller.take(CopyAction.class, name), session);
+      CopyAction action = controller.take(CopyAction.class, name);
+      upkeep.runIfDue(); // A session may fail only in answer to an action.
+      answer = run(action, session);
       if (!copy.behindHead() && System.nanoTime() - renewedNanos > RENEW_NANOS) {
         session.renewMark();
         renewedNanos = System.nanoTime();
@@ -135,7 +137,6 @@ public final class CopyConnection {
         highest = highest.max(published.consistent().lsn());
       }
       controller.post(answer);
-      upkeep.runIfDue();
     } while (!(answer instanceof CopyEvent.Disconnected));
   }
 
