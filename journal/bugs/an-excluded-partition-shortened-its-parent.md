@@ -9,6 +9,6 @@ Fixed. Wrong answer.
 **Fix.** It is described like an unlogged partition: as unsupported, which closes its parents. Its rows are still not published. A selection that has such a table from the
 outset is refused. `accept = ["partial:schema.parent"]` asks for the shortened parent.
 
-**Cost.** Until then, the replica has a placeholder with the excluded table's name and columns.
+**Cost.** Until then, the replica has a placeholder with the excluded table's name and columns. If the parent had been whole, sites wait for it meanwhile.
 
 **Test.** `RowsElsewhereTest.soDoesAParentWithAnExcludedPartitionUntilThatIsAccepted`

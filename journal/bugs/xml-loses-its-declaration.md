@@ -23,4 +23,5 @@ that is not on a list of exact ones. With the entry, all of the above still hold
 
 **Cost.** An installation with such a column needs one line in its file before it is upgraded.
 
-**Test.** `AcceptTest.aTableWithAnInexactTypeRefusesReadersUntilThatTypeIsAccepted`, `LossyValuesTest`
+**Test.** `AcceptTest.aTableWithAnInexactTypeRefusesReadersUntilThatTypeIsAccepted`, `LossyValuesTest`. A partitioned table was at first not judged itself. It then
+counted as whole, and its first partition made every site wait: `AcceptTest.aNewPartitionedOneHoldsNoSiteWhateverIsDoneToIt`.

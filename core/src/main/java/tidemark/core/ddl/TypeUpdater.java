@@ -194,8 +194,7 @@ final class TypeUpdater {
                 state.columns().stream()
                     .filter(
                         column ->
-                            state.kind() == RelationState.Kind.TABLE
-                                && printsRoleOrDatabase(
+                            printsRoleOrDatabase(
                                     column.typeOid(), column.column().isKeptAsText()))
                     .findFirst()
                     .map(
@@ -207,10 +206,10 @@ final class TypeUpdater {
         .or(() -> inexact(state));
   }
 
+  /** A partitioned table is judged too, or it would count as whole until its first partition. */
   private Optional<Unsupported> inexact(RelationState state) {
     InexactTypes inexact = new InexactTypes(id -> described.getOrDefault(id, draft.types.get(id)));
     return state.columns().stream()
-        .filter(column -> state.kind() == RelationState.Kind.TABLE)
         .flatMap(
             column ->
                 ddl.refusedIn(column, inexact)

@@ -91,6 +91,7 @@ class AcceptTest {
 
       replica.execute("ALTER SYSTEM RESET fsync", "SELECT pg_reload_conf()");
       replication.assertSame();
+      assertThat(replication.run().log()).doesNotContain("internal error");
     }
   }
 
@@ -148,6 +149,32 @@ class AcceptTest {
         replication.awaitRows(replica, "SELECT id FROM " + table, "1");
       }
       assertThat(refusal(replica, "TABLE alerts")).isEqualTo("40001");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aNewPartitionedOneHoldsNoSiteWhateverIsDoneToIt() {
+    try (Replication replication = Replication.of("CREATE TABLE t (id int PRIMARY KEY)")) {
+      replication.catchUp();
+      Database replica = replication.replica();
+
+      replication
+          .source()
+          .execute(
+              "CREATE TABLE docs (id int PRIMARY KEY, doc xml) PARTITION BY LIST (id)",
+              "CREATE TABLE docs_1 PARTITION OF docs FOR VALUES IN (1)",
+              "CREATE TABLE owners (id int, owner regrole) PARTITION BY LIST (id)",
+              "CREATE TABLE owners_1 PARTITION OF owners DEFAULT",
+              "ALTER TABLE docs ADD n int; CREATE INDEX ON docs (n)",
+              "CREATE TABLE docs_2 PARTITION OF docs FOR VALUES IN (2)",
+              "INSERT INTO docs VALUES (1, '<a/>'); INSERT INTO t VALUES (1)");
+      replication.awaitRows(replica, "TABLE t", "1");
+      assertThat(List.of("docs", "docs_1", "docs_2", "owners"))
+          .allMatch(it -> refusal(replica, "TABLE " + it).equals("40001"));
+
+      replication.cluster().set("accept", "[\"type:xml\"]");
+      replication.awaitRows(replica, "SELECT doc FROM docs", "<a/>");
     }
   }
 }

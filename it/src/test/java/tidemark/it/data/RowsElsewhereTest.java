@@ -58,22 +58,33 @@ class RowsElsewhereTest {
     Database source = Servers.newDatabase();
     source.execute(
         "CREATE TABLE postings (k int PRIMARY KEY) PARTITION BY LIST (k)",
-        "CREATE TABLE kept PARTITION OF postings FOR VALUES IN (1); INSERT INTO postings VALUES (1)");
+        "CREATE TABLE kept PARTITION OF postings FOR VALUES IN (1, 3); INSERT INTO postings VALUES (1)");
     Database replica = Servers.newDatabase();
     try (Replication replication =
         Replication.between(source, replica, cluster -> cluster.set("exclude", "[\"*.tmp_*\"]"))) {
       replication.catchUp();
 
       source.execute(
-          "CREATE TABLE tmp_2 PARTITION OF postings FOR VALUES IN (2); INSERT INTO postings VALUES (2)");
+          "CREATE TABLE later (k int) PARTITION BY LIST (k); CREATE TABLE tmp_1 PARTITION OF later DEFAULT",
+          "ALTER TABLE later ADD v int");
       replication.catchUp();
-      assertThat(refusal(replica, "TABLE postings")).isEqualTo("40001");
+      assertThat(refusal(replica, "TABLE later")).isEqualTo("40001");
+      source.execute("DROP TABLE later");
+
+      // This parent has been whole, so the site waits for it.
+      source.execute(
+          "CREATE TABLE tmp_2 PARTITION OF postings FOR VALUES IN (2); INSERT INTO postings VALUES (2), (3)");
+      eventually(
+          () ->
+              assertThat(replica.rows("SELECT reason FROM tidemark.closed_tables WHERE name = 'public.tmp_2'").toString())
+                  .contains("The table is excluded"));
+      assertThat(replica.rows("TABLE postings")).containsExactly("1");
       assertThat(finish(replication.cluster().command("check"), 2))
           .contains(
               "public.tmp_2 is excluded, but its parent", "accept = [\"partial:public.postings\"]");
 
       replication.cluster().set("accept", "[\"partial:public.postings\"]");
-      replication.awaitRows(replica, "TABLE postings", "1");
+      replication.awaitRows(replica, "TABLE postings ORDER BY k", "1", "3");
     }
   }
 }
