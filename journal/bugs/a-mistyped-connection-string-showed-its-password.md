@@ -3,6 +3,7 @@
 Fixed. Security.
 
 **How it showed.** With `host=h;port=1;password=secret`, or a password with an `@` and then a `/`, the password became part of the host or database in messages.
+So it did after a key without a value (`user= password=secret`), after a space in a URI, and in a URI given as `dbname`.
 `""`, `"${SOURCE_URL}"` and `"db1.example.com"` were read as databases on the local server.
 
 **Cause.** All of these are valid for libpq too.

@@ -25,7 +25,9 @@ final class ConnectionString {
       Pattern.compile(
           "\\s*(\\w+)\\s*=\\s*+(?:'((?:[^'\\\\]++|\\\\.)*+)'|(?!')((?:[^\\s\\\\]++|\\\\.)*+))\\s*");
 
-  private static final Pattern FURTHER_PAIR = Pattern.compile("[;,&]\\s*\\w+\\s*=");
+  /** A pair after a wrong separator or an empty value, or a whole URI. */
+  private static final Pattern SWALLOWED =
+      Pattern.compile("[;,&]\\s*\\w+\\s*=|(?i:password)\\s*=|://.*@");
 
   private ConnectionString() {}
 
@@ -56,9 +58,9 @@ final class ConnectionString {
   /** Messages show these values, so none may have swallowed what follows it, such as a password. */
   private static void checkShownValues(Map<String, String> keywords) {
     if (Stream.of("host", "hostaddr", "port", "user", "dbname", "service")
-        .anyMatch(keyword -> FURTHER_PAIR.matcher(keywords.getOrDefault(keyword, "")).find())) {
+        .anyMatch(keyword -> SWALLOWED.matcher(keywords.getOrDefault(keyword, "")).find())) {
       throw new IllegalArgumentException(
-          "Separate key=value pairs by spaces. In a URI, put them after a ?, and separate them by &.");
+          "Separate key=value pairs by spaces, and give each key one value. In a URI, put them after a ?, and separate them by &.");
     }
     if (keywords.getOrDefault("host", "").matches("(?s)(?!/).*[;=@].*")) {
       throw new IllegalArgumentException("A host's name cannot have ;, = or @ in it.");

@@ -37,6 +37,9 @@ class MistypedConfigTest {
         "user=u,password=hunter2",
         "postgresql://u:p@hunter2/x@host/db",
         "postgresql://u@h/db&password=hunter2",
+        "postgresql://u@h/db password=hunter2",
+        "host=h user= password=hunter2",
+        "dbname=postgresql://u:hunter2@h/db",
         "host=u:hunter2@h"
       })
   void aConnectionStringThatIsNotWhatItSeemsIsRefused(String text) {
