@@ -14,6 +14,10 @@ PostgreSQL itself is no better off. The function is declared immutable, so the e
 and a subscriber differs in the same way. Only refusing every generated column of text would end it, for an edit that PostgreSQL does not support under stored values.
 The physical WAL has the stored values; a virtual column has none.
 
+**Checked.** Tried against it: a probe cannot know which word was added; a digest of the file needs a superuser, and misses an edit that is undone or that an open session has not read;
+and `REPLICA IDENTITY FULL` sends no generated value either. It holds for virtual columns, and for stored ones only while the input is what `pgoutput` sends: a decoder that takes
+their values from the physical WAL would end that half.
+
 **What is not unavoidable** is fixed: all that has a version or a catalog row is compared [on the source](a-generated-column-outlived-a-change-on-the-source.md), and on the
 replica [with each write](a-generated-column-outlived-a-change-on-the-replica.md) and [after each restart](a-virtual-column-outlived-an-upgrade-of-the-replica.md).
 
