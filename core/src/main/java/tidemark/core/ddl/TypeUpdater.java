@@ -194,8 +194,7 @@ final class TypeUpdater {
                 state.columns().stream()
                     .filter(
                         column ->
-                            printsRoleOrDatabase(
-                                    column.typeOid(), column.column().isKeptAsText()))
+                            printsRoleOrDatabase(column.typeOid(), column.column().isKeptAsText()))
                     .findFirst()
                     .map(
                         column ->

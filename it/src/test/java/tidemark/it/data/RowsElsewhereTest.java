@@ -76,7 +76,11 @@ class RowsElsewhereTest {
           "CREATE TABLE tmp_2 PARTITION OF postings FOR VALUES IN (2); INSERT INTO postings VALUES (2), (3)");
       eventually(
           () ->
-              assertThat(replica.rows("SELECT reason FROM tidemark.closed_tables WHERE name = 'public.tmp_2'").toString())
+              assertThat(
+                      replica
+                          .rows(
+                              "SELECT reason FROM tidemark.closed_tables WHERE name = 'public.tmp_2'")
+                          .toString())
                   .contains("The table is excluded"));
       assertThat(replica.rows("TABLE postings")).containsExactly("1");
       assertThat(finish(replication.cluster().command("check"), 2))

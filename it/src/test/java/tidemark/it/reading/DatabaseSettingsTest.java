@@ -1,16 +1,22 @@
 package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
 
 /**
  * The settings that change answers follow the source, whether its server or its database has them.
@@ -53,6 +59,61 @@ class DatabaseSettingsTest {
         eventually(() -> assertThat(replica.rows(ZONE)).containsExactly("America/New_York"));
         replication.awaitRows(replica, ANSWER, "public|P1D|\\x61");
       }
+    }
+  }
+
+  /** Such a role cannot read the server's files. */
+  @SideBySide
+  @Test
+  void theServersSettingsFollowThoughTidemarksRoleIsNoSuperuser() {
+    Map<String, String> settings =
+        Map.of(
+            "shared_buffers", "32MB",
+            "timezone", "Asia/Tokyo",
+            "pg_trgm.similarity_threshold", "0.6");
+    try (Postgres server = Postgres.start(settings);
+        Scratch scratch = Scratch.create("settings")) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE plain LOGIN");
+      String uri = source.uri().replace("postgres@", "plain@");
+      source.execute(
+          finish(Commands.start(scratch, "grants", List.of("grants", "--source=" + uri)), 0));
+      Database replica = Servers.newDatabase();
+      try (Replication replication =
+          Replication.between(source, replica, cluster -> cluster.set("source", uri))) {
+        replication.catchUp();
+        assertThat(replica.rows(ZONE)).containsExactly("Asia/Tokyo");
+        assertThat(replica.value("SHOW pg_trgm.similarity_threshold")).isEqualTo("0.6");
+
+        source.execute("ALTER DATABASE source SET timezone = 'America/New_York'");
+        replication.awaitRows(replica, ZONE, "America/New_York");
+        source.execute(
+            "ALTER SYSTEM SET timezone = 'Europe/Oslo'",
+            "SELECT pg_reload_conf()",
+            "ALTER DATABASE source RESET timezone");
+        replication.awaitRows(replica, ZONE, "Europe/Oslo");
+      }
+    }
+  }
+
+  /** A new session would only warn of it, and then search with the server's. */
+  @SideBySide
+  @Test
+  void aTextSearchConfigurationThatTheReplicaLacksIsRefused() {
+    String create = "CREATE TEXT SEARCH CONFIGURATION own (COPY = simple)";
+    Database source = Servers.newDatabase();
+    Database replica = Servers.newDatabase();
+    source.execute(
+        create,
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        "ALTER DATABASE %s SET default_text_search_config = own".formatted(source.name()));
+    try (Scratch scratch = Scratch.create("settings")) {
+      List<String> check = List.of("check", "--source", source.uri(), "--replica", replica.uri());
+      assertThat(finish(Commands.start(scratch, "check", check), 2))
+          .contains("accept = [\"setting:default_text_search_config\"]");
+
+      replica.execute(create);
+      finish(Commands.start(scratch, "again", check), 0);
     }
   }
 }

@@ -163,6 +163,7 @@ class ConnectionsTest {
     Map<String, String> environment = environment(variables == null ? "" : variables);
 
     assertThat(connect(text, environment)).startsWith(expected);
+    assertThat(connectWithoutZone(text, environment)).startsWith(expected);
     if (Files.isExecutable(Path.of("/usr/bin/psql"))) {
       assertThat(psql(text, environment)).as("psql").isEqualTo(expected);
     }
@@ -236,6 +237,21 @@ class ConnectionsTest {
       return new Database("test", DatabaseUri.parse(text, environment))
           .open(scope, "test")
           .text(HOW);
+    } catch (SQLException e) {
+      return "refused: " + e;
+    }
+  }
+
+  private static String connectWithoutZone(String text, Map<String, String> environment) {
+    try (Scope scope = new Scope()) {
+      Session session =
+          new Database("test", DatabaseUri.parse(text, environment))
+              .showingItsZone()
+              .open(scope, "test");
+      session.execute("RESET timezone");
+      assertThat(session.text("SELECT source FROM pg_settings WHERE name = 'TimeZone'"))
+          .isNotEqualTo("client");
+      return session.text(HOW);
     } catch (SQLException e) {
       return "refused: " + e;
     }

@@ -73,24 +73,31 @@ public final class Database {
   private final String role;
   private final DatabaseUri uri;
   private final String sessionSettings;
+  private final boolean isZoneless;
 
   /** {@code role} is the word for this database in messages, such as "source". */
   public Database(String role, DatabaseUri uri) {
-    this(role, uri, SESSION);
+    this(role, uri, SESSION, false);
   }
 
-  private Database(String role, DatabaseUri uri, String sessionSettings) {
+  private Database(String role, DatabaseUri uri, String sessionSettings, boolean isZoneless) {
     this.role = role;
     this.uri = uri;
     this.sessionSettings = sessionSettings;
+    this.isZoneless = isZoneless;
   }
 
   public static Database source(DatabaseUri uri) {
-    return new Database("source", uri, SOURCE_SESSION);
+    return new Database("source", uri, SOURCE_SESSION, false);
   }
 
   public static Database replica(DatabaseUri uri) {
     return new Database("replica", uri);
+  }
+
+  /** The same, with sessions in which {@link DatabaseSettings} can see the server's time zone. */
+  public Database showingItsZone() {
+    return new Database(role, uri, sessionSettings, true);
   }
 
   /** A session in autocommit, shown in {@code pg_stat_activity} as "tidemark PURPOSE". */
@@ -102,6 +109,9 @@ public final class Database {
   public Session open(Scope scope, String purpose, Map<String, String> driverSettings)
       throws SQLException {
     DriverSettings settings = DriverSettings.of(uri, "tidemark " + purpose, driverSettings);
+    if (isZoneless) {
+      ZonelessLogin.configure(settings.properties());
+    }
     Session session = new Session(connect(scope, settings));
     int version = session.connection().getMetaData().getDatabaseMajorVersion();
     if (version < OLDEST_VERSION) {

@@ -25,27 +25,27 @@ public final class UnixSockets extends AbortableSockets {
   /** The JDK copies all of a buffer to native memory for each call, however little is taken. */
   private static final int MAX_BYTES = 128 << 10;
 
-  private final UnixDomainSocketAddress address;
+  private final String path;
 
   public UnixSockets(String path) {
-    address = UnixDomainSocketAddress.of(path);
+    this.path = path;
   }
 
   @Override
   public Socket createSocket() {
-    return new Adapter(address);
+    return new Adapter(path);
   }
 
   /** TCP options are set on the inherited socket, which is never connected. */
-  private static final class Adapter extends Socket {
+  static class Adapter extends Socket {
     private final UnixDomainSocketAddress address;
     private volatile SocketChannel channel;
     private volatile Selector readable;
     private volatile Selector writable;
     private volatile int timeoutMillis;
 
-    Adapter(UnixDomainSocketAddress address) {
-      this.address = address;
+    Adapter(String path) {
+      address = UnixDomainSocketAddress.of(path);
     }
 
     @Override

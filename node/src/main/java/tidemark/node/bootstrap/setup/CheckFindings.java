@@ -23,7 +23,6 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
-import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.security.CertificateFolder;
@@ -148,11 +147,11 @@ public record CheckFindings(
           Optional.of(
               SourceObjects.find(session).stream().map(SourceObjects.Found::replicator).toList());
       errors.addAll(new SourceCatalog(config.selection()).patternMistakes(session).errors());
-      if (!DatabaseSettings.ofSource(session).hasTimeZone()) {
+      if (new DifferenceCheck(config).missesTimeZone()) {
         warnings.add(
             new Problem(
                 "Tidemark's role cannot see the source's time zone, so the replica keeps its own",
-                "Only a superuser can read the server's configuration files.",
+                "The role or its connection string has a zone of its own, which hides the server's.",
                 "Give the database its zone, as in: ALTER DATABASE %s SET timezone = 'UTC';"
                     .formatted(Sql.name(session.text("SELECT current_database()")))));
       }

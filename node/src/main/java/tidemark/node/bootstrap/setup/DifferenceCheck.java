@@ -52,6 +52,10 @@ public record DifferenceCheck(Config config) {
         Stream.concat(unreported.stream(), found.stream()).toList(), config.accepted());
   }
 
+  boolean missesTimeZone() {
+    return source().filter(source -> !source.settings().hasTimeZone()).isPresent();
+  }
+
   private Optional<Difference> unreportedDdl() {
     Accepted.Kind kind = Accepted.Kind.EVENT_TRIGGERS_OFF;
     if (config.accepted().has(kind) || !(config.source() instanceof DatabaseUri uri)) {
@@ -108,7 +112,7 @@ public record DifferenceCheck(Config config) {
   private Optional<Model> source() {
     return config.source() instanceof DatabaseUri uri
         ? ask(
-            Database.source(uri),
+            Database.source(uri).showingItsZone(),
             session ->
                 Optional.of(
                     new Model(DatabaseLocale.of(session), DatabaseSettings.ofSource(session))))

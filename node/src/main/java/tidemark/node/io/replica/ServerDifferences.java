@@ -81,7 +81,7 @@ public record ServerDifferences(Accepted accepted, Site site, DatabaseUri uri, S
       try {
         session.execute("BEGIN; SET LOCAL lock_timeout = '1s'; " + each.getValue());
       } catch (SQLException e) {
-        if (Database.isRejection(e)) {
+        if (DatabaseSettings.isRefusal(e)) {
           found.add(refusedSetting(each.getKey(), e));
         }
       }

@@ -176,7 +176,7 @@ final class PostgresSource implements Source {
   @Override
   public WalPositionProbe positionProbe(Scope scope, String replicator) throws SQLException {
     return new PostgresWalPositionProbe(
-        database.open(scope, "gauge").withNetworkTimeout(NETWORK_TIMEOUT),
+        database.showingItsZone().open(scope, "gauge").withNetworkTimeout(NETWORK_TIMEOUT),
         replicator,
         database.uri(),
         replica);

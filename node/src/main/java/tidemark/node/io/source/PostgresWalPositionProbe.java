@@ -31,6 +31,7 @@ final class PostgresWalPositionProbe implements WalPositionProbe {
   private final DatabaseUri replica;
   private final String slots;
   private final FlushedWal flushes = new FlushedWal();
+  private Optional<List<String>> storedAtFirst = Optional.empty();
 
   PostgresWalPositionProbe(
       Session session, String replicator, DatabaseUri source, DatabaseUri replica)
@@ -62,8 +63,11 @@ final class PostgresWalPositionProbe implements WalPositionProbe {
   }
 
   @Override
-  public DatabaseSettings settings() throws SQLException {
-    return DatabaseSettings.ofSource(session);
+  public Optional<DatabaseSettings> settings() throws SQLException {
+    DatabaseSettings settings = DatabaseSettings.ofSource(session);
+    List<String> stored = DatabaseSettings.stored(session);
+    storedAtFirst = storedAtFirst.or(() -> Optional.of(stored));
+    return storedAtFirst.filter(stored::equals).map(unused -> settings);
   }
 
   private Reading reading(ResultSet row, Optional<Problem> walsenderWait) throws SQLException {

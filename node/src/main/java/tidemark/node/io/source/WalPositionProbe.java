@@ -36,8 +36,8 @@ public interface WalPositionProbe {
     return List.of();
   }
 
-  /** The settings that the replica is to have too. */
-  default DatabaseSettings settings() throws SQLException {
-    return DatabaseSettings.UNKNOWN;
+  /** The source's settings; empty if they have changed so that only a new probe can tell them. */
+  default Optional<DatabaseSettings> settings() throws SQLException {
+    return Optional.of(DatabaseSettings.UNKNOWN);
   }
 }

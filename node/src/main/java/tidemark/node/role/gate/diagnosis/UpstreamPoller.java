@@ -132,7 +132,11 @@ public final class UpstreamPoller {
         if (reading.retainedBytes().isPresent()
             && (readings % READINGS_FOR_SETTINGS == 1
                 || settings.equals(DatabaseSettings.UNKNOWN))) {
-          settings = positionProbe.settings();
+          Optional<DatabaseSettings> now = positionProbe.settings();
+          if (now.isEmpty()) {
+            return;
+          }
+          settings = now.get();
         }
         if (readings == 1 || !abandonedSlots.isEmpty()) {
           List<String> now =

@@ -9,7 +9,6 @@ import tidemark.core.ProblemException;
 import tidemark.node.base.config.Accepted;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
-import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.ServerDifferences;
@@ -54,7 +53,7 @@ final class ServerUpkeep {
         try {
           session.execute(each.getValue());
         } catch (SQLException e) {
-          if (!Database.isRejection(e)) {
+          if (!DatabaseSettings.isRefusal(e)) {
             throw e;
           }
           found.add(server.refusedSetting(each.getKey(), e));
