@@ -169,9 +169,12 @@ class LargeSchemaChangeTest {
         .formatted(count, statement);
   }
 
-  /** The lock table can grow into spare shared memory. This leaves it only its nominal 450. */
+  /**
+   * The lock table can grow into spare shared memory. This leaves it only its nominal 450. It does
+   * so from another database of the server, since a new type ends the sessions of this one.
+   */
   private static Connection takeSpareLocks(Database database) throws SQLException {
-    Connection connection = database.connect();
+    Connection connection = new Database(database.host(), database.port(), "template1").connect();
     try (Statement statement = connection.createStatement()) {
       // A replaced type ends all other sessions, and this one has to keep its locks.
       statement.execute("SET application_name = 'tidemark test'");
