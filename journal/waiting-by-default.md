@@ -58,3 +58,8 @@ has already published past their closing: none has a whole state to keep, and th
 
 ## What it costs
 A rewrite of a million rows held the site for 9.3 s, in one run on two cores. A single server that waits publishes an LSN in one commit and reveals it in a second, also while no table is closed.
+That second commit has not been measured. It could be saved whenever no catalog and no quarantine lies between the two LSNs.
+
+## The promise check
+One pass of `single` on the new default, on four cores of an overloaded machine and with three times the usual time limits: 37 faults, 745 DDL statements and 30,156 reads, of which none was wrong.
+It broke two promises that have entries of their own: a server with an old or empty disk denied a table, and an index build waited for `verify`.
