@@ -113,7 +113,7 @@ class ClosedTablesTest {
           assertThat(relenting.rows("TABLE rates")).isEmpty();
           assertThat(refusal(relenting, "TABLE holds")).isEqualTo("40001");
           assertPromotedTo(second, standby, "--site=standby");
-          assertPromotedTo(second, head, "--site=shards");
+          assertPromotedTo(second, shards.copies().get(0).database(), "--site=shards");
         }
         source.execute("ALTER TABLE holds DROP _tm_unfit");
         started.awaitOpen();
