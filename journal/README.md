@@ -37,6 +37,9 @@ Start here.
 | [names-in-values](names-in-values.md) | `regclass` and similar values, whose text changes after a rename |
 | [huge-messages](huge-messages.md) | Logical messages and rows that do not fit in the heap |
 | [what-views-answer](what-views-answer.md) | Row locks, `WHERE` conditions and users' own views on top of Tidemark's views |
+| [accepting-differences](accepting-differences.md) | Refusing what would differ from the source, until the operator accepts it |
+| [read-limits](read-limits.md) | Denying tables with row security or column grants |
+| [replaced-types](replaced-types.md) | Readers' prepared statements when a type is replaced |
 
 ## Schema changes
 | Entry | Subject |
@@ -47,6 +50,9 @@ Start here.
 | [ddl-in-groups](ddl-in-groups.md) | Applying consecutive schema changes together |
 | [quarantine](quarantine.md) | Closing only the affected table when a row or DDL fails on the replica |
 | [waiting-for-closed-tables](waiting-for-closed-tables.md) | Holding a site at the last LSN at which no table was closed |
+| [waiting-by-default](waiting-by-default.md) | Which closed tables hold a site, now that sites wait by default |
+| [names-until-published](names-until-published.md) | Keeping a column's name until its drop is published |
+| [unreported-ddl](unreported-ddl.md) | DDL that fires no trigger and leaves no trace |
 | [dropping-on-a-replica](dropping-on-a-replica.md) | Dropping Tidemark's objects without losing users' data to `CASCADE` |
 
 ## Initial sync and resync
@@ -70,6 +76,8 @@ Start here.
 | [stale-zookeeper-reads](stale-zookeeper-reads.md) | Why a ledger is removed, and a term confirmed, only by a quorum |
 | [full-disks](full-disks.md) | A bookie whose disk fills up |
 | [source-history](source-history.md) | Detecting a source whose WAL has diverged after a restore or failover |
+| [receipts](receipts.md) | When a copy may be emptied |
+| [skew-and-clock-steps](skew-and-clock-steps.md) | A skew in time, when the source's clock is stepped |
 | [silent-rollbacks](silent-rollbacks.md) | Savepoint rollbacks that logical decoding does not report |
 
 ## Operation and security
@@ -80,6 +88,12 @@ Start here.
 | [verify](verify.md) | Comparing source and replica at one LSN while both keep changing |
 | [promotion](promotion.md) | Turning the replica into an ordinary writable database |
 | [definitions-from-outside](definitions-from-outside.md) | Collecting the defaults, constraints, views and grants that promotion needs |
+| [definitions-with-the-commit](definitions-with-the-commit.md) | Sending the changed definitions with each DDL command |
+| [gathering-shards](gathering-shards.md) | Promoting shards into one database |
+| [closing-the-old-source](closing-the-old-source.md) | Stopping the source in a planned promotion |
+| [contents-outside-the-wal](contents-outside-the-wal.md) | Large objects and unlogged rows in a promotion |
+| [sequences](sequences.md) | Sequences after a lost source |
+| [migrations](migrations.md) | Upgrades in place |
 | [telling-replicators-apart](telling-replicators-apart.md) | Keeping a command from reaching the wrong Tidemark process |
 | [security](security.md) | TLS and authentication, and the gaps in the libraries' own |
 | [other-peoples-code](other-peoples-code.md) | Keeping users' functions from running with Tidemark's privileges |
@@ -89,6 +103,7 @@ Start here.
 | Entry | Subject |
 |---|---|
 | [baseline](baseline.md) | The first complete version's figures, against which later ones are compared |
+| [first-release](first-release.md) | What the fixes before the first release changed and cost |
 | [hot-path](hot-path.md) | A profile of lag and CPU at the bank's load, and four optimizations |
 | [reading-the-walsender](reading-the-walsender.md) | Getting more throughput from one walsender by limiting the TCP window |
 | [decoder-handover](decoder-handover.md) | Switching between the physical decoder and the walsender, auditing one against the other, and where the lag is |

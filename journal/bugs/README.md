@@ -6,46 +6,23 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
-| Lost data | [A second site can be overwritten if the source and the node are restored with the node's memory](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md) |
-| Lost data | [A superuser can still use sequences and large objects on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
-| Lost data | [After a lost source, a promotion leaves out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
-| Lost data | [An `xml` value loses its declaration](xml-loses-its-declaration.md) |
-| Wrong answer | [`verify` exits with 0 though an index that it cannot read in full is damaged](verify-does-not-read-indexes.md) |
-| Wrong answer | [A `promote` that fails gives the source back beside a promoted site that is away](source-is-given-back-beside-a-promoted-site-that-is-away.md) |
-| Wrong answer | [A concatenation that is prepared on a `bytea` stand-in appends its parameter in hex](concatenation-prepared-on-a-stand-in-is-wrong.md) |
-| Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
-| Wrong answer | [A head that is restored from a dump can still answer wrongly](a-restored-promoted-head-can-answer-wrongly.md) |
-| Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
-| Wrong answer | [A promoted head can still miss `ONLY`, and then finds no rows](a-promoted-head-can-still-miss-only.md) |
-| Wrong answer | [A promotion misses a `setval` of the source's last second](promotion-misses-a-setval-of-the-last-second.md) |
-| Wrong answer | [A server denies a table or column that exists](server-denies-a-name-that-exists.md) |
-| Wrong answer | [A spare head opens after a promotion that no gate has seen](a-spare-head-opens-if-no-gate-has-seen-the-promotion.md) |
-| Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
-| Wrong answer | [After a lost source, a promotion leaves out a table that was partitioned by a user's function or type in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
-| Wrong answer | [The consistent LSN goes back if the source, the replica and the data directory are all restored](lsn-goes-back-when-everything-is-restored.md) |
-| Wrong answer | [Types that are kept as text compare and sort as text](types-kept-as-text-compare-as-text.md) |
-| Wrong answer | [Without a superuser `pg_dump` of a table has no rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
-| Security | [Without a superuser a REVOKE on a placeholder is lost, and a view that is made on one never works](privileges-do-not-pass-through-a-placeholder.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
-| Stop | [`pg_upgrade` refuses every copy and head](pg-upgrade-refuses-a-replica.md) |
-| Stop | [`run` exits if it starts on a full disk](run-exits-if-it-starts-on-a-full-disk.md) |
-| Stop | [A `REVOKE` from one role stops other roles' views from before a schema change](a-revoke-stops-other-roles-views-on-a-former-view.md) |
-| Stop | [A clone can still pass for the original](a-clone-can-still-pass-for-the-original.md) |
+| Stop | [A clone with its data directory passes for the original](a-clone-with-its-data-directory-passes-for-the-original.md) |
+| Stop | [A column with `COLLATE "default"` conflicts with another collation on a head](default-collation-conflicts-on-a-head.md) |
 | Stop | [A commit that comes again with other changes stops the site](a-commit-that-comes-again-with-other-changes-stops-the-site.md) |
 | Stop | [A few readers of a table with many partitions fill the replica's lock table](readers-of-a-parent-fill-the-lock-table.md) |
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
 | Stop | [A node that has lost its queues takes its own old sessions for another Tidemark](a-node-takes-its-own-old-sessions-for-another-tidemark.md) |
 | Stop | [A node that is cut off from the databases alone keeps its role](node-cut-off-from-its-databases-keeps-its-role.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
-| Stop | [A promotion leaves out a function that returns a table's rows, if the replica has the same](promotion-keeps-a-function-that-returns-a-former-views-rows.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
-| Stop | [A reader's prepared statement fails for good after a type is altered](prepared-statement-fails-after-a-type-is-replaced.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
+| Stop | [A `REVOKE` from one role stops other roles' views from before a schema change](a-revoke-stops-other-roles-views-on-a-former-view.md) |
 | Stop | [A second site needs an operator if the node and the first copy are lost, and the source has no record either](second-site-needs-an-operator-if-the-source-has-no-record-either.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
@@ -55,52 +32,57 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [After new queues, a waiting site refuses readers if only its spare copy has the whole state](waiting-site-refuses-if-only-its-spare-copy-is-whole.md) |
 | Stop | [Beside a promoted first site, `resync --all` and a start without the data directory are refused](a-promoted-first-site-has-to-leave-the-configuration.md) |
 | Stop | [Capture waits for bookies that were taken out of the configuration](a-cluster-cannot-lose-most-of-its-bookies-by-configuration.md) |
-| Stop | [DDL beside a long exclusive lock holds back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
+| Stop | [DDL whose changes cannot all be printed holds back the grants at a promotion](ddl-that-cannot-be-printed-holds-back-the-grants.md) |
 | Stop | [If the chosen copy dies during a promotion, no command promotes its peer](a-promotion-cannot-do-without-its-chosen-copy.md) |
+| Stop | [`pg_upgrade` refuses every copy and head](pg-upgrade-refuses-a-replica.md) |
+| Stop | [`run` exits if it starts on a full disk](run-exits-if-it-starts-on-a-full-disk.md) |
 | Stop | [Some queries that need a real table are refused](queries-that-need-a-table-are-refused.md) |
 | Stop | [Superusers on a head can take all connections of a copy](superusers-on-a-head-take-the-connections-of-a-copy.md) |
 | Stop | [The spare copy of a promoted site is still fed, and never removes old row versions](spare-copy-of-a-promoted-site-keeps-old-versions.md) |
 | Stop | [Two kinds of old disk keep the replica closed until an operator acts](some-old-disks-need-an-operator.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
 | Stop | [Without a superuser, tables stay closed after the source moves an extension](plain-role-cannot-follow-a-moved-extension.md) |
-| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a sync or `verify` that is reading rows](index-build-waits-for-a-sync-that-is-reading.md) |
-| Harm to the source | [`SET UNLOGGED` and `SET EXPRESSION` can fail, or lock their table early](set-unlogged-fails-or-locks-early.md) |
 | Harm to the source | [A very short `lock_timeout` expires behind a sync, and the owner's dump no longer restores](source-users-notice-the-sync-and-the-triggers.md) |
 | Harm to the source | [After `pg_upgrade` of the source, `destroy` leaves `REPLICA IDENTITY FULL`](pg-upgrade-loses-the-old-replica-identities.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waits for a sync or `verify` that is reading rows](index-build-waits-for-a-sync-that-is-reading.md) |
 | Harm to the source | [DDL on the source waits for a lock on the signing secret](ddl-waits-for-a-lock-on-the-secret.md) |
+| Harm to the source | [`SET UNLOGGED` and `SET EXPRESSION` can fail, or lock their table early](set-unlogged-fails-or-locks-early.md) |
 | Harm to the source | [The slot of a node and a replica that were both lost keeps the source's WAL](slot-of-a-lost-node-and-replica-keeps-wal.md) |
 | Harm to the source | [Without a superuser, a user's `ENABLE ALWAYS` event trigger fires for Tidemark's commands](users-event-trigger-fires-for-tidemarks-commands.md) |
 | Stall | [A machine that restarts with the only node and the replica refuses readers while the source is down](restarted-machine-stays-closed-while-the-source-is-down.md) |
 | Stall | [A moved row that a rebuild has skipped closes its table, if the next rebuild cannot begin](skipped-moved-row-closes-its-table-if-no-rebuild-begins.md) |
 | Stall | [A note that is reset just before the source restarts stops replication](note-that-is-reset-before-a-restart-stops-replication.md) |
-| Stall | [A promoted head changes rows one by one if the statement has a cast, and a head's `COLLATE "default"` conflicts](a-promoted-head-changes-rows-one-by-one.md) |
 | Stall | [A read through a head hangs if its copy freezes](read-hangs-on-a-frozen-copy.md) |
 | Stall | [A rebuild of all shards lets go of an intact copy's frames before it can empty that copy](a-rebuild-of-all-shards-trims-an-intact-copys-frames.md) |
 | Stall | [A restarted site that has all that was published stays closed while capture is down](restarted-site-stays-closed-while-capture-is-down.md) |
 | Stall | [A table that one copy has closed is resynced, and refuses, though another copy has it](table-refuses-though-the-spare-copy-has-it.md) |
 | Stall | [A table that one shard has renamed or resynced refuses while another shard is stalled](renamed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A transaction that has read a note holds up `destroy`](a-reader-of-a-note-holds-up-destroy.md) |
-| Stall | [After a commit with a time in the future, `apply.skew` in time bounds nothing](a-commit-from-the-future-suspends-a-skew-in-time.md) |
+| Stall | [After a step of the source's clock, a skew in time is loose in a backlog](a-skew-in-time-is-loose-in-a-backlog-after-a-clock-step.md) |
 | Stall | [An open `ALTER TYPE`, or a flood of DDL, holds up all tables](open-alter-type-holds-up-all-tables.md) |
 | Stall | [Any role on the source can hold up capture](any-role-on-the-source-can-hold-up-capture.md) |
 | Stall | [Capture cannot start during an open refresh of the signing secret](capture-cannot-start-during-a-refresh-of-the-secret.md) |
 | Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |
 | Stall | [DDL that waits for a synchronous standby holds up all tables](ddl-that-waits-for-a-standby-holds-up-capture.md) |
-| Status | [A pause that the source has not noted is lost with the data directory](pause-without-the-source-is-lost-with-the-data-directory.md) |
-| Status | [A resync drops a user's index that calls a function of the user's](a-resync-drops-some-indexes-of-users.md) |
 | Status | [On a head, `UPDATE` or `DELETE` fails if a split table of 1,594 columns is in its `FROM`](update-from-the-widest-table-fails-on-a-head.md) |
-| Status | [The stop of the source adds to the list of triggers of a partition without an index](stop-adds-a-trigger-to-a-partition-without-an-index.md) |
-| Status | [While no gate answers, the status can miss a table that refuses](status-without-a-gate-misses-a-table-that-refuses.md) |
+
+## Unavoidable
+
+Each has a proof that no replicator with the same inputs could do better, and keeps its case.
+
+| Kind | Bug |
+|---|---|
+| Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
+| Wrong answer | [A head answers after a promotion that has left no trace on it, nor on anything that its gate can reach](a-spare-head-opens-if-no-gate-has-seen-the-promotion.md) |
+| Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
+| Wrong answer | [A revert can splice two histories into one replication stream](a-revert-can-splice-the-replication-stream.md) |
+| Wrong answer | [A server that is empty, old or cut off denies a table that exists, and an old snapshot one that existed](server-denies-a-name-that-exists.md) |
+| Wrong answer | [The consistent LSN goes back if the source, the replica and the data directory are all restored](lsn-goes-back-when-everything-is-restored.md) |
 
 ## Fixed
 
 | Kind | Bug |
 |---|---|
-| Lost data | [`promote --replica` promoted a replaced head below what readers had seen, and did not say so](a-replaced-head-was-promoted-without-a-warning.md) |
-| Lost data | [`promote` and `wait` accepted a source that was not the one being followed](promote-and-wait-accepted-a-source-that-was-not-followed.md) |
-| Lost data | [`promote` dropped a replicated table after `exclude` had been changed](promotion-dropped-a-table-by-an-old-selection.md) |
-| Lost data | [`resync --all` overwrote a site that had been taken out of the file](resync-overwrote-a-site-that-the-file-no-longer-named.md) |
-| Lost data | [`resync --all`, or a rebuild, left nothing to promote if the source was lost meanwhile](a-resync-of-all-tables-left-nothing-to-promote.md) |
 | Lost data | [A backup that was taken during `resync --all` repeated it, and overwrote the second site](a-restored-backup-repeated-a-resync.md) |
 | Lost data | [A channel that had stopped amid a resync's rows skipped part of a later commit](half-a-resyncs-piece-skipped-a-later-commit.md) |
 | Lost data | [A closed table stopped the promotion of a former state, behind the fence](a-closed-table-stopped-the-promotion-of-a-former-state.md) |
@@ -112,7 +94,9 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A head's promotion left out a table whose virtual column has a cast](a-heads-promotion-left-out-a-table-with-a-virtual-column.md) |
 | Lost data | [A left-out table's list of changes did not say which row had got a new key](list-of-missed-changes-did-not-pair-a-moved-row.md) |
 | Lost data | [A left-out table's list of changes lacked a `TRUNCATE`, and the rows after it](list-of-missed-changes-lacked-a-truncate.md) |
+| Lost data | [A pause that the source had not noted was lost with the data directory](pause-without-the-source-is-lost-with-the-data-directory.md) |
 | Lost data | [A planned promotion lost acknowledged commits, and said that it had all](planned-promotion-lost-acknowledged-commits.md) |
+| Lost data | [A planned promotion lost large objects and unlogged rows, and exited with 0](planned-promotion-lost-large-objects-and-unlogged-rows.md) |
 | Lost data | [A promoted head took a parent's `NOT NULL` and unique index for its children's](a-promoted-head-took-a-parents-constraints-for-its-childrens.md) |
 | Lost data | [A promotion of a waiting site chose a copy that lacked the whole state](promotion-chose-a-copy-without-the-whole-state.md) |
 | Lost data | [A promotion picked the copy on which a table was closed](promotion-picked-the-copy-that-lacked-a-table.md) |
@@ -129,26 +113,36 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A second site that was away during a restore was overwritten if the record of the restore was lost](second-site-is-overwritten-if-the-restore-is-forgotten.md) |
 | Lost data | [A second site was overwritten if capture was killed while it accepted a source on a new timeline](second-site-was-overwritten-if-an-admission-was-cut-short.md) |
 | Lost data | [A second site was overwritten if the data directory was lost during Tidemark's own resync](a-lost-directory-during-a-resync-forgot-the-restore.md) |
+| Lost data | [A second site was overwritten if the source and the node were restored with the node's memory](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md) |
 | Lost data | [A source before 15.13, 16.9 or 17.5 left out a newly published table's changes](unpatched-source-loses-a-tables-changes.md) |
 | Lost data | [A superuser could commit DDL on the old source after a planned promotion](superuser-could-run-ddl-on-the-old-source.md) |
 | Lost data | [A superuser could still commit on the old source after a planned promotion](superuser-can-write-on-the-old-source.md) |
+| Lost data | [A superuser could still use sequences and large objects on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
 | Lost data | [A vacuum lifted the guard of a partition on the stopped source](vacuum-lifted-the-guard-of-a-partition.md) |
 | Lost data | [A waiting commit that Tidemark could not see was acknowledged once the setting matched capture](waiting-commit-that-cannot-be-seen-is-acknowledged.md) |
 | Lost data | [A waiting site that was filled anew gave up its only state in which every table was whole](waiting-site-is-filled-anew-without-a-whole-state.md) |
 | Lost data | [A waiting site was promoted without its closed table if the queues were lost during the wait](waiting-site-loses-its-whole-state-with-the-queues.md) |
 | Lost data | [A ZooKeeper snapshot that failed replaced the whole one](a-failed-snapshot-replaced-a-whole-one.md) |
-| Lost data | [After `pg_restore --clean` a replica answered with old rows, even under the newest LSN](clean-restore-left-a-mixture-that-was-opened.md) |
 | Lost data | [After a lost source, a promotion gave up on a closed table whose changes could have been followed](promotion-gave-up-on-a-table-that-the-wal-could-restore.md) |
+| Lost data | [After a lost source, a promotion lacked DDL that had been published](promotion-lost-published-ddl.md) |
+| Lost data | [After a lost source, a promotion left out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
 | Lost data | [After a lost source, a promotion left out a table whose resync had been requested](promotion-leaves-out-a-table-in-its-resync.md) |
 | Lost data | [After a lost source, a second site was promoted beside the first](second-site-was-promoted-after-a-lost-source.md) |
 | Lost data | [After a lost source, two sites were promoted at once](two-sites-were-promoted-at-once.md) |
+| Lost data | [After `pg_restore --clean` a replica answered with old rows, even under the newest LSN](clean-restore-left-a-mixture-that-was-opened.md) |
 | Lost data | [An early closure that was lost with the queues changed the parts after it](a-lost-early-closure-changed-the-parts-after-it.md) |
 | Lost data | [An intact second site was overwritten from a restored one](second-site-was-overwritten-from-a-restored-one.md) |
+| Lost data | [An `xml` value lost its declaration](xml-loses-its-declaration.md) |
 | Lost data | [Capture stood in for the source's synchronous standby](capture-stood-in-for-a-synchronous-standby.md) |
 | Lost data | [New queues started above a lagging shard, which skipped commits](new-queues-started-above-a-lagging-shard.md) |
 | Lost data | [On a copy that was built from its peer, the list of a left-out table's changes had half of the closing transaction](copy-from-a-peer-listed-half-of-the-closing-transaction.md) |
 | Lost data | [On a promoted head, a change of one row of a parent changed rows of its children too](promoted-head-changed-a-childs-row-with-its-parents.md) |
 | Lost data | [On a promoted head, a parent's identity column hid a child's null](a-parents-identity-hid-a-childs-null.md) |
+| Lost data | [`promote --replica` promoted a replaced head below what readers had seen, and did not say so](a-replaced-head-was-promoted-without-a-warning.md) |
+| Lost data | [`promote` and `wait` accepted a source that was not the one being followed](promote-and-wait-accepted-a-source-that-was-not-followed.md) |
+| Lost data | [`promote` dropped a replicated table after `exclude` had been changed](promotion-dropped-a-table-by-an-old-selection.md) |
+| Lost data | [`resync --all` overwrote a site that had been taken out of the file](resync-overwrote-a-site-that-the-file-no-longer-named.md) |
+| Lost data | [`resync --all`, or a rebuild, left nothing to promote if the source was lost meanwhile](a-resync-of-all-tables-left-nothing-to-promote.md) |
 | Lost data | [Shards that changed places in the file were emptied](shards-that-changed-places-in-the-file-were-emptied.md) |
 | Lost data | [The head of a waiting site could publish an LSN that no copy had](waiting-head-published-what-no-copy-had.md) |
 | Lost data | [The later changes of a table that a promotion left out were thrown away](later-changes-of-a-left-out-table-were-thrown-away.md) |
@@ -158,29 +152,16 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [Two bad disks at once lost the frames of a site that lagged far behind](two-bad-disks-lose-frames-behind-a-stalled-site.md) |
 | Lost data | [With `[existing]` servers, a lost frame could not be read from the source again](existing-bookies-could-lose-frames-whose-wal-was-gone.md) |
 | Lost data | [With a spare copy, a waiting site was promoted without its closed table after `resync --all`](spare-that-a-resync-left-behind-hid-the-whole-state.md) |
-| Wrong answer | [`fan_out` swapped day and month for a reader with a German `DateStyle`](fan-out-swapped-day-and-month.md) |
-| Wrong answer | [`FROM ONLY` showed the children's rows](only-showed-the-childrens-rows.md) |
-| Wrong answer | [`FROM ONLY` showed the children's rows after a quote, in a policy, and in some functions](only-was-missed-after-a-quote.md) |
-| Wrong answer | [`ONLY` in a function behind a view showed the children's rows](only-behind-a-view-showed-the-childrens-rows.md) |
-| Wrong answer | [`pause` exited with 0 while the replica still moved](pause-succeeded-while-a-site-still-moved.md) |
-| Wrong answer | [`pg_dump` of a head, or with a wide pattern, exited with 0 and had no rows](dump-of-a-head-had-no-rows.md) |
-| Wrong answer | [`pg_dump` of a replica's table exited with 0, and had no rows](dump-of-a-table-had-no-rows.md) |
-| Wrong answer | [`resync --all` moved the consistent LSN backward if the replica was restored with the source](resync-went-below-what-restored-copies-had-shown.md) |
-| Wrong answer | [`right()` in a generated column could differ between minor releases](right-differed-between-minor-releases.md) |
-| Wrong answer | [`verify` did not see what an `xml` value had lost, and a sync lost it needlessly](verify-did-not-see-what-xml-had-lost.md) |
-| Wrong answer | [`verify` found no difference though a GIN or GiST index of the replica lacked a row](verify-missed-rows-that-a-gin-index-lacks.md) |
-| Wrong answer | [`verify` found no difference though an index of the replica lacked a row](verify-missed-a-damaged-index.md) |
-| Wrong answer | [`verify` found no difference while a row lay on the wrong shard](verify-missed-a-row-on-the-wrong-shard.md) |
-| Wrong answer | [`wait --lsn` took another replicator's replica for its own](wait-for-an-lsn-took-any-replica.md) |
-| Wrong answer | [`wait --whole` exited with 0 while a table was closed](wait-whole-succeeded-while-a-table-was-closed.md) |
-| Wrong answer | [`wait` and `resync TABLE` were satisfied by lost WAL in stopped queues](stopped-queues-satisfied-wait-on-a-restored-source.md) |
-| Wrong answer | [A `promote` that failed gave the source back beside a promoted site](source-was-given-back-beside-a-promoted-site.md) |
 | Wrong answer | [A child's null cost a promoted parent its NOT NULL constraints](a-childs-null-cost-a-promoted-parent-its-not-nulls.md) |
+| Wrong answer | [A column or a table was denied before its drop or rename was published](column-was-denied-before-its-drop-was-published.md) |
 | Wrong answer | [A column that was added unseen lost its default](a-column-added-unseen-lost-its-default.md) |
 | Wrong answer | [A commit that came again with other changes was resumed at the wrong row](a-commit-that-came-again-with-other-changes-was-resumed.md) |
 | Wrong answer | [A comparison brought a dropped type back](a-comparison-brought-a-dropped-type-back.md) |
+| Wrong answer | [A compressed TimescaleDB table answered with a third of its rows, and `verify` passed](a-compressed-hypertable-showed-some-of-its-rows.md) |
+| Wrong answer | [A concatenation that was prepared on a `bytea` stand-in appended its parameter in hex](concatenation-prepared-on-a-stand-in-is-wrong.md) |
 | Wrong answer | [A copy was built from one that may hold a lost history](a-copy-was-built-from-a-kept-one.md) |
 | Wrong answer | [A database that got its name back answered with an old state](database-that-got-its-name-back-answered-with-an-old-state.md) |
+| Wrong answer | [A day's total differed, since the database's `timezone` was not carried](the-databases-time-zone-was-not-carried.md) |
 | Wrong answer | [A deferred constraint left half of a transaction on promoted shards](deferred-constraint-left-half-a-transaction-on-promoted-shards.md) |
 | Wrong answer | [A deferred constraint on a user's type left half of a transaction on promoted shards](deferred-constraint-on-a-users-type-was-left-to-the-shard.md) |
 | Wrong answer | [A function changed under a new generated column, and its values stayed wrong](a-function-changed-under-a-new-generated-column.md) |
@@ -196,12 +177,14 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A head read the wrong shard](head-read-the-wrong-shard.md) |
 | Wrong answer | [A head still lost an implicit cast after a restore, or of a `cidr` column](a-head-can-still-lose-an-implicit-cast.md) |
 | Wrong answer | [A head that had passed a reader denied tables and values, or showed a user's table](head-that-passed-a-reader-denied-tables.md) |
+| Wrong answer | [A head that is restored from a dump could still answer wrongly](a-restored-promoted-head-can-answer-wrongly.md) |
 | Wrong answer | [A head that was restored from a dump computed conditions in the shards' time zone](a-restored-head-computed-in-the-shards-time-zone.md) |
 | Wrong answer | [A head took a null element of an array for the text NULL](head-took-a-null-element-for-text.md) |
 | Wrong answer | [A head's old snapshot of a shard outlived the shard's rebuild](old-snapshot-of-a-shard-outlived-its-rebuild.md) |
 | Wrong answer | [A join with a LIMIT through a head returned rows that its WHERE excludes](join-with-a-limit-lost-its-conditions.md) |
 | Wrong answer | [A kept copy could hand over a row of a lost history](a-kept-copy-handed-over-a-row-of-a-lost-history.md) |
 | Wrong answer | [A lagging site was said to have every commit](lagging-site-was-said-to-have-every-commit.md) |
+| Wrong answer | [A later report hid DDL that had fired no trigger](a-later-report-hid-unreported-ddl.md) |
 | Wrong answer | [A left join through a head showed a posting without its hold](left-join-through-a-head-showed-a-posting-without-its-hold.md) |
 | Wrong answer | [A locked partition did not join the selection with its parent](a-locked-partition-did-not-join-the-selection.md) |
 | Wrong answer | [A locked signing secret hid a schema change](a-locked-signing-secret-hid-a-schema-change.md) |
@@ -209,19 +192,27 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A new `include` or `exclude` took effect table by table](a-new-selection-took-effect-table-by-table.md) |
 | Wrong answer | [A new partition's unique index was made on the table that had had its name](new-partition-lost-its-indexes-to-a-renamed-table.md) |
 | Wrong answer | [A parent answered without the rows of an extension's partition](a-parent-answered-without-an-extensions-partition.md) |
+| Wrong answer | [A pgvector search lost its nearest rows while they were updated](a-vector-search-lost-its-nearest-rows.md) |
 | Wrong answer | [A planned promotion did not notice a writer that touched only sequences, or tables that are not replicated](promotion-missed-a-writer-of-sequences.md) |
+| Wrong answer | [A `promote` that failed gave the source back beside a promoted site](source-was-given-back-beside-a-promoted-site.md) |
+| Wrong answer | [A `promote` that failed gave the source back beside a promoted site that was away](source-is-given-back-beside-a-promoted-site-that-is-away.md) |
 | Wrong answer | [A promoted default called the replica's function, which could not be renamed](promoted-default-called-a-function-that-could-not-make-way.md) |
+| Wrong answer | [A promoted head could still miss `ONLY`, and then found no rows](a-promoted-head-can-still-miss-only.md) |
 | Wrong answer | [A promoted sequence gave values that had been given before](promoted-sequence-gave-values-again.md) |
 | Wrong answer | [A promoted sequence was at its start for a while](promoted-sequence-was-at-its-start-for-a-while.md) |
 | Wrong answer | [A promotion could bring a table in a requested resync forward across DDL that no trigger had reported](promotion-restored-a-table-across-unreported-ddl.md) |
+| Wrong answer | [A promotion made a virtual column its table's last](promotion-moved-a-virtual-column-last.md) |
+| Wrong answer | [A promotion missed a `setval` of the source's last second](promotion-misses-a-setval-of-the-last-second.md) |
 | Wrong answer | [A promotion overwrote a function of the replica's administrator](promotion-replaced-a-function-of-the-replica.md) |
 | Wrong answer | [A promotion rewrote a trigger's name and arguments, or let it miss updates](promotion-rewrote-a-triggers-name-and-arguments.md) |
 | Wrong answer | [A promotion said that it had everything, and did not list what it lacked](promotion-was-silent-about-what-it-lacked.md) |
 | Wrong answer | [A promotion took other words for a renamed column, and left out indexes and a parent](promotion-took-a-keyword-for-a-renamed-column.md) |
 | Wrong answer | [A reader who had renamed its sessions on the shards could be denied a table during a rebuild](renamed-session-of-a-head-outlasted-a-rebuild.md) |
+| Wrong answer | [A reader's prepared statement failed for good, or answered wrongly, after a type was altered](prepared-statement-fails-after-a-type-is-replaced.md) |
 | Wrong answer | [A replaced head answered a transaction that had begun early](replaced-head-answered-after-an-early-begin.md) |
 | Wrong answer | [A replaced head answered again with new queues](replaced-head-answered-again-with-new-queues.md) |
 | Wrong answer | [A replica that was restored without its owners took `FOR SHARE`, and left out rows](restored-replica-took-row-locks.md) |
+| Wrong answer | [A replica with another locale, or with `fsync = off`, got only a warning](another-locale-only-warned.md) |
 | Wrong answer | [A restore into a database that Tidemark had filled doubled rows](restore-into-a-filled-database-doubles-rows.md) |
 | Wrong answer | [A restore of the source went unnoticed if another commit had the same LSN](restore-with-a-commit-at-the-same-lsn-goes-unnoticed.md) |
 | Wrong answer | [A restore with `--disable-triggers` into a filled replica doubled rows](a-restore-without-triggers-doubles-rows.md) |
@@ -235,6 +226,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A single server denied a table before its drop was published](table-was-denied-before-its-drop-was-published.md) |
 | Wrong answer | [A site that waits for closed tables opened below what its readers had seen](waiting-site-opened-below-what-readers-had-seen.md) |
 | Wrong answer | [A site went back when a lost copy was taken out of the file](site-went-back-when-a-lost-copy-was-taken-out.md) |
+| Wrong answer | [A source that went back beneath its sessions was followed](a-source-that-went-back-beneath-its-sessions-was-followed.md) |
 | Wrong answer | [A stale ZooKeeper read could let the gate believe a deposed capture](stale-zookeeper-read-let-the-gate-believe-a-deposed-capture.md) |
 | Wrong answer | [A statement that was prepared while its table was closed missed rows for good](statement-prepared-on-a-stand-in-missed-rows.md) |
 | Wrong answer | [A subquery or a cursor through a head lost rows, with no fault](a-subquery-through-a-head-lost-rows.md) |
@@ -246,6 +238,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A table's name was denied for a moment when an older table took it unreported](a-name-was-denied-when-an-older-table-took-it.md) |
 | Wrong answer | [A table's new name was denied for a moment when the trigger could not describe it](a-rename-was-lost-when-the-description-failed.md) |
 | Wrong answer | [A temporary type hid a table's rewrite and its drop](a-temporary-type-hid-a-tables-rewrite-and-drop.md) |
+| Wrong answer | [A transaction is not atomic across promoted shards](promoted-shards-are-not-one-database.md) |
 | Wrong answer | [A type that was in use could go with a temporary object unseen](a-type-can-come-to-rest-on-a-temporary-object.md) |
 | Wrong answer | [A user's object on the replica answered for a new table of that name](users-object-answers-for-a-new-table.md) |
 | Wrong answer | [A user's table answered for a closed table that had no view](a-users-table-answers-for-a-closed-one.md) |
@@ -253,7 +246,9 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A value kept the name of a temporary table](a-value-kept-the-name-of-a-temporary-table.md) |
 | Wrong answer | [A value showed a role's old name](a-value-showed-a-roles-old-name.md) |
 | Wrong answer | [A very short restore of the source went unnoticed if its commits had the same LSNs and times](short-restore-with-the-same-commit-times-goes-unnoticed.md) |
+| Wrong answer | [A view that was copied to the replica by hand survived a promotion, though it had gone stale](a-stale-copy-of-a-view-survived-a-promotion.md) |
 | Wrong answer | [A view that was kept across a change of type dropped trailing spaces](kept-view-dropped-trailing-spaces.md) |
+| Wrong answer | [A virtual column outlived an upgrade of the replica's libraries](a-virtual-column-outlived-an-upgrade-of-the-replica.md) |
 | Wrong answer | [A virtual column took the collation of its expression](a-virtual-column-took-the-collation-of-its-expression.md) |
 | Wrong answer | [A waiting site published an LSN at which its copies disagreed](waiting-site-published-where-its-copies-disagreed.md) |
 | Wrong answer | [A waiting site went back with queues from before their successors](waiting-site-went-back-with-queues-from-before-their-successors.md) |
@@ -265,6 +260,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [After a lost source, a promotion left out a new table that was partitioned by a built-in expression](promotion-left-out-a-parent-with-a-built-in-key.md) |
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that had just got a partition](promotion-leaves-out-the-parent-of-a-new-partition.md) |
 | Wrong answer | [After a lost source, a promotion left out a partitioned table that was made in the last moments](promotion-left-out-a-new-partitioned-table.md) |
+| Wrong answer | [After a lost source, a promotion left out a table that was partitioned by a user's function or type in the last moments](promotion-leaves-out-a-parent-whose-key-was-not-read.md) |
 | Wrong answer | [After a lost source, a promotion missed the last bounds of an enum or a domain](promotion-missed-the-last-bounds-of-an-enum.md) |
 | Wrong answer | [After a lost source, a promotion took a column or a function for a table that was just renamed](promotion-takes-a-column-for-a-renamed-table.md) |
 | Wrong answer | [After a lost source, a promotion went by a partition's old bound, and by columns' old names](promotion-kept-a-partitions-old-bound.md) |
@@ -274,6 +270,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [After a promotion, the gate opened the site's spare head](a-spare-head-opened-beside-the-promoted-one.md) |
 | Wrong answer | [After two bad disks, a copy could take up frames that were written again half way](frames-that-were-written-again-were-taken-up-half-way.md) |
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
+| Wrong answer | [An excluded partition silently shortened its parent](an-excluded-partition-shortened-its-parent.md) |
 | Wrong answer | [An extension's type compared and sorted as text](an-extensions-type-compared-as-text.md) |
 | Wrong answer | [An initial sync left out a table that was dropped just after its snapshot](initial-sync-left-out-a-table-dropped-after-its-snapshot.md) |
 | Wrong answer | [An old snapshot saw empty tables after a rebuild](old-snapshot-saw-empty-tables-after-a-rebuild.md) |
@@ -283,11 +280,23 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [An only head that left the file with its copy went on answering](head-that-left-the-file-goes-on-answering.md) |
 | Wrong answer | [An unusual spelling hid a concurrent detach](an-unusual-spelling-hid-a-concurrent-detach.md) |
 | Wrong answer | [DDL that fired no event trigger showed half a transaction](ddl-without-a-trigger-shows-half-a-transaction.md) |
+| Wrong answer | [`fan_out` swapped day and month for a reader with a German `DateStyle`](fan-out-swapped-day-and-month.md) |
+| Wrong answer | [`FROM ONLY` showed the children's rows](only-showed-the-childrens-rows.md) |
+| Wrong answer | [`FROM ONLY` showed the children's rows after a quote, in a policy, and in some functions](only-was-missed-after-a-quote.md) |
+| Wrong answer | [Invoice numbers repeated after a failover](invoice-numbers-repeated-after-a-failover.md) |
 | Wrong answer | [Nodes acted on configuration files that disagreed](nodes-act-on-files-that-disagree.md) |
 | Wrong answer | [On a promoted head, a statement with `ONLY` found no rows, a parent fired the wrong triggers, and an aggregate could misread a date](promoted-head-differs-from-a-table.md) |
 | Wrong answer | [One shard of a kept site was overwritten, and a promotion mixed two histories](one-shard-of-a-kept-site-was-overwritten.md) |
+| Wrong answer | [`ONLY` in a function behind a view showed the children's rows](only-behind-a-view-showed-the-childrens-rows.md) |
+| Wrong answer | [`pause` exited with 0 while the replica still moved](pause-succeeded-while-a-site-still-moved.md) |
+| Wrong answer | [`pg_dump` of a head, or with a wide pattern, exited with 0 and had no rows](dump-of-a-head-had-no-rows.md) |
+| Wrong answer | [`pg_dump` of a replica's table exited with 0, and had no rows](dump-of-a-table-had-no-rows.md) |
 | Wrong answer | [Promoted shards took duplicates in a unique index](promoted-shards-took-duplicates.md) |
+| Wrong answer | [`resync --all` moved the consistent LSN backward if the replica was restored with the source](resync-went-below-what-restored-copies-had-shown.md) |
+| Wrong answer | [`right()` in a generated column could differ between minor releases](right-differed-between-minor-releases.md) |
 | Wrong answer | [The consistent LSN went back when the queues were new, or had an old disk too](consistent-lsn-went-back-with-new-or-old-queues.md) |
+| Wrong answer | [The gate forgot that a table was closed, when a rebuilt copy disagreed about since when](gate-forgot-that-a-table-was-closed-beside-a-rebuilt-copy.md) |
+| Wrong answer | [The only site's head went on answering beside its promoted copy](only-sites-head-answered-beside-its-promoted-copy.md) |
 | Wrong answer | [The physical decoder's rows were published before its audit, and most were never audited](physical-decoders-rows-are-published-unaudited.md) |
 | Wrong answer | [The replica showed a commit that still waited for a synchronous standby, though it held up nothing](commit-that-only-waited-for-a-standby-was-shown.md) |
 | Wrong answer | [The search for `ONLY` slowed a promoted head, refused comments and strings, and was blind to a rule's join and a table's own policy](the-search-for-only-slowed-a-promoted-head.md) |
@@ -296,11 +305,21 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [Through a head, a JSON path was computed in the shards' time zone](shards-computed-a-json-path-in-their-own-time-zone.md) |
 | Wrong answer | [Through a head, some conditions were computed in the shards' time zone](shards-computed-a-condition-in-their-own-time-zone.md) |
 | Wrong answer | [Through a parent, a virtual column had the value of the member's expression](a-parent-showed-its-members-virtual-values.md) |
+| Wrong answer | [Through a pooler in transaction mode, `check` broke the application, and floats were copied rounded](a-transaction-pooler-kept-tidemarks-settings.md) |
 | Wrong answer | [Two heads answered after a second was added during an outage](two-heads-answered-after-a-second-was-added.md) |
+| Wrong answer | [Types that were kept as text compared and sorted as text, unasked](types-kept-as-text-compare-as-text.md) |
 | Wrong answer | [Unreported DDL was missed if it was undone, or its table altered again, before capture looked](unreported-ddl-was-hidden-by-what-followed.md) |
+| Wrong answer | [`verify` did not see what an `xml` value had lost, and a sync lost it needlessly](verify-did-not-see-what-xml-had-lost.md) |
+| Wrong answer | [`verify` exited with 0 though an index that it could not read in full was damaged](verify-does-not-read-indexes.md) |
+| Wrong answer | [`verify` found no difference though a GIN or GiST index of the replica lacked a row](verify-missed-rows-that-a-gin-index-lacks.md) |
+| Wrong answer | [`verify` found no difference though an index of the replica lacked a row](verify-missed-a-damaged-index.md) |
+| Wrong answer | [`verify` found no difference while a row lay on the wrong shard](verify-missed-a-row-on-the-wrong-shard.md) |
+| Wrong answer | [`wait --lsn` took another replicator's replica for its own](wait-for-an-lsn-took-any-replica.md) |
+| Wrong answer | [`wait --whole` exited with 0 while a table was closed](wait-whole-succeeded-while-a-table-was-closed.md) |
+| Wrong answer | [`wait` and `resync TABLE` were satisfied by lost WAL in stopped queues](stopped-queues-satisfied-wait-on-a-restored-source.md) |
 | Wrong answer | [While its promotion was ending, a head computed conditions in the shards' time zone](a-head-computed-in-the-shards-time-zone-during-its-promotion.md) |
 | Wrong answer | [With quoted names, a join of two portions lost its conditions](quoted-join-of-portions-lost-its-conditions.md) |
-| Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
+| Wrong answer | [Without a superuser, and after a restore, `pg_dump` of a table had no rows](only-and-pg-dump-treat-a-table-as-a-view.md) |
 | Security | [A change of owner in the source's last moments was undone by a promotion](lost-change-of-owner-is-undone-by-a-promotion.md) |
 | Security | [A comment on a temporary table stopped `destroy`](a-comment-on-a-temporary-table-stopped-destroy.md) |
 | Security | [A database's owner became a superuser by choosing Tidemark's role](a-databases-owner-became-superuser-by-choosing-tidemarks-role.md) |
@@ -309,6 +328,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A grant on a parent or a view led to a table that lacked its trigger](grant-on-a-parent-or-view-bypassed-a-missing-trigger.md) |
 | Security | [A head sent the shards' password in clear though told not to](head-sent-the-password-in-clear.md) |
 | Security | [A migration undid a `REVOKE` on a replica with default privileges](default-privileges-undid-a-revoke.md) |
+| Security | [A mistyped connection string showed its password, or named a local database](a-mistyped-connection-string-showed-its-password.md) |
 | Security | [A note could be read from another role's sequence, with the installer's rights](a-note-could-be-read-from-a-strangers-sequence.md) |
 | Security | [A placeholder's grant to `PUBLIC` could reach another table's view](a-placeholders-grant-could-reach-another-tables-view.md) |
 | Security | [A promotion adopted an ordinary role's function of the replica](promotion-adopted-an-ordinary-roles-function.md) |
@@ -353,11 +373,13 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A user's temporary type ran with another role's rights](temporary-type-ran-with-another-roles-rights.md) |
 | Security | [A user's view was given a table's rows, and kept its grants](a-users-view-was-given-a-tables-rows.md) |
 | Security | [A view made the event trigger lock any table for an ordinary role](a-view-made-the-trigger-lock-any-table.md) |
+| Security | [A view that was made on a placeholder never worked, and without a superuser a REVOKE on one was lost](privileges-do-not-pass-through-a-placeholder.md) |
 | Security | [After a full resync, anyone could read a table that had a kept name](table-that-took-a-kept-name-was-public.md) |
 | Security | [After a lost source, a promotion made a grant that had been revoked](promotion-made-a-grant-that-had-been-revoked.md) |
 | Security | [After a promotion to a newer release, a policy let all rows pass](policy-meant-something-else-on-a-newer-release.md) |
 | Security | [After a promotion, a former view let readers past row security](former-view-bypassed-row-security.md) |
 | Security | [After a restore, a user's view could be given to the role that reads everything](a-users-view-could-get-the-views-owner.md) |
+| Security | [An `exclude` that matched nothing sent its table to the replica without a word](an-exclude-that-matched-nothing-was-silent.md) |
 | Security | [An index on the replica ran a user's function that a trusted one calls by name](an-index-ran-a-function-that-a-trusted-one-calls-by-name.md) |
 | Security | [Another role could take the name of the schema that a schema change was about to need](name-of-a-retired-schema-could-be-guessed.md) |
 | Security | [Another role's table was taken for a closed table's last whole rows](another-roles-table-was-taken-for-the-last-whole-rows.md) |
@@ -366,26 +388,21 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [Any role could close a partitioned table](any-role-closed-a-partitioned-table.md) |
 | Security | [Any role could have others' queries of a partitioned table refused](a-namesake-had-every-query-of-a-parent-refused.md) |
 | Security | [Any role could stop a site with a temporary view](any-role-could-stop-a-site-with-a-temporary-view.md) |
-| Security | [Any user of the machine could read the queues of `run`](any-local-user-read-the-queues-of-run.md) |
 | Security | [Any user of the machine could read the queues of a cluster without TLS](cluster-without-tls-trusts-local-users.md) |
+| Security | [Any user of the machine could read the queues of `run`](any-local-user-read-the-queues-of-run.md) |
 | Security | [Default privileges let a role become a superuser while a promotion stopped the source](default-privileges-opened-the-schema-of-a-stop.md) |
 | Security | [Default privileges on the replica opened Tidemark's own tables](default-privileges-opened-tidemarks-own-tables.md) |
 | Security | [Default privileges reached Tidemark's schema on the source](default-privileges-reached-tidemarks-schema-on-the-source.md) |
 | Security | [Functions that give rights were open to all during a promotion](functions-were-open-to-all-during-a-promotion.md) |
 | Security | [On a single server, a REVOKE on a table that was being renamed was lost](revoke-during-a-rename-was-lost-on-a-single-server.md) |
+| Security | [Readers of the replica got past the source's row security and column grants](row-security-and-column-grants-were-dropped.md) |
 | Security | [The gate ran a user's function on a head, as a superuser](gate-ran-a-users-function-on-a-head.md) |
 | Security | [The owner of a source's table ran SQL of its choice on the replica](a-source-tables-owner-ran-sql-on-the-replica.md) |
 | Security | [The owner of two schemas on a head could read another table through its portions](swapped-schemas-opened-a-tables-portions-on-a-head.md) |
 | Security | [The owner of two schemas on the replica could swap their views](the-owner-of-two-schemas-can-swap-their-views.md) |
+| Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
 | Security | [What the source had revoked on a catalog or a language was open again after a promotion](revocations-came-back-after-a-promotion.md) |
 | Security | [Without a superuser on the replica, a promotion undid a change of owner in the source's last moments](plain-role-undoes-a-lost-change-of-owner.md) |
-| Stop | [`destroy` in a clone of the source dropped the slot of the original](destroy-in-a-clone-dropped-the-originals-slot.md) |
-| Stop | [`promote --source-lost --replica` read another release's layout](promotion-read-another-layout.md) |
-| Stop | [`promote --source-lost` accepted another replicator's replica if that answered late](promote-accepted-a-foreign-replica-that-answered-late.md) |
-| Stop | [`promote --source-lost` gave up on nodes that were still starting](promotion-gave-up-on-nodes-that-were-starting.md) |
-| Stop | [`run` exited if it started before its databases](run-exited-if-it-started-before-its-databases.md) |
-| Stop | [`run` exited if it started while a database had no room](run-exited-if-it-started-beside-a-full-server.md) |
-| Stop | [`run` refused a new site whose name sorts first](run-refused-a-new-site-that-sorts-first.md) |
 | Stop | [A batch that took over two minutes was tried again for ever](slow-batch-is-tried-again-for-ever.md) |
 | Stop | [A bookie leaked ZooKeeper sessions during an outage](a-bookie-leaked-zookeeper-sessions.md) |
 | Stop | [A bookie never started again once ZooKeeper had lost its data](bookies-refused-a-new-zookeeper.md) |
@@ -393,12 +410,14 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A bookie's own files kept a small disk full](a-bookies-own-files-keep-a-small-disk-full.md) |
 | Stop | [A change to thousands of tables at once overflowed the replica's lock table](views-of-many-tables-overflow-the-lock-table.md) |
 | Stop | [A channel's wait for a moved row had no end](wait-for-a-moved-row-has-no-end.md) |
+| Stop | [A clone took the idle slot of the original](a-clone-can-still-pass-for-the-original.md) |
 | Stop | [A cluster of one node stopped when a second was added to its file](a-cluster-of-one-node-could-not-grow.md) |
 | Stop | [A command that root ran shut out the cluster's own user](roots-command-shut-out-the-clusters-own-user.md) |
 | Stop | [A commit whose changes were all rolled back was taken for a restore of the source](empty-commit-was-taken-for-a-restore.md) |
 | Stop | [A data directory from before the last `resync --all` stopped replication](data-directory-from-before-a-resync-of-all.md) |
 | Stop | [A domain over `name` closed a partitioned table at its first partition](a-domain-over-name-closed-a-partitioned-table.md) |
 | Stop | [A drill on a restored head promoted the shards of the original](a-drill-on-a-restored-head-promoted-the-original-shards.md) |
+| Stop | [A failure between two actions put a copy's session out of step for good](a-failed-upkeep-put-a-copys-session-out-of-step.md) |
 | Stop | [A first copy at a new address left the second site behind](a-first-copy-at-a-new-address-left-the-second-site-behind.md) |
 | Stop | [A head could not redefine a view that has a text column](a-head-could-not-redefine-a-view-with-text.md) |
 | Stop | [A head kept a wrong password after the password file was put right](a-head-kept-a-password-that-had-been-taken-back.md) |
@@ -419,6 +438,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A power loss soon after a restart left a gap in ZooKeeper's log, and the cluster did not start](a-power-loss-left-a-gap-in-zookeepers-log.md) |
 | Stop | [A promoted database had three closed tables when it became a source](promoted-database-had-closed-tables-as-a-source.md) |
 | Stop | [A promoted site that got an empty database was not built until the gate restarted](an-emptied-promoted-site-waits-for-a-restart.md) |
+| Stop | [A promotion left out a function that returns a table's rows, if the replica had the same](promotion-keeps-a-function-that-returns-a-former-views-rows.md) |
 | Stop | [A promotion made a new table's deferrable constraint immediate](promotion-made-a-deferred-constraint-immediate.md) |
 | Stop | [A promotion of a replica older than 18 could leave out a parent that has a virtual column](promotion-to-17-trips-over-a-parents-virtual-column.md) |
 | Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
@@ -452,8 +472,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A table with a virtual column stayed closed if its key had another equality than its column](key-with-its-own-equality-beside-a-virtual-column.md) |
 | Stop | [A transaction with very many savepoints made capture start over for ever](many-savepoints-make-capture-start-over.md) |
 | Stop | [A user who took two names held up the whole site](a-second-name-held-up-the-site.md) |
-| Stop | [A user's `REFRESH MATERIALIZED VIEW` was taken for a restore](a-refresh-was-taken-for-a-restore.md) |
 | Stop | [A user's function that never returned held up a promotion behind the fence](endless-function-holds-up-a-promotion.md) |
+| Stop | [A user's `REFRESH MATERIALIZED VIEW` was taken for a restore](a-refresh-was-taken-for-a-restore.md) |
 | Stop | [A wait for a turn at a wide row counted as a lost connection](a-wait-for-a-wide-row-counted-as-a-lost-connection.md) |
 | Stop | [A ZooKeeper that had gone back gave out ledger ids again, and capture stopped](restored-zookeeper-gives-out-ledger-ids-again.md) |
 | Stop | [After a change of password, a head refused new readers until the gate restarted](a-head-kept-a-shards-old-password.md) |
@@ -483,6 +503,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Capture did not start if an old ZooKeeper listed ledgers that a bookie had half removed](old-zookeeper-lists-ledgers-that-a-bookie-half-removed.md) |
 | Stop | [Captures with different heaps judged a very large row differently](captures-with-different-heaps-judge-a-row-differently.md) |
 | Stop | [Commands used the password of the last `run`, though the file had a new one](commands-used-the-password-of-the-last-run.md) |
+| Stop | [DDL beside a long exclusive lock held back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
+| Stop | [`destroy` in a clone of the source dropped the slot of the original](destroy-in-a-clone-dropped-the-originals-slot.md) |
 | Stop | [Emptying all materialized views stopped replication](emptying-all-materialized-views-stopped-replication.md) |
 | Stop | [Frames above the gate kept the bookie's disk full](frames-above-the-gate-keep-the-disk-full.md) |
 | Stop | [Frames that were all applied kept the bookie's disk full](applied-frames-kept-the-disk-full.md) |
@@ -498,10 +520,17 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [One damaged ZooKeeper log kept the other members waiting](a-damaged-zookeeper-log-kept-the-other-members-waiting.md) |
 | Stop | [One silent copy stopped the site at the next key update](silent-copy-stopped-the-site-at-a-key-update.md) |
 | Stop | [One update of thousands of partitions overflowed the replica's lock table](update-of-many-partitions-overflows-the-lock-table.md) |
+| Stop | [`promote --source-lost --replica` read another release's layout](promotion-read-another-layout.md) |
+| Stop | [`promote --source-lost` accepted another replicator's replica if that answered late](promote-accepted-a-foreign-replica-that-answered-late.md) |
+| Stop | [`promote --source-lost` gave up on nodes that were still starting](promotion-gave-up-on-nodes-that-were-starting.md) |
 | Stop | [Raising `queue.copies` from 1 to 3 stopped capture](raising-the-copies-of-the-queues-stopped-capture.md) |
 | Stop | [Readers of a head could take all connections of a copy](readers-take-the-connections-of-a-copy.md) |
 | Stop | [Rows that raise a notice hung the initial sync](notices-hung-the-initial-sync.md) |
+| Stop | [`run` exited if it started before its databases](run-exited-if-it-started-before-its-databases.md) |
+| Stop | [`run` exited if it started while a database had no room](run-exited-if-it-started-beside-a-full-server.md) |
+| Stop | [`run` refused a new site whose name sorts first](run-refused-a-new-site-that-sorts-first.md) |
 | Stop | [Shards rebuilt each other in turn, if keys of large rows were updated](shards-rebuild-each-other-in-turn.md) |
+| Stop | [Shards that wait for closed tables stopped for good when a type was replaced](waiting-shards-stopped-at-a-replaced-type.md) |
 | Stop | [Some 50,000 commits with DDL during a pause stopped capture for good](backlog-of-ddl-outgrows-a-listing.md) |
 | Stop | [The first sync never ended, because of an index's function](the-first-sync-never-ended-over-an-index-function.md) |
 | Stop | [The queues' client deadlocked while a bookie started](queue-client-deadlocked-while-a-bookie-started.md) |
@@ -509,25 +538,16 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Two captures at once could lower a note on the source](two-captures-could-lower-a-note.md) |
 | Stop | [Under a pause, nothing recovered from a lost slot and lost queues](a-pause-refused-the-only-way-out.md) |
 | Stop | [Unrelated `CREATE TYPE`s kept a resync or first sync from ending](unrelated-enums-void-a-resync.md) |
-| Stop | [With `track_counts = off`, old row versions were never removed](old-versions-stay-without-statistics.md) |
-| Stop | [With a plain role, `check` and `resync --all` failed if a schema got its first table after `tidemark grants`](plain-role-is-refused-a-schema-with-its-first-table.md) |
 | Stop | [With a plain role, a rebuild from the source failed for good on a newer table](rebuild-with-a-plain-role-failed-on-a-newer-table.md) |
+| Stop | [With a plain role, `check` and `resync --all` failed if a schema got its first table after `tidemark grants`](plain-role-is-refused-a-schema-with-its-first-table.md) |
 | Stop | [With a plain role, the first start was refused if a table was created after `tidemark grants`](first-start-with-a-plain-role-refuses-a-newer-table.md) |
+| Stop | [With `track_counts = off`, old row versions were never removed](old-versions-stay-without-statistics.md) |
 | Stop | [Without a gate, a head whose disk was from before its last restart stayed closed](head-from-an-earlier-epoch-stays-closed.md) |
-| Harm to the source | [`ALTER TABLE` failed beside Tidemark's `GRANT`](alter-table-failed-beside-tidemarks-grant.md) |
-| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a `verify` that only waited](index-build-waits-for-a-stalled-verify.md) |
-| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a sync that hung](index-build-waits-for-a-hung-sync.md) |
-| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled backlog](index-build-waits-for-a-throttled-decoder.md) |
-| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled walsender](index-build-waited-for-a-throttled-walsender.md) |
-| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited while the queues did not answer](index-build-waited-while-the-queues-did-not-answer.md) |
-| Harm to the source | [`destroy` left the schema of notes if an older build's grants were still there](destroy-left-the-notes-beside-older-grants.md) |
-| Harm to the source | [`pg_restore --clean` on the source failed at the signing secret](clean-restore-of-the-source-failed-at-the-secret.md) |
-| Harm to the source | [`promote --config test.toml` promoted production](command-acted-on-databases-that-its-file-did-not-name.md) |
-| Harm to the source | [A `GRANT` failed beside a transaction that dropped the table's key](grant-fails-beside-a-dropped-key.md) |
 | Harm to the source | [A composite key made the user's own publication refuse updates](composite-key-breaks-a-publication-with-a-column-list.md) |
 | Harm to the source | [A concurrent detach failed on a table that the installer could not lock](a-concurrent-detach-failed-on-a-hosted-source.md) |
 | Harm to the source | [A failed promotion gave the source back with other grantors, and without its setting](failed-promotion-changed-the-sources-grantors.md) |
 | Harm to the source | [A generated column looked changed for ever if its text search had an accent in its name](text-search-with-an-accent-always-looked-changed.md) |
+| Harm to the source | [A `GRANT` failed beside a transaction that dropped the table's key](grant-fails-beside-a-dropped-key.md) |
 | Harm to the source | [A lock on a note held up the users' index builds, and the status gave a false cause](a-locked-note-held-up-index-builds.md) |
 | Harm to the source | [A long `CREATE TABLE AS` failed if it spanned `resync --all` or `destroy`](long-statement-fails-across-a-full-resync.md) |
 | Harm to the source | [A plain role's promotion disconnected the source's clients, and then failed at a superuser's session](promotion-disconnected-clients-and-failed-at-a-superuser.md) |
@@ -539,9 +559,18 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [After a commit with a time in the future, the source kept all WAL](a-commit-from-the-future-held-the-slot-back.md) |
 | Harm to the source | [After a killed promotion, `destroy`, or `promote` with an empty replica, left the source stopped](destroy-left-the-stop-of-a-killed-promotion.md) |
 | Harm to the source | [After a refused `run`, `destroy` removed another replicator's slot](refused-run-made-destroy-remove-another-slot.md) |
+| Harm to the source | [`ALTER TABLE` failed beside Tidemark's `GRANT`](alter-table-failed-beside-tidemarks-grant.md) |
 | Harm to the source | [An index build waited for `check`](an-index-build-waited-for-the-check.md) |
 | Harm to the source | [Behind a stalled copy, each new capture made the source keep more WAL](each-new-capture-kept-more-wal.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a sync that hung](index-build-waits-for-a-hung-sync.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled backlog](index-build-waits-for-a-throttled-decoder.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled walsender](index-build-waited-for-a-throttled-walsender.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a `verify` that only waited](index-build-waits-for-a-stalled-verify.md) |
+| Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited while the queues did not answer](index-build-waited-while-the-queues-did-not-answer.md) |
+| Harm to the source | [`destroy` left the schema of notes if an older build's grants were still there](destroy-left-the-notes-beside-older-grants.md) |
 | Harm to the source | [Light DDL in an old snapshot locked out everyone](light-ddl-in-an-old-snapshot-locked-out-everyone.md) |
+| Harm to the source | [`pg_restore --clean` on the source failed at the signing secret](clean-restore-of-the-source-failed-at-the-secret.md) |
+| Harm to the source | [`promote --config test.toml` promoted production](command-acted-on-databases-that-its-file-did-not-name.md) |
 | Harm to the source | [The gate's empty commit waited for the source's synchronous standby](gates-empty-commit-waited-for-a-standby.md) |
 | Harm to the source | [The notes on the source made an ordinary role's `pg_dump` fail](notes-made-an-owners-dump-fail.md) |
 | Harm to the source | [The old slot kept all WAL after the node and the replica had returned empty](slot-was-orphaned-when-node-and-replica-returned-empty.md) |
@@ -550,9 +579,9 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Harm to the source | [Tidemark's own commits waited for a synchronous standby](tidemarks-own-commits-waited-for-a-standby.md) |
 | Harm to the source | [Under the physical decoder, the source kept ever more WAL](slot-was-advanced-ever-more-rarely.md) |
 | Harm to the source | [While Tidemark was stopped, updates failed during `DROP INDEX CONCURRENTLY` of an identity index](update-fails-while-an-identity-index-is-dropped.md) |
+| Harm to the source | [With a login trigger that writes, an interrupted promotion locked everyone out of the source](login-trigger-locked-everyone-out-of-the-source.md) |
 | Harm to the source | [With `exit_on_error`, DDL on the source ended its session](exit-on-error-ended-a-session-at-its-ddl.md) |
 | Harm to the source | [With `pg_temp` first on the search path, `DROP INDEX CONCURRENTLY` failed](pg-temp-on-the-path-failed-a-concurrent-drop.md) |
-| Harm to the source | [With a login trigger that writes, an interrupted promotion locked everyone out of the source](login-trigger-locked-everyone-out-of-the-source.md) |
 | Stall | [A brief lock on a note stopped capture for a minute more](a-lock-on-a-note-was-remembered-for-a-minute.md) |
 | Stall | [A commit with `NOTIFY` that waited for a synchronous standby held up all tables](notify-that-waited-for-a-standby-held-up-capture.md) |
 | Stall | [A copy closed a table for want of a moved row, while it only had to wait for its peer](copy-closed-a-table-while-it-waited-for-its-peer.md) |
@@ -567,6 +596,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A moved row that was only late was taken for lost, and its table closed](a-row-that-was-only-late-was-taken-for-lost.md) |
 | Stall | [A note that a channel had been slow hid that its shard waited for a lost row](a-stale-note-hid-that-a-shard-waited-for-a-lost-row.md) |
 | Stall | [A paused site refused readers after a restart of everything](paused-site-refuses-after-a-restart-of-everything.md) |
+| Stall | [A promoted head changed rows one by one if the statement had a cast](a-promoted-head-changes-rows-one-by-one.md) |
 | Stall | [A promotion waited for ever for a session of Tidemark's that did not end](promotion-waited-for-ever-for-a-session-of-tidemarks.md) |
 | Stall | [A reader's advisory lock made `verify` fail](a-readers-advisory-lock-holds-up-verify.md) |
 | Stall | [A rebuild from the source failed if a table was dropped just after its snapshot](rebuild-failed-on-a-table-dropped-after-its-snapshot.md) |
@@ -578,6 +608,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A spare copy was rebuilt for a row that a slow copy had yet to hand over](a-spare-was-rebuilt-for-a-row-that-a-slow-copy-still-had.md) |
 | Stall | [A table that one shard had changed refused while another shard was stalled](changed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A table whose column was widened refused readers for as long as its site waited](widened-table-refuses-at-a-site-that-waits.md) |
+| Stall | [After a commit with a time in the future, `apply.skew` in time bounded nothing](a-commit-from-the-future-suspends-a-skew-in-time.md) |
 | Stall | [After new queues, a second site waited for as long as the first waited for a closed table](second-site-waits-with-the-first-after-new-queues.md) |
 | Stall | [After the queues were lost, unreported DDL stopped the replica for good](closure-below-a-channel-stopped-the-replica.md) |
 | Stall | [An empty copy counted as just filled, and cost an intact shard a copy](an-empty-copy-counted-as-just-filled.md) |
@@ -595,16 +626,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [The guards against a lost REVOKE and against ONLY refuse some harmless statements](guards-refuse-some-harmless-statements.md) |
 | Status | [`/readyz` and the status reported health while no read was answered](ready-while-no-read-is-answered.md) |
 | Status | [`/readyz` gave 200 while no new reader could connect](ready-while-no-new-reader-could-connect.md) |
-| Status | [`check` accepted a head or a copy that was left from before `destroy`](check-accepted-a-head-from-before-destroy.md) |
-| Status | [`check` accepted one database as two copies, and was silent about queues that are stored once](check-missed-redundancy-that-was-none.md) |
-| Status | [`promote --replica` on a spare head said that the initial sync was not complete](a-spare-head-was-said-to-lack-its-initial-sync.md) |
-| Status | [`resync --all` got past a pause while Tidemark was stopped](resync-of-all-got-past-a-pause.md) |
-| Status | [`resync --all` said "Done" for a request that had been dropped](resync-said-done-for-a-dropped-request.md) |
-| Status | [`resync TABLE` said "Done" on a restored source, and had resynced nothing](resync-said-done-on-a-restored-source.md) |
-| Status | [`resync` said "Done" while a site lacked the new rows](resync-said-done-while-a-site-lacked-the-new-rows.md) |
-| Status | [`resync` waited for ever for a table that needed an operator](resync-waited-for-a-table-that-needed-an-operator.md) |
-| Status | [`verify` called a sound index damaged, or failed on it](verify-blamed-a-sound-index.md) |
-| Status | [`verify` fixed no snapshot on the shards behind a head](verify-fixed-no-snapshot-on-the-shards.md) |
 | Status | [A copy that was down let `resync --all` get past a pause](a-silent-copy-let-a-resync-past-a-pause.md) |
 | Status | [A damaged frame in the only queue stopped its channel, and no remedy was named](damaged-frame-names-no-remedy.md) |
 | Status | [A data directory from before a pause ended it](old-data-directory-ended-a-pause.md) |
@@ -622,6 +643,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [A promotion listed a table that it had as left out](promotion-listed-a-table-that-it-had-as-left-out.md) |
 | Status | [A replica that had moved was taken for a clone while it was being rebuilt](a-moved-replica-was-taken-for-a-clone-during-its-rebuild.md) |
 | Status | [A resync dropped a user's index on the storage](resync-drops-a-users-index.md) |
+| Status | [A resync dropped a user's index that called a function of the user's](a-resync-drops-some-indexes-of-users.md) |
 | Status | [A site was not ready after its head had left a frozen copy](not-ready-after-the-head-had-left-a-frozen-copy.md) |
 | Status | [A site was ready while every reader of a locked table timed out](site-was-ready-while-readers-timed-out-on-a-lock.md) |
 | Status | [A site was ready while its readers waited for a lock on one table](ready-while-readers-waited-for-a-lock-on-one-table.md) |
@@ -630,10 +652,18 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [After a lost source, the report listed a dropped partitioned table as left out](promotion-listed-a-dropped-parent-as-left-out.md) |
 | Status | [After a move of the database, capture tried for ever and named no remedy](database-move-named-no-remedy.md) |
 | Status | [After a promotion, `wait_for_lsn` and `fan_out` failed with errors that could not be retried](waiting-fails-for-good-after-a-promotion.md) |
+| Status | [`check` accepted a head or a copy that was left from before `destroy`](check-accepted-a-head-from-before-destroy.md) |
+| Status | [`check` accepted one database as two copies, and was silent about queues that are stored once](check-missed-redundancy-that-was-none.md) |
 | Status | [For its first seconds, a new gate did not name a table that refused](new-gate-does-not-yet-name-a-table-that-refuses.md) |
 | Status | [On a head, `UPDATE` or `DELETE` with a replicated table in its `FROM` always failed](update-from-a-replicated-table-fails-on-a-head.md) |
 | Status | [One user's large comments cost a planned promotion the others' functions](large-comments-cost-a-planned-promotion-its-functions.md) |
+| Status | [`promote --replica` on a spare head said that the initial sync was not complete](a-spare-head-was-said-to-lack-its-initial-sync.md) |
 | Status | [Queues could be replaced without a reason in the log](queues-were-replaced-without-a-reason-in-the-log.md) |
+| Status | [`resync --all` got past a pause while Tidemark was stopped](resync-of-all-got-past-a-pause.md) |
+| Status | [`resync --all` said "Done" for a request that had been dropped](resync-said-done-for-a-dropped-request.md) |
+| Status | [`resync` said "Done" while a site lacked the new rows](resync-said-done-while-a-site-lacked-the-new-rows.md) |
+| Status | [`resync TABLE` said "Done" on a restored source, and had resynced nothing](resync-said-done-on-a-restored-source.md) |
+| Status | [`resync` waited for ever for a table that needed an operator](resync-waited-for-a-table-that-needed-an-operator.md) |
 | Status | [The lag fell to zero while the replica stood still](lag-fell-to-zero-while-the-replica-stood-still.md) |
 | Status | [The log said that other tables go on, while the site waited for a schema](log-said-that-other-tables-go-on-while-the-site-waited.md) |
 | Status | [The LSN in `tidemark.sites` could go back for a second after a change of gate](replaced-gate-posts-an-older-status.md) |
@@ -650,6 +680,10 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Status | [The status listed a table that only a shard without its rows had renamed](status-listed-a-table-that-a-shard-without-its-rows-had-renamed.md) |
 | Status | [The status missed a table that refused on a head where the gate could not publish](status-missed-a-table-on-a-head-that-the-gate-had-lost.md) |
 | Status | [The stop of the source added to a partition's list of triggers](stop-added-to-a-partitions-list-of-triggers.md) |
+| Status | [The stop of the source adds to the list of triggers of a partition without an index](stop-adds-a-trigger-to-a-partition-without-an-index.md) |
+| Status | [`verify` called a sound index damaged, or failed on it](verify-blamed-a-sound-index.md) |
+| Status | [`verify` fixed no snapshot on the shards behind a head](verify-fixed-no-snapshot-on-the-shards.md) |
+| Status | [While no gate answered, the status could miss a table that refused](status-without-a-gate-misses-a-table-that-refuses.md) |
 
 ## Refuted
 
