@@ -1,6 +1,10 @@
 package tidemark.node.io.sequence;
 
+import com.google.common.base.Joiner;
+import com.google.common.base.Verify;
 import com.google.common.collect.Lists;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,7 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tidemark.core.capture.SequenceLeaps.Seen;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.XidSnapshot;
@@ -17,12 +22,26 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 
 /**
- * Reads where the source's WAL ends, and in the same query where its sequences stand after that. It
+ * Reads where the source's WAL ends, and in the same round trip where its sequences stand after that. It
  * lists them again only when they have changed.
  */
 public final class SequenceLook {
-  /** Each is locked until the query ends, and the server's table of locks is small. */
-  private static final int SEQUENCES_PER_QUERY = 1000;
+  /** Each is locked until its transaction ends, and the server's table of locks is small. */
+  private static final int SEQUENCES_PER_TRANSACTION = 1000;
+
+  /** Ends an implicit transaction. An error elsewhere in the script leaves none to roll back. */
+  private static final String NEXT_TRANSACTION = "; BEGIN; COMMIT; ";
+
+  /**
+   * The session keeps each transaction's OIDs in a setting. The driver sends a whole script before
+   * it reads any answer, so with long parameters both sides could wait for room to write.
+   */
+  private static final String KEEP =
+      "SELECT count(set_config('tidemark.sequences_' || (place - 1), ids, false))"
+          + " FROM unnest(?::text[]) WITH ORDINALITY batch(ids, place)";
+
+  private static final String VALUES =
+      "SELECT ARRAY(SELECT %s FROM unnest(current_setting('tidemark.sequences_%d')::int4[]) id)";
 
   private static final int MAX_TRIES = 3;
 
@@ -37,13 +56,12 @@ public final class SequenceLook {
       QUICK_DIGEST
           + " WHERE NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = seqrelid AND relpersistence = 't')";
 
-  /** A select list is computed from left to right. */
-  private static final String QUERY =
+  private static final String HEAD =
       """
-      SELECT pg_current_wal_flush_lsn()::text, pg_current_snapshot()::text, quick, CASE WHEN quick <> ? THEN (%s) END,
-        ARRAY(SELECT %s FROM unnest(?::int4[]) id)
+      SELECT pg_current_wal_flush_lsn()::text, pg_current_snapshot()::text, quick, CASE WHEN quick <> ? THEN (%s) END
       FROM (%s) digest(quick)
-      """;
+      """
+          .formatted(DIGEST, QUICK_DIGEST);
 
   /**
    * One look.
@@ -56,8 +74,14 @@ public final class SequenceLook {
 
   private final Session source;
   private final boolean showsUncalled;
-  private final String query;
   private List<ListedSequence> listed = List.of();
+
+  /** Those that can be read, by transaction. */
+  private List<List<Integer>> batches = List.of();
+
+  /** {@link #HEAD}, and then the batches. */
+  private String script = HEAD;
+
   private String listedDigest = "";
   private long listedNanos;
 
@@ -70,13 +94,6 @@ public final class SequenceLook {
   public SequenceLook(Session source) throws SQLException {
     this.source = source;
     showsUncalled = ListedSequence.showsUncalled(source);
-    query =
-        QUERY.formatted(
-            DIGEST,
-            showsUncalled
-                ? "(pg_get_sequence_data(id::oid)).last_value"
-                : "pg_sequence_last_value(id::oid)",
-            QUICK_DIGEST);
   }
 
   public Result take() throws SQLException {
@@ -111,7 +128,7 @@ public final class SequenceLook {
    * finds a sequence unknown rather than fail.
    */
   private Result afterListing() throws SQLException {
-    Head head = read(List.of(), new HashMap<>());
+    Head head = source.first(HEAD, this::head, quickDigest).orElseThrow();
     list();
     Map<Integer, Long> values = new HashMap<>();
     try {
@@ -132,42 +149,72 @@ public final class SequenceLook {
 
   private void list() throws SQLException {
     String before = source.text(DIGEST);
-    listed = ListedSequence.on(source);
+    List<ListedSequence> found = ListedSequence.on(source);
+    keep(
+        Lists.partition(
+            found.stream()
+                .filter(each -> each.readable() && !each.locked())
+                .map(ListedSequence::id)
+                .toList(),
+            SEQUENCES_PER_TRANSACTION));
+    listed = found;
     listedDigest = before;
     listedNanos = System.nanoTime();
   }
 
-  private Head read(Map<Integer, Long> values) throws SQLException {
-    List<ListedSequence> free =
-        listed.stream().filter(each -> each.readable() && !each.locked()).toList();
-    Optional<Head> first = Optional.empty();
-    for (List<ListedSequence> some :
-        free.isEmpty() ? List.of(free) : Lists.partition(free, SEQUENCES_PER_QUERY)) {
-      Head head = read(some, values);
-      first = Optional.of(first.orElse(head));
+  private void keep(List<List<Integer>> ids) throws SQLException {
+    if (ids.equals(batches)) {
+      return;
     }
-    return first.orElseThrow();
+    source.call(
+        KEEP,
+        (Object)
+            ids.stream()
+                .map(batch -> "{" + Joiner.on(',').join(batch) + "}")
+                .toArray(String[]::new));
+    batches = ids;
+    String value =
+        showsUncalled
+            ? "(pg_get_sequence_data(id::oid)).last_value"
+            : "pg_sequence_last_value(id::oid)";
+    script =
+        HEAD
+            + "; "
+            + IntStream.range(0, ids.size())
+                .mapToObj(batch -> VALUES.formatted(value, batch))
+                .collect(Collectors.joining(NEXT_TRANSACTION));
   }
 
-  private Head read(List<ListedSequence> some, Map<Integer, Long> values) throws SQLException {
-    return source
-        .first(
-            query,
-            row -> {
-              Long[] read = (Long[]) row.getArray(5).getArray();
-              for (int i = 0; i < read.length; i++) {
-                if (read[i] != null) {
-                  values.put(some.get(i).id(), read[i]);
-                }
-              }
-              quickDigest = row.getString(3);
-              digest = Objects.requireNonNullElse(row.getString(4), digest);
-              return new Head(
-                  Lsn.parse(row.getString(1)), XidSnapshot.parse(row.getString(2)), digest);
-            },
-            quickDigest,
-            some.stream().mapToInt(ListedSequence::id).toArray())
-        .orElseThrow();
+  private Head read(Map<Integer, Long> values) throws SQLException {
+    try (PreparedStatement statement = source.connection().prepareStatement(script)) {
+      statement.setString(1, quickDigest);
+      statement.execute();
+      Head head = head(firstRow(statement));
+      for (List<Integer> batch : batches) {
+        while (!statement.getMoreResults()) {
+          Verify.verify(statement.getUpdateCount() != -1, "a batch has no result");
+        }
+        Long[] read = (Long[]) firstRow(statement).getArray(1).getArray();
+        for (int i = 0; i < read.length; i++) {
+          if (read[i] != null) {
+            values.put(batch.get(i), read[i]);
+          }
+        }
+      }
+      return head;
+    }
+  }
+
+  private static ResultSet firstRow(PreparedStatement statement) throws SQLException {
+    ResultSet rows = statement.getResultSet();
+    rows.next();
+    return rows;
+  }
+
+  private Head head(ResultSet row) throws SQLException {
+    quickDigest = row.getString(3);
+    digest = Objects.requireNonNullElse(row.getString(4), digest);
+    return new Head(Lsn.parse(row.getString(1)), XidSnapshot.parse(row.getString(2)), digest);
   }
 
   private Result result(Head head, Map<Integer, Long> values) {
