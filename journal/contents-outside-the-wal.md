@@ -20,5 +20,16 @@ None was measured; the choice is about what a kill leaves behind.
 
 An entry of `accept` is the report's own name for the thing, so one rule serves data and definitions. The check runs twice: before the stop, and again on the closed source, which may have changed in between.
 
+## What a check of it found
+Pagila (its schema of December 2022) was promoted to one server and to three shards, and both sides' dumps were compared.
+
+- **A time zone on the database was refused,** although the gate carries it: the list of what is never made had all of the database's settings. It now has only those that are not carried.
+  The gate is some seconds late, so the promotion stores the closed source's settings, and sets them in steps of its own.
+- **The database's owner differed, with exit code 0.** An application that owns its database could then create nothing in `public`. Handing the database over would also give that role the replica's own objects in `public`,
+  so the promotion refuses and prints the statement.
+- **The contents were staged on a server that need not become the primary.** That is decided after the fence, when another copy may have overtaken it, or the staged rows may have taken its room.
+  The step for large objects then failed for good, with the source closed. Worse, a server could have an earlier attempt's rows. Staged tables now bear the LSN of their stop, and the primary fetches them from whichever copy has those.
+  Fixing the primary before the fence was rejected: a head may publish beyond that copy until it is fenced.
+
 ## A rough edge
 Whether an unlogged table has rows is judged by the size of its file, which needs no privilege and runs no code. So one whose rows were all deleted counts as having some, until it is vacuumed.

@@ -12,4 +12,4 @@ Fixed. Lost data.
 
 **Cost.** Writes stay stopped for the copy, and the replica holds those contents twice for a while. A source with a materialized view, an event trigger or an excluded table needs a line in `accept`.
 
-**Test.** `ContentsTest`
+**Test.** `ContentsTest`, `ShardedPromotionTest.unloggedRowsAndLargeObjectsFollowAChangeOfThePrimary`

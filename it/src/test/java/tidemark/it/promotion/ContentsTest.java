@@ -69,6 +69,43 @@ class ContentsTest {
 
   @SideBySide
   @Test
+  void theDatabasesSettingsAreCarriedAndItsOwnerIsAskedFor() {
+    String schema =
+        """
+        CREATE ROLE app; ALTER DATABASE source OWNER TO app; ALTER DATABASE source SET timezone = 'America/New_York';
+        SET ROLE app; CREATE TABLE t (id serial PRIMARY KEY)
+        """;
+    Promotions.onOneServer(
+        schema,
+        replication -> {
+          LocalCluster cluster = replication.cluster();
+          Database replica = replication.replica();
+          String refused = finish(cluster.command("promote", "--yes"), 1);
+          assertThat(PlannedPromotions.acceptance(refused)).hasSize(1);
+          assertThat(refused).contains("ALTER DATABASE replica OWNER TO app");
+          replica.execute("ALTER DATABASE replica OWNER TO app");
+          // Only the promotion can mend this, as if the gate had not seen a change yet.
+          replica.execute(
+              """
+              CREATE FUNCTION undo() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+                IF current_query() ~ 'CREATE TABLE tidemark.promotion ' THEN ALTER DATABASE replica RESET ALL; END IF;
+              END $$;
+              CREATE EVENT TRIGGER undo ON ddl_command_end EXECUTE FUNCTION undo(); ALTER EVENT TRIGGER undo ENABLE ALWAYS
+              """);
+          replication.source().execute("ALTER DATABASE source SET search_path = books, public");
+
+          assertThat(finish(cluster.command("promote", "--yes"), 0)).doesNotContain("eft out");
+
+          assertThat(
+                  replica.rows(
+                      "SELECT unnest(setconfig) FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase WHERE datname = 'replica'"))
+              .contains("TimeZone=America/New_York", "search_path=books, public");
+          replica.execute("SET ROLE app; CREATE TABLE next_release ()");
+        });
+  }
+
+  @SideBySide
+  @Test
   void whatCannotBeCopiedIsRefusedBeforeTheSourceStopsUntilItIsAccepted() throws Exception {
     try (Postgres server = Servers.small(Postgres.Version.DEFAULT)) {
       Database source = server.createDatabase("source");

@@ -169,6 +169,39 @@ class ShardedPromotionTest {
     }
   }
 
+  /** A table in the way ends the first attempt amid the fence, before a primary is decided on. */
+  @SideBySide
+  @Test
+  void unloggedRowsAndLargeObjectsFollowAChangeOfThePrimary() throws IOException {
+    Database source = Servers.newDatabase();
+    source.execute(
+        """
+        CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 50);
+        CREATE UNLOGGED TABLE drafts AS SELECT 'kept'; SELECT lo_from_bytea(77, 'scan')
+        """);
+    try (Pairing.Running running =
+        Pairing.OLD_TO_NEW_SHARDS.start(
+            source, cluster -> cluster.plan(Map.of("public.t", "0-3")))) {
+      LocalCluster cluster = running.replication().cluster();
+      running.replication().catchUp();
+      Site.Server second = running.site().orElseThrow().copies().get(1);
+      second.database().execute("CREATE TABLE tidemark.promotion_step ()");
+      assertThat(finish(cluster.command("promote", "--yes"), 1)).contains("already exists");
+      second.database().execute("DROP TABLE tidemark.promotion_step");
+      Path segment = outgrowTheDisk(second);
+      try {
+        PromotionReport report = promote(cluster);
+
+        assertThat(report.writeTo()).isEqualTo(second.database().uri());
+        assertThat(report.leftOut()).isEmpty();
+        assertThat(second.database().rows("SELECT *, encode(lo_get(77), 'escape') FROM drafts"))
+            .containsExactly("kept|scan");
+      } finally {
+        Files.delete(segment);
+      }
+    }
+  }
+
   /**
    * A sparse segment counts for the table's size, and is never read: the one before is not full.
    */

@@ -41,7 +41,7 @@ record PreFenceChecks(ReachableServers.Best best) {
       reader.obstacle().or(reader::shortfall).ifPresent(problems::add);
       tables = reading.isPresent() ? tablesOf(reading.get().body()) : storedTables();
       problems.addAll(new SequenceReader(source).unreadable());
-      contents = SourceContents.of(source, best.primary().session(), config.selection());
+      contents = SourceContents.of(source, best.primary().session(), config);
     }
     problems.addAll(takenNames(tables));
     refuseFor(problems); // What follows would use those names.
@@ -59,8 +59,7 @@ record PreFenceChecks(ReachableServers.Best best) {
   /** The contents of the closed source. Fails if more would differ than has been accepted. */
   SourceContents contentsOf(Session source, PromotionInputs inputs, Config config)
       throws SQLException {
-    SourceContents contents =
-        SourceContents.of(source, best.primary().session(), config.selection());
+    SourceContents contents = SourceContents.of(source, best.primary().session(), config);
     Optional<Problem> refusal = differences(contents, tablesOf(inputs.definitions()), config);
     refuseFor(refusal.map(Set::of).orElse(Set.of()));
     return contents;

@@ -354,7 +354,7 @@ public final class Promotion {
     if (!contents.tables().isEmpty() || contents.largeObjects() > 0) {
       listener.say("copying the rows of unlogged tables, and large objects");
     }
-    new ContentsCopy(closed, best.primary().session()).stage(contents);
+    new ContentsCopy(closed, best.primary().session(), inputs.gate()).stage(contents);
     return inputs.withContents(contents);
   }
 
@@ -380,6 +380,13 @@ public final class Promotion {
     }
     for (SiteServer server : chosen.all()) {
       server.session().withNetworkTimeout(Duration.ZERO);
+    }
+    if (inputs.contents() != null && chosen.primary().stored("notes", String[].class).isEmpty()) {
+      ContentsCopy.bring(
+          inputs.contents(),
+          inputs.gate(),
+          reachable.servers().stream().map(SiteServer::session).toList(),
+          chosen.primary().session());
     }
     new PromotionPlanner(chosen, inputs, choice).run();
     new Gathering(chosen, listener).run();

@@ -134,7 +134,7 @@ final class PromotionPlanner {
       promotedTables.emptied().ifPresent(steps::note);
       StagedContents.discard(server.session(), steps);
     } else {
-      StagedContents.addTo(steps, inputs.contents());
+      StagedContents.addTo(steps, inputs.contents(), server.session());
     }
     return steps;
   }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
+import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.postgres.UnconvertedText;
@@ -112,7 +113,8 @@ public record DefinitionPrinter(Session source, long maxBytes) {
   private static String query(int longest, Map<String, String> scope, boolean withRest) {
     Map<String, String> values = new HashMap<>(scope);
     values.put("with_rest", Boolean.toString(withRest));
-    values.put("rest", withRest ? Sql.load(DefinitionPrinter.class, "rest.sql") : "");
+    Map<String, String> carried = Map.of("carried_settings", DatabaseSettings.NAMES);
+    values.put("rest", withRest ? Sql.template(DefinitionPrinter.class, "rest.sql", carried) : "");
     values.put("longest", Integer.toString(longest));
     values.put("too_long", tooLong(longest));
     return Sql.template(DefinitionPrinter.class, "definitions.sql", values);

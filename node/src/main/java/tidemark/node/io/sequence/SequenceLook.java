@@ -22,8 +22,8 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 
 /**
- * Reads where the source's WAL ends, and in the same round trip where its sequences stand after that. It
- * lists them again only when they have changed.
+ * Reads where the source's WAL ends, and in the same round trip where its sequences stand after
+ * that. It lists them again only when they have changed.
  */
 public final class SequenceLook {
   /** Each is locked until its transaction ends, and the server's table of locks is small. */

@@ -83,8 +83,10 @@ UNION ALL
 SELECT 'UNSUPPORTED', 0, 0, format('the rows of %s, a table of an extension', oid::regclass), '' FROM pg_class c
 WHERE relkind = 'r' AND (tableoid, oid) IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
 UNION ALL
--- Only its name, since a value may be a secret.
+-- Only its name, since a value may be a secret. Those that change answers are carried, unless they are for a role.
 SELECT 'UNSUPPORTED', 0, 0,
   concat('the database''s setting ', split_part(setting, '=', 1), ' for ' || nullif(setrole, 0)::regrole), ''
 FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
 WHERE datname = current_database() AND NOT setting ^@ 'default_transaction_read_only='
+  AND (setrole <> 0 OR lower(split_part(setting, '=', 1)) <> ALL (
+    {carried_settings}))

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
+import tidemark.node.base.config.Accepted;
+import tidemark.node.base.config.Config;
 import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.postgres.TableAccess;
@@ -20,12 +23,14 @@ import tidemark.node.base.postgres.TableAccess;
  * @param largeObjects how many can be copied: all, or none
  * @param lost why, by what, for the contents that cannot be copied
  * @param recomputed likewise, for those that are computed anew
+ * @param settings the database's. The gate carries them too, but some seconds late
  */
 public record SourceContents(
     List<UnloggedTable> tables,
     long largeObjects,
     Map<String, String> lost,
-    Map<String, String> recomputed) {
+    Map<String, String> recomputed,
+    List<Setting> settings) {
   /** What the source's definitions call them. */
   public static final String LARGE_OBJECTS = "the large objects";
 
@@ -38,16 +43,26 @@ public record SourceContents(
         UNION SELECT unnest(ARRAY[grantor, grantee]) FROM pg_largeobject_metadata, aclexplode(lomacl))
       """;
 
+  /** A superuser and Tidemark's role have their counterparts on the replica. */
+  private static final String ORDINARY_OWNER =
+      """
+      SELECT rolname::text FROM pg_database JOIN pg_roles r ON r.oid = datdba
+      WHERE datname = current_database() AND NOT rolsuper AND rolname <> session_user
+      """;
+
+  /** One of the {@link DatabaseSettings}. Its {@code value} is null if it is not set. */
+  public record Setting(String name, String value) {}
+
   /** Only {@code name} is quoted. */
   public record UnloggedTable(int id, String name, List<String> columns, List<String> types) {}
 
   /** Changes nothing. */
-  public static SourceContents of(Session source, Session replica, TableSelection selection)
+  public static SourceContents of(Session source, Session replica, Config config)
       throws SQLException {
     boolean superuser = replica.queryBoolean("SELECT current_setting('is_superuser')::bool");
     List<UnloggedTable> tables = new ArrayList<>();
     Map<String, String> lost = new LinkedHashMap<>();
-    for (Map.Entry<UnloggedTable, String> found : unlogged(source, selection)) {
+    for (Map.Entry<UnloggedTable, String> found : unlogged(source, config.selection())) {
       String name = found.getKey().name();
       String obstacle = found.getValue().isEmpty() && !superuser ? NO_SUPERUSER : found.getValue();
       if (obstacle.isEmpty()) {
@@ -64,6 +79,15 @@ public record SourceContents(
       (superuser ? obstacleToLargeObjects(source, replica) : Optional.of(NO_SUPERUSER))
           .ifPresent(why -> lost.put(LARGE_OBJECTS, why));
     }
+    for (String owner : source.texts(ORDINARY_OWNER)) {
+      obstacleToOwner(owner, replica)
+          .ifPresent(why -> lost.put("the ownership of the database by " + Sql.name(owner), why));
+    }
+    List<Setting> settings = new ArrayList<>();
+    DatabaseSettings.ofSource(source)
+        .values()
+        .forEach((name, value) -> settings.add(new Setting(name, value.orElse(null))));
+    settings.removeIf(each -> config.accepted().has(Accepted.Kind.SETTING, each.name()));
     Map<String, String> recomputed = new LinkedHashMap<>();
     source
         .list(
@@ -71,7 +95,19 @@ public record SourceContents(
             row -> Map.entry(row.getString(1), row.getString(2)))
         .forEach(each -> recomputed.put(each.getKey(), each.getValue()));
     return new SourceContents(
-        tables, lost.containsKey(LARGE_OBJECTS) ? 0 : largeObjects, lost, recomputed);
+        tables, lost.containsKey(LARGE_OBJECTS) ? 0 : largeObjects, lost, recomputed, settings);
+  }
+
+  /**
+   * The owner may create schemas, and usually tables in {@code public}. It would get power over the
+   * replica's own objects too, so handing the database over is left to the operator.
+   */
+  private static Optional<String> obstacleToOwner(String owner, Session replica)
+      throws SQLException {
+    return replica.first(
+        "SELECT format('give it that owner with ALTER DATABASE %I OWNER TO %I on the replica', datname, wanted)"
+            + " FROM pg_database, CAST(? AS text) wanted WHERE datname = current_database() AND pg_get_userbyid(datdba) <> wanted",
+        row -> row.getString(1), owner);
   }
 
   private static List<Map.Entry<UnloggedTable, String>> unlogged(

@@ -4,8 +4,12 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.Accepted;
+import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.contents.SourceContents.UnloggedTable;
@@ -20,6 +24,10 @@ public final class StagedContents {
   /** Each is locked until its step commits. */
   private static final int OBJECTS_PER_STEP = 500;
 
+  private static final String TABLES =
+      "SELECT oid::regclass::text FROM pg_class WHERE relnamespace = 'tidemark'::regnamespace AND relkind = 'r'"
+          + " AND relname ~ '^staged_(objects|pages|rows_[0-9]+)$'";
+
   private StagedContents() {}
 
   static String rowsOf(UnloggedTable table) {
@@ -27,9 +35,14 @@ public final class StagedContents {
   }
 
   static List<String> tablesOn(Session replica) throws SQLException {
-    return replica.texts(
-        "SELECT oid::regclass::text FROM pg_class WHERE relnamespace = 'tidemark'::regnamespace AND relkind = 'r'"
-            + " AND relname ~ '^staged_(objects|pages|rows_[0-9]+)$'");
+    return replica.texts(TABLES);
+  }
+
+  /**
+   * Those of the attempt that stopped the source at this LSN. An earlier one may have left others.
+   */
+  static List<String> tablesOn(Session replica, Lsn stop) throws SQLException {
+    return replica.texts(TABLES + " AND obj_description(oid, 'pg_class') = ?", stop.toString());
   }
 
   /** For a promotion that does without the source after all. */
@@ -39,7 +52,17 @@ public final class StagedContents {
     }
   }
 
-  public static void addTo(ConversionSteps steps, SourceContents contents) {
+  public static void addTo(ConversionSteps steps, SourceContents contents, Session replica)
+      throws SQLException {
+    Map<String, Optional<String>> settings = new HashMap<>();
+    contents
+        .settings()
+        .forEach(each -> settings.put(each.name(), Optional.ofNullable(each.value())));
+    new DatabaseSettings(settings)
+        .statementsFor(replica, Accepted.NOTHING)
+        .forEach(
+            (name, sql) ->
+                steps.add(ConversionPhase.CONVERT, "the database's setting " + name, sql));
     steps.withdraw(SourceContents.LARGE_OBJECTS);
     contents.lost().forEach(steps::leaveOut);
     contents
