@@ -1,0 +1,70 @@
+# The workload `core`, and where speed work starts
+
+## The problem
+Every figure so far came from `bank`, which has three tables. On 512 tables, half its rate gave a p99 of 5 to 29 s, and the bench could not show that.
+Speed work needs a load like a real ledger's, a source that can commit it, and a checker that believes nothing. [Workloads](../docs/workloads.md#core) says what `core` is.
+
+## The starting point
+`./tidemark bench --source postgres --source-network namespace --workload core --peers physical`, at `55061a1e`: PostgreSQL 18, 32 cores,
+fsync on, seeds 305229441, 925087076 and 1294532305. **No run had a wrong read,** of 23,637, 17,960 and 19,097, and every row was equal at the end.
+
+| Three runs | Tidemark | Standby |
+|---|---|---|
+| Committed, thousand rows/s | 79 †, 119, 123 | 120, 120, 120 |
+| Lag p50 | 63.5 †, 26.8, 30.2 **s** | 3.0, 3.0, 3.2 ms |
+| Lag p99 | **73.0 †, 32.6, 35.2 s** | 16.8, 19.2, 20.0 ms |
+| Worst | 73.3 †, 32.8, 35.7 s | 91, 149, 113 ms |
+| Seconds above 1 s | 126 †, 81, 91, and growing | 0 |
+| p99 of the source's own commit | **35.1 †, 2.7, 4.4 s** | 17.4, 18.2, 18.2 ms |
+| Cores of the replica, with the checker's reads | 12.7, 14.3, 13.3 | 1.3, 1.3, 1.4 |
+| Its peak memory, GB | 6.9, 7.5, 7.3 | 1.5 |
+| Draining 4.8 million rows, thousand a second | **100, 124, 137** | 278, 282, 253 |
+| Of that, starting up, s | 10.5, 10.5, 11.5 | 0 |
+| Reads refused | 126, 272, 102 | 0 |
+
+† The host withheld 556 processor-seconds during this run, and 14 and 136 during the others.
+
+**With Tidemark attached, the source itself falls seconds behind.** The replica shares its disk and its cores, of which about 27 were busy. The cause is not known.
+
+Single runs, shorter:
+
+| | |
+|---|---|
+| 2,000 tables, 20 s, `--catch-up 120` | Never caught up: p50 104 s, and 40,618 transactions unseen. 21 cores and 12 GB on the replica. The source committed 94,000 rows/s. No wrong read of 19,008 |
+| From the generator, 10 s after 5 s | p50 1.1 s and p99 3.1 s, on 20 cores of the replica. It has no DDL, no catalogs to look at and no source beside it |
+| `--batch 5000000`, 30 s, with a standby | Ended from outside after 420 s, with no report, while the host withheld 1,060 processor-seconds |
+
+## What it costs the source
+With no replica, by [`SourceCost`](experiments/core-workload/SourceCost.java). The cores include the checker's own slot. `bank` takes [6.6](loading-the-source.md).
+
+| Tables, offered rows/s, tellers | Committed | p99 of the commit | Cores: source, driver | WAL for a row |
+|---|---|---|---|---|
+| 500, 120,000, 16 | 120,256 | 16 ms | 9.8, 1.3 | 311 B |
+| The same, while the host withheld time | 76,283 | 12 s | 6.5, 0.3 | 319 B |
+| 2,000, 120,000, 16 | 120,593 | 32 ms | 10.0, 1.1 | 301 B |
+| 500, 480,000, 32 (twice) | **308,254**; 307,540 | Falls behind | 21.4, 0.6 | 298 B |
+
+So four times the load needs the generator, which took 0.26 cores for the usual one. We had guessed 35 µs for a row, and it is 80. A teller's profile is flat: 54% in the statements,
+24% in the commit and its fsync, and 5% in finding the table. No cheaper way to send these rows showed in it.
+
+## Decisions
+Only the chosen options were built. The others were rejected by reasoning.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Sending rows for 2,000 tables | One procedure with a binary search over inline statements, each planned once in a session | Dynamic SQL plans every row. Statements from the driver cost a message for each row, and its cache holds 256 |
+| Knowing a row at an LSN | Two numbers for an updated row, moved forward and back through the commit order. Other columns are SQL expressions of them, which the replica tests itself | Printing each type in Java is a second definition. Snapshots of the source do not follow the WAL's order |
+| Deletes, when commits come in any order | Delete the row if it is there and else insert it, under an advisory lock | Deleting an earlier transaction's row depends on whether that has committed |
+| Key updates | The stamp is part of the key | A moving id makes the next update miss |
+| The clock | Transactions' numbers | By the wall clock, a backlog would have no days, and peers would get other rows |
+| Scans | 20,000 ids at most, every table in turn; all rows against the source at the end | A scan of `journal` holds its lock for seconds. Tidemark and a standby both make a roll wait for that, so the checker would cause the lag |
+| Refusals | The probe also reads tables with a schema change on its way; one connection sweeps the rest | Reading 500 views every millisecond would take more than apply does |
+| The batch's shared rows | The 10,000 hottest accounts, last; its other updates are in the same table | Rows that it holds for 20 s stop the source's transfers |
+| DDL for subscriptions | A row with the statement, and a replica trigger | DDL sent beside the stream would drop a partition that a late subscriber still writes |
+
+The checker is light: the whole standby, with replay, the probe and all reads, takes 1.3 to 1.4 cores. It does see torn reads: four subscriptions that share
+out the tables had 22 in 2,131 look-ups, at 500 transactions a second. `CoreLedgerTest` damages one row of each table in three ways.
+
+## What went wrong
+`--batch` with `--cluster run` had two causes. The file names no nodes, so the bench asked nobody for the status. Once it read them from the data directory it still got no answer,
+since `run` has certificates of its own.
