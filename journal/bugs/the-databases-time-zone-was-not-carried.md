@@ -21,6 +21,8 @@ by `ALTER DATABASE`. `ALTER DATABASE` fires no event trigger and concerns only l
 A session also keeps the value with which it started, so a `RESET` on the source went unseen until the gate renewed its session, within a minute. It now does that whenever the
 database's settings have changed. And `ALTER DATABASE` takes a `default_text_search_config` that does not exist, so that is looked up first.
 
+A promotion sets those of the source's database once more. Leaving that to the gate would miss a change of the last seconds, and those that `accept` names.
+
 **Cost.** The replica's own values of those settings are overwritten, unless `accept` names them.
 
 **Test.** `DatabaseSettingsTest`, and `ConnectionsTest` for each way to connect

@@ -116,4 +116,28 @@ class DatabaseSettingsTest {
       finish(Commands.start(scratch, "again", check), 0);
     }
   }
+
+  @SideBySide
+  @Test
+  void aPlannedPromotionLeavesNoneOfThemOut() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        "ALTER DATABASE %s SET search_path = \"it's, $$ 100%%\", public".formatted(source.name()),
+        "ALTER DATABASE %s SET timezone = 'Asia/Tokyo'".formatted(source.name()));
+    String path = source.value("SHOW search_path");
+    Database replica = Servers.newDatabase();
+    try (Replication replication =
+        Replication.between(
+            source,
+            replica,
+            cluster -> cluster.accept("setting:search_path", "setting:timezone"))) {
+      replication.catchUp();
+
+      finish(replication.cluster().command("promote", "--yes"), 0);
+
+      assertThat(replica.rows(ZONE)).containsExactly("Asia/Tokyo");
+      assertThat(replica.value("SHOW search_path")).isEqualTo(path);
+    }
+  }
 }

@@ -105,7 +105,13 @@ class DatabaseAccessTest {
 
       bank.startLoad();
       ChildProcess run =
-          tidemark.start("run", "--source", source, "--replica=" + replica, "--channels=4", "--accept=plain-role");
+          tidemark.start(
+              "run",
+              "--source",
+              source,
+              "--replica=" + replica,
+              "--channels=4",
+              "--accept=plain-role");
       awaitReadable(run);
       runDocumented(2, server.database("replica"));
       Session reader = open(scope, uri("reader", "replica", verified));

@@ -83,10 +83,19 @@ UNION ALL
 SELECT 'UNSUPPORTED', 0, 0, format('the rows of %s, a table of an extension', oid::regclass), '' FROM pg_class c
 WHERE relkind = 'r' AND (tableoid, oid) IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
 UNION ALL
--- Only its name, since a value may be a secret. Those that change answers are carried, unless they are for a role.
-SELECT 'UNSUPPORTED', 0, 0,
-  concat('the database''s setting ', split_part(setting, '=', 1), ' for ' || nullif(setrole, 0)::regrole), ''
-FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
+-- The gate carries some settings, but may have missed their last change. Of any other there is only the name, since a
+-- value may be a secret. A search path is a list, which a literal would make one name.
+SELECT CASE WHEN is_carried THEN 'COMMENT' ELSE 'UNSUPPORTED' END, 0, 0,
+  concat('the database''s setting ', name, ' for ' || nullif(setrole, 0)::regrole),
+  CASE WHEN NOT is_carried THEN '' ELSE format(
+    'DO %L',
+    format(
+      $$DECLARE command text := format('ALTER DATABASE %%I SET ', current_database()) || %L;
+      BEGIN PERFORM set_config('search_path', %L, true); EXECUTE command;
+        PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true); END$$,
+      name || CASE name WHEN 'search_path' THEN ' FROM CURRENT' ELSE ' = ' || quote_literal(value) END,
+      CASE name WHEN 'search_path' THEN value ELSE 'pg_catalog, pg_temp' END)) END
+FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting,
+  split_part(setting, '=', 1) name, substr(setting, length(name) + 2) value,
+  LATERAL (SELECT setrole = 0 AND lower(name) = ANY ({carried_settings})) carried(is_carried)
 WHERE datname = current_database() AND NOT setting ^@ 'default_transaction_read_only='
-  AND (setrole <> 0 OR lower(split_part(setting, '=', 1)) <> ALL (
-    {carried_settings}))
