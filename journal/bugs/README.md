@@ -268,6 +268,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [After a lost source, a table that was made in the last moments took duplicates](promoted-table-of-the-last-moments-took-duplicates.md) |
 | Wrong answer | [After a promotion, look-ups missed rows that lay outside their partition's bound](promoted-partitions-held-rows-outside-their-bounds.md) |
 | Wrong answer | [After a promotion, the gate opened the site's spare head](a-spare-head-opened-beside-the-promoted-one.md) |
+| Wrong answer | [A spare head opened on a copy that the promotion had asked, and told nothing](a-spare-head-opened-on-a-copy-that-the-promotion-had-asked.md) |
 | Wrong answer | [After two bad disks, a copy could take up frames that were written again half way](frames-that-were-written-again-were-taken-up-half-way.md) |
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
 | Wrong answer | [An excluded partition silently shortened its parent](an-excluded-partition-shortened-its-parent.md) |

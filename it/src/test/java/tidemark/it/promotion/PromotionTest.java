@@ -122,9 +122,14 @@ class PromotionTest {
       assertThat(report.get().undone()).isNotEmpty();
       trading.assertStateAt(Lsn.parse(report.get().finalLsn()), first);
       // PostgreSQL 19 cannot validate the check of a domain that an SQL body's column has.
-      if (pairing.to == Postgres.Version.OLDEST || report.get().definitionsProven()) {
-        assertSameSchema(first, source);
+      if (pairing.to != Postgres.Version.OLDEST
+          && !report.get().definitionsProven()
+          && Promotions.whatIsLeftOut(report.get()).toString().contains("positive_check")) {
+        source.execute(
+            "ALTER DOMAIN positive DROP CONSTRAINT positive_check",
+            "ALTER DOMAIN positive ADD CONSTRAINT positive_check CHECK (VALUE > 0) NOT VALID");
       }
+      assertSameSchema(first, source);
       assertWritable(first);
     }
   }

@@ -7,16 +7,59 @@ import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.promotion.Promotions.promote;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Site;
 
-/** One copy of the only site is promoted alone. The head reads the other, and is not fenced. */
+/** A part of the only site is promoted alone. A head reads another copy, and is not fenced. */
 class UnreachedHeadTest {
+  @SideBySide
+  @Test
+  void aCopyThatWasToldKeepsASpareClosedWhileThePromotedServersAreAway() {
+    Database source = Servers.newDatabase();
+    source.execute("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    try (Site site = Site.start(new Site.Layout(1, 2, 2, false), Site::smallServer);
+        LocalCluster cluster =
+            LocalCluster.between(source.uri(), site).shape(ClusterShape.RUN).start()) {
+      cluster.awaitReadable(Replication.TIMEOUT);
+      awaitFollowing(cluster);
+      int active = refusal(site.heads().get(0).database(), "TABLE t").isEmpty() ? 0 : 1;
+      Site.Server head = site.heads().get(active);
+      Database spare = site.heads().get(1 - active).database();
+      ChildProcess run = cluster.node("run");
+      run.kill();
+
+      String primary =
+          promote(cluster, "--source-lost", "--replica=" + head.database().uri()).writeTo();
+      Site.Server promoted =
+          site.copies().stream()
+              .filter(copy -> copy.database().uri().equals(primary))
+              .findAny()
+              .orElseThrow();
+      head.postgres().halt();
+      promoted.postgres().halt();
+      run.restart();
+
+      eventually(
+          () ->
+              assertThat(run.log().contains("stays closed") || refusal(spare, "TABLE t").isEmpty())
+                  .isTrue());
+      assertThat(refusal(spare, "TABLE t")).isEqualTo("40001");
+
+      promoted.wipe();
+      promoted.postgres().restart();
+      eventually(() -> assertThat(refusal(spare, "TABLE t")).isEmpty());
+    }
+  }
+
   @SideBySide
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -36,6 +36,10 @@ public final class Promotion {
   private final Scope scope;
   private final ProgressListener listener;
   private final ReachableServers reachable;
+
+  /** The servers that it was given, and other copies that have not answered. */
+  private final List<DatabaseUri> tried;
+
   private boolean acceptsOldGrants;
   private PromotionChoice choice = PromotionChoice.NONE;
   private boolean goesBack;
@@ -51,6 +55,7 @@ public final class Promotion {
       throws Exception {
     this.scope = scope;
     this.listener = listener;
+    tried = new ArrayList<>(servers);
     reachable = new ReachableServers(scope, servers, listener);
   }
 
@@ -98,7 +103,7 @@ public final class Promotion {
 
   /** For a site that has a state, and was found through its head. */
   public void checkHeadNotReplaced() throws SQLException {
-    doubtsOfHead = ReplacedHeadCheck.check(reachable);
+    doubtsOfHead = ReplacedHeadCheck.check(reachable, tried);
   }
 
   /** The inputs of an earlier attempt, if one got as far as fencing the servers. */
@@ -444,6 +449,7 @@ public final class Promotion {
           "Name the one that you mean with --replica.");
     }
     if (earlier.isEmpty()) {
+      ReplacedHeadCheck.tellOthers(reachable, tried);
       FormerStates former = new FormerStates(reachable);
       if (former.areNeeded()) {
         former.restore();

@@ -3,10 +3,13 @@ package tidemark.node.command.promote;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.core.election.HeadEpoch;
 import tidemark.core.log.Lsn;
@@ -17,33 +20,30 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.command.promote.SiteServer.CopyContents;
 import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.PromotedPeers;
 import tidemark.node.io.replica.head.ForeignServer;
 
 /**
  * A head that was away with its copies does not know that another took over. The site's other
- * copies do. They are only asked, and never fenced: the head's list of them may be out of date.
+ * copies do. They are never fenced: the head's list of them may be out of date.
  */
 final class ReplacedHeadCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplacedHeadCheck.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private ReplacedHeadCheck() {}
 
   /**
    * Fails if a copy has followed a later head to a later state, or has been promoted with this one.
-   * Returns what is in doubt.
+   * Returns what is in doubt, and adds the copies that do not answer to {@code silent}.
    */
-  static List<String> check(ReachableServers reachable) throws SQLException {
+  static List<String> check(ReachableServers reachable, Collection<DatabaseUri> silent)
+      throws SQLException {
     Optional<SiteServer> head = reachable.servers().stream().filter(SiteServer::isHead).findAny();
     if (head.isEmpty()) {
       return List.of();
     }
-    List<DatabaseUri> read = ForeignServer.copiesRead(head.get().session());
-    List<DatabaseUri> others = new ArrayList<>(ForeignServer.copiesProbed(head.get().session()));
-    if (read.stream().anyMatch(copy -> others.stream().noneMatch(copy::isSameDatabase))) {
-      // It has been pointed at restored copies, and the others are the original's.
-      return List.of();
-    }
-    others.removeIf(copy -> read.stream().anyMatch(copy::isSameDatabase));
+    List<DatabaseUri> others = otherCopies(head.get());
     if (others.isEmpty()) {
       return List.of();
     }
@@ -87,6 +87,7 @@ final class ReplacedHeadCheck {
         }
       } catch (SQLException e) {
         unknown++;
+        silent.add(copy);
         doubts.add(
             "The copy %s could not be asked. If another head has read from it, readers may have seen more than is promoted."
                 .formatted(copy));
@@ -101,6 +102,45 @@ final class ReplacedHeadCheck {
           "Name the other head with --replica, or that copy if there is one shard, or give the cluster file with --config. To give those commits up, stop that copy.");
     }
     return doubts;
+  }
+
+  /**
+   * Leaves word of the fenced copies on the others that answer, so that no gate opens another head
+   * on those while it cannot reach these. A gate ignores word of a server that is not in its site.
+   */
+  static void tellOthers(ReachableServers fenced, Collection<DatabaseUri> skipped)
+      throws SQLException {
+    Optional<SiteServer> head = fenced.servers().stream().filter(SiteServer::isHead).findAny();
+    if (head.isEmpty()) {
+      return;
+    }
+    List<String> locations =
+        fenced.servers().stream()
+            .filter(server -> !server.isHead())
+            .map(server -> server.uri().location())
+            .toList();
+    for (DatabaseUri copy : otherCopies(head.get())) {
+      if (skipped.stream().noneMatch(copy::isSameDatabase)) {
+        try (Scope scope = new Scope()) {
+          PromotedPeers.record(
+              Database.replica(copy).open(scope, "check").withNetworkTimeout(TIMEOUT), locations);
+        } catch (SQLException e) {
+          LOG.debug("cannot tell {} of the promotion", copy, e); // It is away, or no longer a copy.
+        }
+      }
+    }
+  }
+
+  /** Those that the head does not read. */
+  private static List<DatabaseUri> otherCopies(SiteServer head) throws SQLException {
+    List<DatabaseUri> read = ForeignServer.copiesRead(head.session());
+    List<DatabaseUri> others = new ArrayList<>(ForeignServer.copiesProbed(head.session()));
+    if (read.stream().anyMatch(copy -> others.stream().noneMatch(copy::isSameDatabase))) {
+      // It has been pointed at restored copies, and the others are the original's.
+      return List.of();
+    }
+    others.removeIf(copy -> read.stream().anyMatch(copy::isSameDatabase));
+    return others;
   }
 
   /** Fails if its promotion has every commit up to {@code last}. False until that has decided. */

@@ -15,7 +15,8 @@ import tidemark.node.base.task.Scope;
 
 /**
  * A head's record of the servers of its site that were found promoted. While it has one, the head
- * cannot be opened, whatever ZooKeeper knows and whichever nodes are running.
+ * cannot be opened, whatever ZooKeeper knows and whichever nodes are running. A copy has such a
+ * record too, which a promotion without the configuration leaves for the gate.
  */
 public final class PromotedPeers {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -25,24 +26,28 @@ public final class PromotedPeers {
   /** Records the servers and ends any lease, in the caller's transaction. */
   public static void close(Session head, Collection<String> locations) throws SQLException {
     head.execute("SELECT FROM tidemark.consistent FOR UPDATE"); // As serve() does.
-    head.call(
+    record(head, locations);
+    head.execute("DELETE FROM tidemark.serving; SELECT setval('tidemark.lease_end', 1)");
+  }
+
+  public static void record(Session server, Collection<String> locations) throws SQLException {
+    server.call(
         "INSERT INTO tidemark_data.promoted_peer SELECT unnest(?::text[]) ON CONFLICT DO NOTHING",
         (Object) locations.toArray(String[]::new));
-    head.execute("DELETE FROM tidemark.serving; SELECT setval('tidemark.lease_end', 1)");
   }
 
   /**
    * Forgets the servers that have left the site or answer as not promoted, and returns the rest.
    */
-  public static List<String> remaining(Session head, Site site) throws SQLException {
+  public static List<String> remaining(Session session, Site site) throws SQLException {
     List<String> remaining = new ArrayList<>();
-    for (String location : head.texts("TABLE tidemark_data.promoted_peer")) {
+    for (String location : session.texts("TABLE tidemark_data.promoted_peer")) {
       Optional<DatabaseUri> server =
           site.servers().stream().filter(each -> each.location().equals(location)).findAny();
       if (server.isPresent() && isPromoted(server.get()).orElse(true)) {
         remaining.add(location);
       } else {
-        head.call("DELETE FROM tidemark_data.promoted_peer WHERE location = ?", location);
+        session.call("DELETE FROM tidemark_data.promoted_peer WHERE location = ?", location);
       }
     }
     return remaining;

@@ -21,6 +21,9 @@ CREATE TABLE tidemark_data.pause AS SELECT 0::int8 AS lsn;
 -- One row: where a gate last found this database. A restored backup has its original's (see ClonedReplicaCheck).
 CREATE TABLE tidemark_data.fed_at AS SELECT NULL::text AS location;
 
+-- The copies of this site that a promotion has fenced without this one (see PromotedPeers).
+CREATE TABLE tidemark_data.promoted_peer (location text PRIMARY KEY);
+
 -- One row (see StoredRowLimits).
 CREATE TABLE tidemark_data.row_limits AS SELECT 0::int8 AS queues, 0::int8 AS attempt, NULL::text AS limits;
 

@@ -26,6 +26,7 @@ import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.PromotedException;
+import tidemark.node.io.replica.PromotedPeers;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.collect.OldVersionCollector;
 import tidemark.node.io.replica.ddl.IndexBuilder;
@@ -45,6 +46,8 @@ public final class CopyConnection {
 
   private static final Logger LOG = LoggerFactory.getLogger(CopyConnection.class);
   private static final long RENEW_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long PEERS_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final LeaderTerm term;
   private final ControllerDriver controller;
@@ -66,6 +69,7 @@ public final class CopyConnection {
 
   private boolean hasRecordedNodes;
   private boolean hasLoggedPromotion;
+  private long peersReadNanos;
 
   public CopyConnection(
       LeaderTerm term, Site site, Copy copy, ReaderLimit readers, PromotedServers promoted) {
@@ -128,6 +132,9 @@ public final class CopyConnection {
     do {
       CopyAction action = controller.take(CopyAction.class, name);
       upkeep.runIfDue(); // A session may fail only in answer to an action.
+      if (System.nanoTime() - peersReadNanos > PEERS_NANOS) {
+        readPromotedPeers(session);
+      }
       answer = run(action, session);
       if (!copy.behindHead() && System.nanoTime() - renewedNanos > RENEW_NANOS) {
         session.renewMark();
@@ -152,6 +159,7 @@ public final class CopyConnection {
                     new CopyEvent.CatalogRead(
                         name, ClusterSpecs.version(entry, copy.behindHead()))));
     upkeep = new ServerUpkeep(term, site, copy.uri(), session.session());
+    readPromotedPeers(session); // No head opens before it hears of this session.
     session.setGateTerm(term.leadership().number());
     if (!copy.behindHead()) {
       requirePermission(session);
@@ -189,6 +197,15 @@ public final class CopyConnection {
             session.isCurrent(),
             session.unwaited()));
     return session;
+  }
+
+  private void readPromotedPeers(PublishSession session) throws Exception {
+    if (copy.behindHead()) {
+      for (String location : PromotedPeers.remaining(session.session(), site)) {
+        promoted.found(location);
+      }
+    }
+    peersReadNanos = System.nanoTime();
   }
 
   /** The server's list of the site's apply nodes goes with its disk, so ZooKeeper has it too. */
