@@ -24,7 +24,7 @@ fsync on, seeds 305229441, 925087076 and 1294532305. **No run had a wrong read,*
 
 † The host withheld 556 processor-seconds during this run, and 14 and 136 during the others.
 
-**With Tidemark attached, the source itself falls seconds behind.** The replica shares its disk and its cores, of which about 27 were busy. The cause is not known.
+**With Tidemark attached, the source itself falls seconds behind.** The replica shares its disk and its cores, of which about 27 were busy. The cause is not known. In the last run below, active tellers were running or runnable in 941 samples, waiting for the WAL in 370, for a buffer in 160 and for a row or advisory lock in 145; table locks were not among the first eight.
 
 Single runs, shorter:
 
@@ -33,6 +33,7 @@ Single runs, shorter:
 | 2,000 tables, 20 s, `--catch-up 120` | Never caught up: p50 104 s, and 40,618 transactions unseen. 21 cores and 12 GB on the replica. The source committed 94,000 rows/s. No wrong read of 19,008 |
 | From the generator, 10 s after 5 s | p50 1.1 s and p99 3.1 s, on 20 cores of the replica. It has no DDL, no catalogs to look at and no source beside it |
 | `--batch 5000000`, 30 s, with a standby | Ended from outside after 420 s, with no report, while the host withheld 1,060 processor-seconds |
+| The same without a standby | Ended after 328 s: worst lag 155 s, and no wrong read of 22,498. The host withheld 1,032 processor-seconds and the source committed only 78,000 rows/s, so this shows that it works and is no figure |
 
 ## What it costs the source
 With no replica, by [`SourceCost`](experiments/core-workload/SourceCost.java). The cores include the checker's own slot. `bank` takes [6.6](loading-the-source.md).
