@@ -5,7 +5,7 @@ Open. Stop.
 **Found by.** The design of [the definitions that travel with their commit](../definitions-with-the-commit.md).
 
 **How it showed.** A table is renamed while another table of a view on it is locked exclusively, and the source is lost before that lock ends. `promote --source-lost` says that the definitions are out of date,
-lists the view as left out, and gives no grants until it is run again with `--accept-old-grants`. It says and withholds the same if the source is lost before the next reading, at most 5 s after:
+lists the view as left out, exits with 1, and gives no grants until it is run again with `--accept-old-grants`. It says and withholds the same if the source is lost before the next reading, at most 5 s after:
 - `ALTER EXTENSION`;
 - a `GRANT` or `COMMENT` on an object that is locked exclusively, or whose table is;
 - a rename beside another transaction's DDL, or DDL in a snapshot that has missed other DDL on the same object;

@@ -97,7 +97,7 @@ final class Promotions {
 
   /**
    * Accepts what a planned promotion refuses for beforehand. It must then end with 1 if, and only
-   * if, it has left out more.
+   * if, it has left out more, or withholds the grants after a loss.
    */
   static PromotionReport promoteLeavingTheSource(LocalCluster cluster, String... options) {
     List<String> arguments = new ArrayList<>(List.of("promote", "--yes", "--json"));
@@ -116,7 +116,10 @@ final class Promotions {
         !report.sourceLost()
             && whatIsLeftOut(report).stream()
                 .allMatch(what -> arguments.contains("--accept=without:" + what));
-    assertThat(code).as(log).isEqualTo(equal || arguments.contains("--source-lost") ? 0 : 1);
+    boolean hasAllDdl =
+        arguments.contains("--source-lost")
+            && (arguments.contains("--accept-old-grants") || !report.text().contains("--accept-old-grants"));
+    assertThat(code).as(log).isEqualTo(equal || hasAllDdl ? 0 : 1);
     return report;
   }
 

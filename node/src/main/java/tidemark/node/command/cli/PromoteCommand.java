@@ -117,7 +117,7 @@ final class PromoteCommand implements Callable<Integer> {
     System.out.println(replicator.json ? Json.write(report.get()) : report.get().text());
     Accepted accepted = config.map(Config::accepted).orElse(Accepted.NOTHING);
     Optional<Problem> difference =
-        sourceLost ? Optional.empty() : Differences.in(report.get(), accepted);
+        sourceLost ? Differences.afterLoss(report.get()) : Differences.in(report.get(), accepted);
     if (difference.isPresent()) {
       throw new ProblemException(List.of(difference.get()));
     }

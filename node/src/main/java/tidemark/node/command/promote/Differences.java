@@ -6,8 +6,9 @@ import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.node.base.config.Accepted;
 import tidemark.node.command.promote.PromotionReport.LeftOut;
+import tidemark.node.command.promote.convert.ConversionSteps;
 
-/** In what the result of a planned promotion is not the source, and the operator has not agreed. */
+/** In what the result of a promotion is not the source, and the operator has not agreed. */
 public final class Differences {
   private Differences() {}
 
@@ -36,6 +37,18 @@ public final class Differences {
         report.leftOut(),
         "It takes writes. Remove the cause, and run \"tidemark promote\" again to make what is missing.",
         accepted);
+  }
+
+  /** For a promotion without the source, which has to have all DDL up to its final LSN. */
+  public static Optional<Problem> afterLoss(PromotionReport report) {
+    if (report.leftOut().stream().map(LeftOut::what).noneMatch(ConversionSteps.PROOF_OF_GRANTS::equals)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Problem(
+            "the replica has been promoted, but may lack DDL that the source had committed",
+            "The source's grants and owners have been withheld.",
+            "Keep clients out, run \"tidemark promote --source-lost --accept-old-grants\", and repeat the last DDL."));
   }
 
   private static Optional<Problem> unaccepted(

@@ -14,6 +14,9 @@ import tidemark.node.command.promote.convert.DefinitionChoice.Certainty;
 
 /** One server's steps, while they are being planned. */
 public final class ConversionSteps {
+  /** The step that is left out while published DDL may be missing. */
+  public static final String PROOF_OF_GRANTS = "the proof that the grants are up to date";
+
   /** What {@link Fact#ACCEPTED} is about. */
   static final String DEFINITIONS = "definitions";
 
@@ -30,7 +33,7 @@ public final class ConversionSteps {
     names = new SourceNames(definitions.outline());
     hasAllDdl = definitions.hasAllDdl();
     if (!hasAllDdl) {
-      add(ConversionPhase.NEVER, "the proof that the grants are up to date", "")
+      add(ConversionPhase.NEVER, PROOF_OF_GRANTS, "")
           .provides(Fact.ACCEPTED, DEFINITIONS)
           .leaveOut(
               "the source's last DDL was not read, and may have revoked one, or changed an owner. To have them, keep clients out,"

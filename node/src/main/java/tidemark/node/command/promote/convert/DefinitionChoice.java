@@ -57,7 +57,7 @@ public record DefinitionChoice(
     return new DefinitionChoice(
         new PromotedTables(catalog, new Definitions(List.of())),
         Certainty.UNKNOWN,
-        true,
+        false,
         Optional.of(
             "The source's definitions had never been read, so the tables have only their"
                 + " columns, rows and indexes."));
