@@ -42,6 +42,9 @@ class LastRevokeTest {
   private static final String UNKNOWN_DDL =
       "ALTER EXTENSION plpgsql ADD VIEW shown; ALTER EXTENSION plpgsql DROP VIEW shown";
 
+  private static final String MANY_COMMANDS =
+      "DO $$ BEGIN FOR i IN 1..260 LOOP EXECUTE format('COMMENT ON TABLE again IS %L', random()); END LOOP; END $$";
+
   private static final String READ = "SET ROLE pg_monitor; TABLE cards";
 
   @SideBySide
@@ -94,6 +97,50 @@ class LastRevokeTest {
       promote(replication.cluster(), "--source-lost", "--accept-old-grants");
       assertThat(refusal(replication.replica(), READ)).isEmpty();
     }
+  }
+
+  @SideBySide
+  @Test
+  void reportsThatAReadingHasArePrunedAndTheLaterOnesAreEnough() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      revokeAndHaveItPruned(replication);
+
+      PromotionReport report = promoteAfterUnread(replication, MANY_COMMANDS + "; DROP VIEW shown");
+
+      assertThat(report.leftOut()).isEmpty();
+      Promotions.assertSameSchema(replication.replica(), replication.source());
+    }
+  }
+
+  /** The long transaction has printed the table with its grant. */
+  @SideBySide
+  @Test
+  void aLongTransactionDoesNotBringBackAGrantWhoseRevocationWasPruned() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      Database replica = replication.replica();
+      replication.catchUp();
+      try (OpenTransaction migration =
+          OpenTransaction.on(replication.source(), "BEGIN; COMMENT ON COLUMN cards.id IS 'late'")) {
+        revokeAndHaveItPruned(replication);
+        promoteAfter(replication, List.of(replica), () -> migration.execute("COMMIT"), replica.uri());
+      }
+
+      assertThat(refusal(replica, READ)).isEqualTo("42501");
+    }
+  }
+
+  private static void revokeAndHaveItPruned(Replication replication) {
+    replication.catchUp();
+    replication.source().execute("REVOKE SELECT ON cards FROM pg_monitor");
+    String kept = "SELECT FROM tidemark_data.redefinition WHERE lsn <= " + replication.sourceLsn().bits();
+    replication.source().execute(MANY_COMMANDS);
+    replication.catchUp();
+    Replication.eventually(
+        () -> {
+          replication.source().execute("COMMENT ON VIEW shown IS 'Only a new reading replaces an old one'");
+          awaitDefinitions(replication, replication.replica());
+          assertThat(replication.replica().rows(kept)).isEmpty();
+        });
   }
 
   @SideBySide
@@ -984,9 +1031,19 @@ class LastRevokeTest {
     replication.catchUp();
     replication.source().execute("COMMENT ON TABLE cards IS 'This DDL is read in time'");
     copies.forEach(copy -> awaitDefinitions(replication, copy));
+    return promoteAfter(replication, copies, () -> replication.source().execute(statements), uri);
+  }
+
+  private interface Ddl {
+    void commit() throws SQLException;
+  }
+
+  private static PromotionReport promoteAfter(
+      Replication replication, List<Database> copies, Ddl unread, String uri) throws SQLException {
     try (OpenTransaction first = lockDefinitions(copies.get(0));
         OpenTransaction last = lockDefinitions(copies.get(copies.size() - 1))) {
-      replication.source().execute(statements, "INSERT INTO cards VALUES (1)");
+      unread.commit();
+      replication.source().execute("INSERT INTO cards VALUES (1)");
       replication.catchUp();
       replication.run().kill();
       for (Database copy : copies) {

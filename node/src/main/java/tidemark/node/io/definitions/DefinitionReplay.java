@@ -28,6 +28,9 @@ import tidemark.node.Json;
  * names.
  */
 public final class DefinitionReplay {
+  /** A copy keeps more than this many of the reports that its readings have seen. */
+  static final int KEPT_REPORTS = 256;
+
   /** The owner of what belongs to no object. */
   private static final int REST = 0;
 
@@ -80,6 +83,9 @@ public final class DefinitionReplay {
   /** The objects that have changed, and could not be printed since. */
   private final Set<Integer> unprinted = new HashSet<>();
 
+  /** The transaction of each report that the reading has seen, in order. */
+  private final List<Long> alreadyRead = new ArrayList<>();
+
   private boolean inDoubt;
 
   public DefinitionReplay(DefinitionReading reading) {
@@ -96,6 +102,9 @@ public final class DefinitionReplay {
       owners.add(REST);
     }
     boolean unread = reading.snapshot().missesAny(List.of(transaction));
+    if (!unread) {
+      alreadyRead.add(transaction);
+    }
     // A reading's snapshot moves on while the catalogs look the same, and so past a change that is
     // undone again.
     Map<Integer, Edit> edits =
@@ -123,6 +132,7 @@ public final class DefinitionReplay {
       }
       inDoubt |=
           !report.complete()
+              || mayHaveMissedPruned(report.snapshot())
               || concurrent.stream().anyMatch(other -> !canMerge(report, owners, other));
     }
     Map<Integer, Set<Item>> wanted = new HashMap<>();
@@ -179,6 +189,11 @@ public final class DefinitionReplay {
         && !other.renames()
         && (shared.isEmpty()
             || (!report.oldSnapshot() && other.edits().keySet().containsAll(shared)));
+  }
+
+  /** What such a report has printed could undo a change that only the reading has by now. */
+  private boolean mayHaveMissedPruned(TransactionSnapshot snapshot) {
+    return alreadyRead.size() > KEPT_REPORTS && snapshot.missesAny(alreadyRead.subList(0, 1));
   }
 
   private List<Past> missedBy(TransactionSnapshot snapshot) {

@@ -33,12 +33,14 @@ public final class StoredDefinitions {
    */
   private static final String PRUNE_REPORTS =
       """
+      WITH seen AS (
+        SELECT lsn FROM tidemark_data.redefinition,
+          (SELECT snapshot::jsonb FROM tidemark.definitions ORDER BY lsn LIMIT 1) oldest
+        WHERE transaction < (snapshot ->> 'xmax')::int8 AND NOT snapshot -> 'in_progress' @> to_jsonb(transaction))
       DELETE FROM tidemark_data.redefinition
-      USING (SELECT snapshot::jsonb FROM tidemark.definitions ORDER BY lsn LIMIT 1) oldest
-      WHERE lsn < (SELECT lsn FROM tidemark_data.redefinition ORDER BY lsn DESC OFFSET 256 LIMIT 1)
+      WHERE lsn IN (TABLE seen) AND lsn < (TABLE seen ORDER BY lsn DESC OFFSET %d LIMIT 1)
         AND lsn <= (SELECT collected FROM tidemark_data.shard)
-        AND transaction < (snapshot ->> 'xmax')::int8 AND NOT snapshot -> 'in_progress' @> to_jsonb(transaction)
-      """;
+      """.formatted(DefinitionReplay.KEPT_REPORTS);
 
   private final Session copy;
 
