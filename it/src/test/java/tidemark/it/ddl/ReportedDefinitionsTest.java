@@ -174,6 +174,19 @@ class ReportedDefinitionsTest {
     }
   }
 
+  /** Autovacuum locks a catalog for some milliseconds to truncate it, and a report can need any. */
+  @Test
+  void writingTheReportDoesNotFailTheCommandAtTheShortLockTimeout() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server, TABLES, "CREATE UNLOGGED TABLE staging ()")) {
+      source.execute(
+          """
+          CREATE OR REPLACE FUNCTION @.write_message(int8, text, json) RETURNS pg_lsn LANGUAGE plpgsql AS $$ BEGIN
+            ASSERT current_setting('lock_timeout') = '200ms', $2; RETURN NULL; END $$""",
+          "COMMENT ON TABLE t IS 'printed'",
+          "DROP TABLE staging");
+    }
+  }
+
   @Test
   void aCommandReportsWhatItChangesAndNotAllThatItsTransactionHas() throws SQLException {
     String each = "DO $$ BEGIN FOR i IN 1..20 LOOP EXECUTE format('%s', i); END LOOP; END $$";

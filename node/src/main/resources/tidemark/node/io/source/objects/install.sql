@@ -205,9 +205,9 @@ CREATE FUNCTION {name}.report_objects(text, text) RETURNS void
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {report_objects};
 
 CREATE FUNCTION {name}.report_unpublished_drops() RETURNS void
-  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' AS {report_unpublished_drops};
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '200ms' AS {report_unpublished_drops};
 CREATE FUNCTION {name}.report_definitions(text, text) RETURNS void
-  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' AS {report_definitions};
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '200ms' AS {report_definitions};
 -- Most commands need only the first, whose plan is smaller.
 CREATE FUNCTION {name}.print_definitions(oid[]) RETURNS text LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp {few_rows} AS {print_definitions};

@@ -1,6 +1,7 @@
 -- Part of the event trigger. It writes the definitions of the objects that a command has changed into the WAL, as
 -- SchemaChange.Redefined, so that they reach the replica with its commit. $1 is the event, $2 the tag. If anything goes
--- wrong it reports that it could not print them, and the command goes on.
+-- wrong it reports that it could not print them, and the command goes on. So only the blocks that catch errors have
+-- the short lock timeout.
 #variable_conflict use_column
 DECLARE
   _snapshot json := {snapshot}; -- All that follows sees at least this.
@@ -27,6 +28,7 @@ DECLARE
   _failed boolean := false;
 BEGIN
   BEGIN
+    SET LOCAL lock_timeout = '1ms';
     IF $1 = 'sql_drop' THEN
       SELECT array_agg(
           CASE
@@ -178,6 +180,7 @@ BEGIN
       WHERE id IS NOT NULL;
     END IF;
     PERFORM set_config('{name}.defined', array_to_string(_memory, ';'), true);
+    SET LOCAL lock_timeout = '200ms';
   EXCEPTION WHEN OTHERS THEN
     _failed := true;
   END;
@@ -192,6 +195,7 @@ BEGIN
       IF _batch = '{}' AND NOT _with_rest THEN
         _body := '{}';
       ELSE
+        SET LOCAL lock_timeout = '1ms';
         _body := CASE
           WHEN _with_rest THEN {name}.print_definitions_with_rest(_batch) ELSE {name}.print_definitions(_batch) END;
         IF octet_length(_body) <= {longest_report} THEN

@@ -22,10 +22,12 @@ BEGIN
     RETURN;
   END IF;
   BEGIN
+    SET LOCAL lock_timeout = '1ms';
     trace := to_regclass('{name}_notes.unpublished_drop');
     -- Once the notes' schema has been dropped, others can make one of its name.
     PERFORM setval(trace, (pg_current_wal_insert_lsn() - '0/0')::int8)
     FROM pg_class WHERE oid = trace AND pg_has_role(relowner, current_user, 'MEMBER');
+    SET LOCAL lock_timeout = '200ms';
   EXCEPTION WHEN OTHERS THEN
     NULL; -- The user's command must not fail for that.
   END;
