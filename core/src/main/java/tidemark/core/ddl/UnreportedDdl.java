@@ -192,9 +192,7 @@ public final class UnreportedDdl {
     }
     // A table that no report has made may have been made at any LSN. So may one that joins the
     // selection, but if another still has its name, it must not displace that one.
-    boolean proven =
-        !doubted.contains(id)
-            && (existing.contains(id) || reports.stream().anyMatch(Report::created));
+    boolean proven = !doubted.contains(id) && hasKnownOrigin(id, reports);
     return reports.stream().anyMatch(Report::described) && (proven || isNameTaken(state));
   }
 
@@ -259,8 +257,7 @@ public final class UnreportedDdl {
         String name = table.schema() + "." + table.name();
         boolean isNewSchema = !known.schemas.containsKey(table.schemaId());
         if (!known.tracked.containsKey(table.id())
-            && !existing.contains(table.id())
-            && ofOne.stream().noneMatch(Report::created)
+            && !hasKnownOrigin(table.id(), ofOne)
             && selectsDropped.filter(selects -> selects.test(name)).isPresent()
             && !(isNewSchema && known.schemas.containsValue(table.schema()))
             && !isNameTaken(
@@ -274,6 +271,28 @@ public final class UnreportedDdl {
       }
     }
     return added.isEmpty() ? Optional.empty() : Optional.of(outlines.reducedTo(added, schemas));
+  }
+
+  /**
+   * The tables whose drop is among these reports, and closes nothing. Capture may pass their
+   * creation before their drop, so the next look has to count them as existing.
+   */
+  public Set<Integer> harmlessDrops(Set<Report> reported) {
+    Set<Integer> harmless = new HashSet<>();
+    reported.stream()
+        .collect(Collectors.groupingBy(Report::id))
+        .forEach(
+            (id, reports) -> {
+              if (reports.stream().anyMatch(it -> it.drop().isPresent())
+                  && hasKnownOrigin(id, reports)) {
+                harmless.add(id);
+              }
+            });
+    return harmless;
+  }
+
+  private boolean hasKnownOrigin(int id, List<Report> reports) {
+    return existing.contains(id) || reports.stream().anyMatch(Report::created);
   }
 
   /** False if the change adds tables that are gone by now, and so have no file. */

@@ -177,7 +177,8 @@ class ReportedDefinitionsTest {
   /** Autovacuum locks a catalog for some milliseconds to truncate it, and a report can need any. */
   @Test
   void writingTheReportDoesNotFailTheCommandAtTheShortLockTimeout() throws SQLException {
-    try (WatchedSource source = WatchedSource.on(server, TABLES, "CREATE UNLOGGED TABLE staging ()")) {
+    try (WatchedSource source =
+        WatchedSource.on(server, TABLES, "CREATE UNLOGGED TABLE staging ()")) {
       source.execute(
           """
           CREATE OR REPLACE FUNCTION @.write_message(int8, text, json) RETURNS pg_lsn LANGUAGE plpgsql AS $$ BEGIN

@@ -228,6 +228,24 @@ class UnreportedHistoryTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void stagingTablesThatComeAndGoCloseNothing() {
+    try (Replication replication = replicate(Servers.newDatabase(Postgres.Version.V17))) {
+      replication
+          .source()
+          .execute(
+              """
+          DO $$ BEGIN FOR i IN 1..300 LOOP
+            CREATE UNLOGGED TABLE staging (id int); COMMIT;
+            INSERT INTO bystander VALUES (i); COMMIT;
+            DROP TABLE staging; COMMIT;
+          END LOOP; END $$""");
+      replication.assertSame();
+      assertThat(replication.run().log()).doesNotContain("without a report", "resyncing table");
+    }
+  }
+
   private static Replication replicate(Database source) {
     source.execute(TABLES);
     Replication replication =

@@ -122,7 +122,8 @@ class LastRevokeTest {
       try (OpenTransaction migration =
           OpenTransaction.on(replication.source(), "BEGIN; COMMENT ON COLUMN cards.id IS 'late'")) {
         revokeAndHaveItPruned(replication);
-        promoteAfter(replication, List.of(replica), () -> migration.execute("COMMIT"), replica.uri());
+        promoteAfter(
+            replication, List.of(replica), () -> migration.execute("COMMIT"), replica.uri());
       }
 
       assertThat(refusal(replica, READ)).isEqualTo("42501");
@@ -132,12 +133,15 @@ class LastRevokeTest {
   private static void revokeAndHaveItPruned(Replication replication) {
     replication.catchUp();
     replication.source().execute("REVOKE SELECT ON cards FROM pg_monitor");
-    String kept = "SELECT FROM tidemark_data.redefinition WHERE lsn <= " + replication.sourceLsn().bits();
+    String kept =
+        "SELECT FROM tidemark_data.redefinition WHERE lsn <= " + replication.sourceLsn().bits();
     replication.source().execute(MANY_COMMANDS);
     replication.catchUp();
     Replication.eventually(
         () -> {
-          replication.source().execute("COMMENT ON VIEW shown IS 'Only a new reading replaces an old one'");
+          replication
+              .source()
+              .execute("COMMENT ON VIEW shown IS 'Only a new reading replaces an old one'");
           awaitDefinitions(replication, replication.replica());
           assertThat(replication.replica().rows(kept)).isEmpty();
         });

@@ -118,7 +118,8 @@ final class Promotions {
                 .allMatch(what -> arguments.contains("--accept=without:" + what));
     boolean hasAllDdl =
         arguments.contains("--source-lost")
-            && (arguments.contains("--accept-old-grants") || !report.text().contains("--accept-old-grants"));
+            && (arguments.contains("--accept-old-grants")
+                || !report.text().contains("--accept-old-grants"));
     assertThat(code).as(log).isEqualTo(equal || hasAllDdl ? 0 : 1);
     return report;
   }

@@ -41,7 +41,9 @@ public final class Differences {
 
   /** For a promotion without the source, which has to have all DDL up to its final LSN. */
   public static Optional<Problem> afterLoss(PromotionReport report) {
-    if (report.leftOut().stream().map(LeftOut::what).noneMatch(ConversionSteps.PROOF_OF_GRANTS::equals)) {
+    if (report.leftOut().stream()
+        .map(LeftOut::what)
+        .noneMatch(ConversionSteps.PROOF_OF_GRANTS::equals)) {
       return Optional.empty();
     }
     return Optional.of(

@@ -40,7 +40,8 @@ public final class StoredDefinitions {
       DELETE FROM tidemark_data.redefinition
       WHERE lsn IN (TABLE seen) AND lsn < (TABLE seen ORDER BY lsn DESC OFFSET %d LIMIT 1)
         AND lsn <= (SELECT collected FROM tidemark_data.shard)
-      """.formatted(DefinitionReplay.KEPT_REPORTS);
+      """
+          .formatted(DefinitionReplay.KEPT_REPORTS);
 
   private final Session copy;
 

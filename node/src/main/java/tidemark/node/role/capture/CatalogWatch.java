@@ -1,5 +1,6 @@
 package tidemark.node.role.capture;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -117,6 +118,9 @@ final class CatalogWatch {
   private Set<Report> scanned = Set.of();
 
   private Lsn scannedUpTo = Lsn.ZERO;
+
+  /** See {@link UnreportedDdl#harmlessDrops}. */
+  private Set<Integer> harmlessDrops = Set.of();
 
   private Lsn commitLimit = Lsn.ZERO;
 
@@ -246,6 +250,7 @@ final class CatalogWatch {
       ddl = compare(probe, catalog, versions);
     }
     Optional<Set<Report>> reported = reportsFor(probe, ddl);
+    harmlessDrops = reported.map(ddl::harmlessDrops).orElse(harmlessDrops);
     // Without its publications, the replica is to stay as it is at the last LSN that had them.
     List<SchemaChange> changes =
         reported.isPresent()
@@ -283,7 +288,9 @@ final class CatalogWatch {
     Set<Integer> examined = new TreeSet<>(versions.byId().keySet());
     examined.addAll(catalog.source().relations().keySet());
     examined.removeAll(agreed.keySet());
-    Set<Integer> existing = baseline.versions().map(it -> it.byId().keySet()).orElse(Set.of());
+    Set<Integer> existing =
+        Sets.union(
+            baseline.versions().map(it -> it.byId().keySet()).orElse(Set.of()), harmlessDrops);
     UnreportedDdl ddl = new UnreportedDdl(catalog, examined, probe.outline(examined), existing);
     if (examined.contains(QuickVersions.TYPES) && !compareTypes(probe, catalog, ddl)) {
       examined.remove(QuickVersions.TYPES);
