@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
@@ -230,6 +232,58 @@ class UpgradeObstaclesTest {
         assertThat(refusal(replica, "SET ROLE pg_monitor; SELECT v FROM accounts"))
             .isEqualTo("42501");
         assertThat(refusal(replica, "INSERT INTO accounts VALUES (1)")).isEqualTo("23505");
+      }
+    }
+  }
+
+  /** The older release dies before it has read the definitions with the new partition. */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aParentWithAnUnknownPartitionIsNotLeftOutUnasked(boolean isApplied) throws Exception {
+    try (Postgres server = Servers.small(Postgres.Version.DEFAULT);
+        Releases releases = new Releases()) {
+      Database source = server.createDatabase("ledger");
+      Database replica = Servers.newDatabase();
+      source.execute(
+          TABLE,
+          "CREATE TABLE days (id int PRIMARY KEY) PARTITION BY RANGE (id)",
+          "CREATE TABLE monday PARTITION OF days FOR VALUES FROM (0) TO (10); INSERT INTO days VALUES (1)");
+      String next =
+          WRITE
+              + "; CREATE TABLE tuesday PARTITION OF days FOR VALUES FROM (10) TO (20); INSERT INTO days VALUES (11)";
+      try (Replication replication = start(releases, source, replica, UnaryOperator.identity())) {
+        replication.assertSame();
+        replication.awaitRows(replica, "SELECT count(*) > 0 FROM tidemark.definitions", "t");
+        OpenTransaction unread =
+            OpenTransaction.on(replica, "BEGIN; LOCK tidemark.definitions IN SHARE MODE");
+        try (unread) {
+          if (isApplied) {
+            replication.assertSameAfter(next);
+            replication.run().kill();
+          } else {
+            UpgradeTest.stopWithABacklog(replication, replica, next);
+          }
+          server.kill();
+          replica.execute(
+              "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity"
+                  + " WHERE datname = current_database() AND application_name ^@ 'tidemark'");
+        }
+        releases.useThis();
+        LocalCluster cluster = replication.cluster();
+        String refusal = finish(cluster.command("promote", "--source-lost", "--yes"), 1);
+        assertThat(refusal).contains("add: --without-table public.days");
+        assertThat(replica.value("SELECT to_regclass('tidemark.promotion') IS NULL")).isEqualTo("t");
+        assertThat(isUpgraded(replica)).isEqualTo(!isApplied);
+        if (isApplied) {
+          assertThat(refusal).contains("Run the older release's");
+          releases.useFirst();
+          finish(cluster.command("promote", "--source-lost", "--yes"), 0);
+        } else {
+          finish(cluster.command("promote", "--source-lost", "--yes", "--without-table=public.days"), 0);
+          replica.execute("CREATE VIEW days AS TABLE monday UNION ALL TABLE tuesday");
+        }
+        assertThat(replica.value("SELECT sum(id) FROM days")).isEqualTo("12");
       }
     }
   }

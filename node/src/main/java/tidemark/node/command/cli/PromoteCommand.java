@@ -100,7 +100,7 @@ final class PromoteCommand implements Callable<Integer> {
             .map(known -> site(known).servers())
             .orElseGet(() -> Promotion.serversBehind(OptionConverters.replica(replica.get())));
     Optional<String> id = config.flatMap(this::checkBelongsTogether);
-    UpgradeForPromotion.run(servers, sourceLost, confirmation);
+    UpgradeForPromotion.run(servers, sourceLost, choice(), confirmation);
     Optional<PromotionReport> report;
     try {
       report = attempt(config, id, servers);
@@ -160,13 +160,17 @@ final class PromoteCommand implements Callable<Integer> {
     if (acceptOldGrants) {
       promotion.acceptOldGrants();
     }
-    promotion.choose(new PromotionChoice(atLastWhole, Set.copyOf(withoutTables)));
+    promotion.choose(choice());
     Optional<PromotionInputs> begun = promotion.begun();
     if (begun.isEmpty() && id.isPresent()) {
       promotion.checkBelongsTo(id.get()); // A server may have been too slow for the first check.
     }
     return promotion.run(
         begun.isPresent() ? resume(promotion, begun.get(), config) : drain(promotion, config));
+  }
+
+  private PromotionChoice choice() {
+    return new PromotionChoice(atLastWhole, Set.copyOf(withoutTables));
   }
 
   private PromotionInputs resume(

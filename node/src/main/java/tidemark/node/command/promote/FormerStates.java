@@ -139,7 +139,8 @@ final class FormerStates {
         copy.session().execute("BEGIN");
         new FormerState(copy.session()).restoreBookkeeping();
       }
-      endings.choose(choice);
+      UnknownPartitions.check(
+ endings.shards().get(0).session(), endings.choose(choice).lsn(), choice);
     } finally {
       for (SiteServer copy : goingBack) {
         copy.session().execute("ROLLBACK");

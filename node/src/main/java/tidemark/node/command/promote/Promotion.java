@@ -333,7 +333,10 @@ public final class Promotion {
     } else if (begun().isEmpty()) {
       ReachableServers.Best best = reachable.best(inputs.gate());
       reachable.check(best, inputs.gate());
-      reachable.endings(best).choose(choiceFor(inputs));
+      Lsn end = reachable.endings(best).choose(choiceFor(inputs)).lsn();
+      if (!inputs.planned()) {
+        UnknownPartitions.check(best.shards().get(0).session(), end, choice);
+      }
       new PreFenceChecks(best).beforeFencing(inputs);
       // Queues prove nothing if they may have been restored together with the replica.
       if (inputs.gate().equals(Lsn.ZERO) || canQueuesGoBack) {

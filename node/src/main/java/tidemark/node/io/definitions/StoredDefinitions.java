@@ -100,6 +100,8 @@ public final class StoredDefinitions {
     Optional<KnownDefinitions> first = Optional.empty();
     for (DefinitionReading reading : around(lsn)) {
       DefinitionReplay replay = new DefinitionReplay(reading);
+      // A copy that is yet to be upgraded has no reports.
+      if (copy.hasRelation("tidemark_data.redefinition")) {
       copy.list(
           "SELECT lsn, report FROM tidemark_data.redefinition WHERE lsn <= ? ORDER BY lsn, position",
           row -> {
@@ -108,6 +110,7 @@ public final class StoredDefinitions {
             return true;
           },
           lsn.bits());
+      }
       Optional<KnownDefinitions> known =
           Optional.of(new KnownDefinitions(reading, replay.body(), replay.hasAllDdl(definers)));
       if (known.get().hasAllDdl()) {

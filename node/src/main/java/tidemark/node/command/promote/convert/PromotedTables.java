@@ -46,6 +46,7 @@ public final class PromotedTables {
   private final Map<Integer, List<Relation>> children = new HashMap<>();
   private final Map<Integer, Set<Integer>> members = new HashMap<>();
   private final Set<String> mismatches = new TreeSet<>();
+  private final List<ParentTable> undescribed = new ArrayList<>();
   private final Set<Integer> newTables;
   private final Set<Integer> withRows;
 
@@ -70,6 +71,7 @@ public final class PromotedTables {
         keep(parent.id(), Sql.name(parent), declared(parent.columns()));
       } else {
         mismatches.add(catalog.nameOf(parent.id()));
+        undescribed.add(parent);
       }
     }
     for (Table table : catalog.tables()) {
@@ -305,6 +307,19 @@ public final class PromotedTables {
     return catalog.parents().stream()
         .filter(parent -> !kept.containsKey(parent.id()))
         .map(Sql::name)
+        .toList();
+  }
+
+  /** The names of the parents that are left out only because the definitions lack something. */
+  public List<String> undescribedParents() {
+    return undescribed.stream()
+        .filter(parent -> !catalog.closed().containsKey(parent.id()))
+        .filter(
+            parent ->
+                parent.members().stream()
+                    .allMatch(id -> !catalog.isClosed(id) || catalog.isClosedIntact(id)))
+        .map(parent -> catalog.nameOf(parent.id()))
+        .sorted()
         .toList();
   }
 
