@@ -117,6 +117,29 @@ class SourceInstallationTest {
     }
   }
 
+  /** Its owner can rename a schema, whoever has put functions for event triggers there. */
+  @Test
+  void aSchemaWithOtherEventTriggersIsNotUpgraded() {
+    Database database = server.createDatabase("audited");
+    String name = "tidemark_000000000000_1";
+    database.execute(
+        DelegatedInstall.script("plain", WatchedSource.SELECTION),
+        """
+        CREATE SCHEMA %1$s AUTHORIZATION plain;
+        CREATE FUNCTION %1$s.audit() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
+        CREATE EVENT TRIGGER audit_start ON ddl_command_start EXECUTE FUNCTION %1$s.audit();
+        CREATE EVENT TRIGGER audit_drop ON sql_drop EXECUTE FUNCTION %1$s.audit();
+        CREATE EVENT TRIGGER audit_end ON ddl_command_end EXECUTE FUNCTION %1$s.audit();
+        SET ROLE plain; CREATE DOMAIN %1$s.anchor AS int CONSTRAINT anchor CHECK (true);
+        CREATE FUNCTION %1$s.run_own_ddl(text, bool) RETURNS void LANGUAGE plpgsql AS 'BEGIN ASSERT false; END'
+        """
+            .formatted(name));
+    String grants =
+        database.value("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark_grants_'");
+    assertThat(refusal(database, "SET ROLE plain; SELECT %s.upgrade('%s')".formatted(grants, name)))
+        .isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"postgres", "plain"})
   void nothingIsGrantedByAccidentAndNoSearchPathCanBeSteered(String role) throws SQLException {

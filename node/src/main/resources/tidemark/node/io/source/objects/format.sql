@@ -3,5 +3,6 @@
 SELECT coalesce(
   (SELECT substring(prosrc FROM '[0-9]+')::int FROM pg_proc
    WHERE proname = 'stored_format' AND pronamespace = to_regnamespace('{name}')), 5)
-FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid WHERE pronamespace = to_regnamespace('{name}')
+FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid
+WHERE pronamespace = to_regnamespace('{name}') AND evtname ^@ '{name}_'
 HAVING count(*) >= 3

@@ -1,4 +1,5 @@
--- See SourceUpgrade. Only an administrator can make event triggers, so a schema that has them is no impostor's.
+-- See SourceUpgrade. Only an administrator can name an event trigger, so a schema that has those of its name is no
+-- impostor's.
 DECLARE
   stored int;
 BEGIN
