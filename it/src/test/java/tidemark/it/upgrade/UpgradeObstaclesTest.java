@@ -236,6 +236,28 @@ class UpgradeObstaclesTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aViewThatCannotBeReplacedStaysAndHoldsNothingUp() throws Exception {
+    Database source = Servers.newDatabase();
+    Database replica = Servers.newDatabase();
+    source.execute(TABLE, "CREATE TABLE other AS TABLE accounts");
+    try (Releases releases = new Releases();
+        Replication replication = start(releases, source, replica, UnaryOperator.identity())) {
+      replication.assertSame();
+      replica.execute("ALTER VIEW accounts RENAME v TO w");
+      releases.useThis();
+      replication.run().restart();
+      eventually(
+          () -> assertThat(isUpgraded(replica)).as(replication.cluster()::logTails).isTrue());
+      source.execute(WRITE);
+      replication.awaitRows(replica, "SELECT sum(w) FROM accounts", "20");
+      assertThat(replication.run().log())
+          .contains("the view public.accounts on")
+          .doesNotContain("the view public.other on");
+    }
+  }
+
   /** The older release dies before it has read the definitions with the new partition. */
   @SideBySide
   @ParameterizedTest
@@ -273,14 +295,17 @@ class UpgradeObstaclesTest {
         LocalCluster cluster = replication.cluster();
         String refusal = finish(cluster.command("promote", "--source-lost", "--yes"), 1);
         assertThat(refusal).contains("add: --without-table public.days");
-        assertThat(replica.value("SELECT to_regclass('tidemark.promotion') IS NULL")).isEqualTo("t");
+        assertThat(replica.value("SELECT to_regclass('tidemark.promotion') IS NULL"))
+            .isEqualTo("t");
         assertThat(isUpgraded(replica)).isEqualTo(!isApplied);
         if (isApplied) {
           assertThat(refusal).contains("Run the older release's");
           releases.useFirst();
           finish(cluster.command("promote", "--source-lost", "--yes"), 0);
         } else {
-          finish(cluster.command("promote", "--source-lost", "--yes", "--without-table=public.days"), 0);
+          finish(
+              cluster.command("promote", "--source-lost", "--yes", "--without-table=public.days"),
+              0);
           replica.execute("CREATE VIEW days AS TABLE monday UNION ALL TABLE tuesday");
         }
         assertThat(replica.value("SELECT sum(id) FROM days")).isEqualTo("12");

@@ -197,9 +197,38 @@ public final class ServerUpgrade {
     if (next.isEmpty()) {
       return false;
     }
-    renewal.renew(Set.copyOf(next));
+    renewViews(renewal, next);
+    renewal.renewInternals(Set.copyOf(next));
     session.call("UPDATE tidemark_data.upgrade SET renewed = ?", next.get(next.size() - 1));
     return true;
+  }
+
+  /**
+   * A view that the server refuses to replace stays as it is, and works as it did. To fail would
+   * leave a server that neither release can feed.
+   */
+  private void renewViews(Renewal renewal, List<Integer> relations) throws SQLException {
+    session.execute("SAVEPOINT views");
+    try {
+      renewal.renewViews(Set.copyOf(relations));
+      session.execute("RELEASE views");
+    } catch (SQLException e) {
+      if (!Database.isRejection(e)) {
+        throw e;
+      }
+      session.execute("ROLLBACK TO views; RELEASE views");
+      int half = relations.size() / 2;
+      if (half > 0) {
+        renewViews(renewal, relations.subList(0, half));
+        renewViews(renewal, relations.subList(half, relations.size()));
+      } else {
+        LOG.warn(
+            "the view {} on {} keeps the older release's definition: {}; remove the cause, and run \"tidemark resync\" for that table",
+            renewal.nameOf(relations.get(0)),
+            uri,
+            Database.firstLine(e));
+      }
+    }
   }
 
   private boolean finish() throws SQLException {

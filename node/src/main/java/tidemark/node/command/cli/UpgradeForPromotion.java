@@ -18,7 +18,11 @@ import tidemark.node.command.promote.UnknownPartitions;
 final class UpgradeForPromotion {
   private UpgradeForPromotion() {}
 
-  static void run(List<DatabaseUri> servers, boolean sourceLost, PromotionChoice choice, ConfirmationPrompt confirmation)
+  static void run(
+      List<DatabaseUri> servers,
+      boolean sourceLost,
+      PromotionChoice choice,
+      ConfirmationPrompt confirmation)
       throws Exception {
     SiteUpgrade site = SiteUpgrade.survey(servers);
     site.requireNoPromotion();

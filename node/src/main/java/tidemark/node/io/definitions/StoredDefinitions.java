@@ -102,14 +102,15 @@ public final class StoredDefinitions {
       DefinitionReplay replay = new DefinitionReplay(reading);
       // A copy that is yet to be upgraded has no reports.
       if (copy.hasRelation("tidemark_data.redefinition")) {
-      copy.list(
-          "SELECT lsn, report FROM tidemark_data.redefinition WHERE lsn <= ? ORDER BY lsn, position",
-          row -> {
-            replay.apply(
-                new Lsn(row.getLong(1)), Json.read(row.getString(2), SchemaChange.Redefined.class));
-            return true;
-          },
-          lsn.bits());
+        copy.list(
+            "SELECT lsn, report FROM tidemark_data.redefinition WHERE lsn <= ? ORDER BY lsn, position",
+            row -> {
+              replay.apply(
+                  new Lsn(row.getLong(1)),
+                  Json.read(row.getString(2), SchemaChange.Redefined.class));
+              return true;
+            },
+            lsn.bits());
       }
       Optional<KnownDefinitions> known =
           Optional.of(new KnownDefinitions(reading, replay.body(), replay.hasAllDdl(definers)));

@@ -49,7 +49,7 @@ public final class CopyRenewal implements Renewal {
   }
 
   @Override
-  public void renew(Set<Integer> relations) throws SQLException {
+  public void renewInternals(Set<Integer> relations) throws SQLException {
     List<Table> tables =
         catalog.tables().stream().filter(table -> relations.contains(table.id())).toList();
     List<String> script = new ArrayList<>();
@@ -59,25 +59,39 @@ public final class CopyRenewal implements Renewal {
         script.add(layout.routines().functions(RetiredObjects.parkedIn(session, layout)));
       }
     }
-    Set<Integer> shown = new TreeSet<>(relations);
-    if (!behindHead || new ViewDeferral(session, true).isPending()) {
-      shown.removeAll(ids("SELECT unnest(touched) FROM tidemark_data.catalog WHERE NOT shown"));
-    }
-    ViewFloors floors = new ViewFloors(session);
     if (behindHead) {
+      Set<Integer> shown = shownAmong(relations);
       for (Table table : tables) {
         if (shown.contains(table.id())) {
-          floors
+          new ViewFloors(session)
               .onShard(table)
               .ifPresent(since -> script.add(new ShardView(table).create(catalog, since)));
         }
       }
-    } else if (!isBeingFilled()) {
-      Map<Integer, Lsn> since = floors.ofReaders(catalog, shown);
+    }
+    session.execute(String.join(";\n", script));
+  }
+
+  @Override
+  public void renewViews(Set<Integer> relations) throws SQLException {
+    if (!behindHead && !isBeingFilled()) {
+      Map<Integer, Lsn> since = new ViewFloors(session).ofReaders(catalog, shownAmong(relations));
       new StorageMigration(session, false, new RetiredObjects(Lsn.ZERO, 0))
           .show(CatalogDiff.ofViews(catalog, since.keySet()), since);
     }
-    session.execute(String.join(";\n", script));
+  }
+
+  @Override
+  public String nameOf(int relation) {
+    return catalog.nameOf(relation);
+  }
+
+  private Set<Integer> shownAmong(Set<Integer> relations) throws SQLException {
+    Set<Integer> shown = new TreeSet<>(relations);
+    if (!behindHead || new ViewDeferral(session, true).isPending()) {
+      shown.removeAll(ids("SELECT unnest(touched) FROM tidemark_data.catalog WHERE NOT shown"));
+    }
+    return shown;
   }
 
   private boolean isBeingFilled() throws SQLException {

@@ -10,6 +10,11 @@ public interface Renewal {
   /** How many fit into the server's lock table. */
   int relationsPerTransaction() throws SQLException;
 
-  /** In the caller's transaction. */
-  void renew(Set<Integer> relations) throws SQLException;
+  /** What is in Tidemark's own schemas. In the caller's transaction. */
+  default void renewInternals(Set<Integer> relations) throws SQLException {}
+
+  /** The views that readers use, which users may have altered. In the caller's transaction. */
+  void renewViews(Set<Integer> relations) throws SQLException;
+
+  String nameOf(int relation);
 }

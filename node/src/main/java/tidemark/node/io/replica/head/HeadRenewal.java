@@ -70,7 +70,12 @@ public final class HeadRenewal implements Renewal {
   }
 
   @Override
-  public void renew(Set<Integer> relations) throws SQLException {
+  public String nameOf(int relation) {
+    return catalog.nameOf(relation);
+  }
+
+  @Override
+  public void renewViews(Set<Integer> relations) throws SQLException {
     ViewFloors floors = new ViewFloors(session);
     Map<Integer, Lsn> since = floors.ofReaders(catalog, relations);
     ReaderViews views = new ReaderViews(CatalogDiff.ofViews(catalog, since.keySet()));
