@@ -127,6 +127,8 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [After a lost source, a promotion lacked DDL that had been published](promotion-lost-published-ddl.md) |
 | Lost data | [After a lost source, a promotion left out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
 | Lost data | [After a lost source, a promotion left out a table whose resync had been requested](promotion-leaves-out-a-table-in-its-resync.md) |
+| Lost data | [A waiting site went on past a partition that it could not create](site-went-on-past-a-partition-that-it-could-not-create.md) |
+| Lost data | [A copy that was filled anew lost the changes of a table in a requested resync](former-state-lacked-the-changes-of-a-requested-resync.md) |
 | Lost data | [After a lost source, a second site was promoted beside the first](second-site-was-promoted-after-a-lost-source.md) |
 | Lost data | [After a lost source, two sites were promoted at once](two-sites-were-promoted-at-once.md) |
 | Lost data | [After `pg_restore --clean` a replica answered with old rows, even under the newest LSN](clean-restore-left-a-mixture-that-was-opened.md) |

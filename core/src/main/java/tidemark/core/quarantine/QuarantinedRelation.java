@@ -3,7 +3,9 @@ package tidemark.core.quarantine;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
@@ -41,6 +43,25 @@ public record QuarantinedRelation(
 
   public boolean closes(Lsn lsn) {
     return lsn.covers(since.lsn()) && !lsn.covers(until);
+  }
+
+  /**
+   * Whether this relation closes a parent with another member that the server had whole just
+   * before. The parent's readers then lose rows that they have had.
+   *
+   * @param before the source's catalog just below {@code since}
+   * @param after that at {@code since}
+   */
+  public boolean closesWholeParent(
+      Catalog before, Catalog after, Collection<QuarantinedRelation> quarantined) {
+    Set<Integer> uncreated =
+        quarantined.stream()
+            .filter(each -> each.form != StorageForm.FULL && each.closes(since.justBefore().lsn()))
+            .map(QuarantinedRelation::id)
+            .collect(Collectors.toSet());
+    return after.parentsOf(id).stream()
+        .flatMap(parent -> parent.members().stream())
+        .anyMatch(member -> before.hasBeenWhole(member) && !uncreated.contains(member));
   }
 
   /**

@@ -75,6 +75,13 @@ public record Catalog(
                             && parent.members().stream().anyMatch(closed::containsKey)));
   }
 
+  /** Those above the relation, at any height. */
+  public List<ParentTable> parentsOf(int relation) {
+    return parents.stream()
+        .filter(parent -> parent.id() != relation && parent.members().contains(relation))
+        .toList();
+  }
+
   public boolean isStale(int table) {
     return !closed.isEmpty() && closed.containsKey(table) && closed.get(table).token() == STALE;
   }

@@ -9,10 +9,14 @@ import static tidemark.it.promotion.Promotions.promote;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -36,6 +40,18 @@ class MissingTableTest {
 
   private static final String TICK = "INSERT INTO ticks DEFAULT VALUES";
   private static final String TICKS = "SELECT count(*) FROM ticks";
+  private static final String WAITS_FOR =
+      "SELECT wait_tables FROM tidemark.status WHERE wait_cause = 'closed_table'";
+
+  private static final String FORBID_STORAGE =
+      """
+      CREATE FUNCTION public.forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+        IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_identity ~ '^tidemark_data.versions_bad_') THEN
+          RAISE 'not here';
+        END IF;
+      END $$;
+      CREATE EVENT TRIGGER forbid ON ddl_command_end EXECUTE FUNCTION public.forbid()
+      """;
 
   @SideBySide
   @Test
@@ -166,6 +182,91 @@ class MissingTableTest {
       source.execute(ONE.formatted(1));
       finish(replication.cluster().command("resync", "archive"), 0);
       replication.assertSame();
+    }
+  }
+
+  /**
+   * The replica can compute no {@code f::text}, and creates no table that is named {@code bad_}.
+   */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "OLD_TO_NEW_SHARDS"})
+  void anUncreatablePartitionHoldsASiteOnlyIfItClosesRowsThatWereWhole(Pairing pairing) {
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = source(server);
+      source.execute(
+          "CREATE TABLE days (day int PRIMARY KEY) PARTITION BY LIST (day)",
+          "CREATE TABLE first PARTITION OF days FOR VALUES IN (1); INSERT INTO days VALUES (1)");
+      try (Pairing.Running running = pairing.start(source)) {
+        Replication replication = running.replication();
+        Database replica = replication.replica();
+        replication.catchUp();
+        running.copies().forEach(copy -> copy.execute(FORBID_STORAGE));
+        source.execute(
+            "CREATE TABLE rates (f float8, t text GENERATED ALWAYS AS (f::text) STORED) PARTITION BY LIST (f)",
+            "CREATE TABLE one PARTITION OF rates FOR VALUES IN (1)",
+            "CREATE TABLE two PARTITION OF rates FOR VALUES IN (2)",
+            "CREATE TABLE bad_copy AS TABLE archive",
+            TICK);
+        replication.awaitRows(replica, TICKS, "1");
+        assertThat(List.of("rates", "bad_copy"))
+            .allMatch(table -> refusal(replica, "TABLE " + table).equals("40001"));
+        source.execute("DROP TABLE rates, bad_copy");
+
+        source.execute(
+            "CREATE TABLE bad_second (LIKE days); ALTER TABLE days ATTACH PARTITION bad_second FOR VALUES IN (2)",
+            "INSERT INTO days VALUES (2); " + TICK);
+        replication.awaitRows(replica, WAITS_FOR, "{public.bad_second}");
+        assertThat(replica.value(TICKS)).isEqualTo("1");
+        running.copies().forEach(copy -> copy.execute("ALTER EVENT TRIGGER forbid DISABLE"));
+        replication.awaitRows(replica, "SELECT count(*), (%s) FROM days".formatted(TICKS), "2|2");
+
+        running.copies().forEach(copy -> copy.execute("ALTER EVENT TRIGGER forbid ENABLE"));
+        source.execute(
+            "CREATE TABLE bad_third PARTITION OF days FOR VALUES IN (3)",
+            "INSERT INTO days VALUES (3); " + TICK);
+        replication.awaitRows(replica, WAITS_FOR, "{public.bad_third}");
+        server.halt();
+        assertThat(finish(replication.cluster().command("promote", "--source-lost", "--yes"), 1))
+            .contains("add: --at-last-whole", "public.days would be left out with it");
+        promote(replication.cluster(), "--source-lost", "--at-last-whole");
+        assertThat(running.promoted().value("SELECT count(*), (%s) FROM days".formatted(TICKS)))
+            .isEqualTo("2|2");
+      }
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "OLD_TO_NEW_SHARDS"})
+  void aRequestedResyncThatAResyncOfAllCutsShortLosesNoChange(Pairing pairing) throws SQLException {
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = source(server);
+      source.execute("INSERT INTO archive SELECT generate_series(2, 50), 1");
+      try (Pairing.Running running =
+          pairing.start(source, it -> it.plan(Map.of("public.archive", "0-7")))) {
+        Replication replication = running.replication();
+        LocalCluster cluster = replication.cluster();
+        replication.catchUp();
+        running.copies().forEach(copy -> copy.execute(FormerStateTest.HOLD_UP_SYNC));
+        try (OpenTransaction unused =
+            OpenTransaction.on(source, "BEGIN; INSERT INTO archive VALUES (0)")) {
+          finish(cluster.command("resync", "archive", "--no-wait"), 0);
+          source.execute(
+              "UPDATE archive SET id = -id WHERE id < 20; DELETE FROM archive WHERE id = 30", TICK);
+          replication.awaitRows(replication.replica(), TICKS, "1");
+          replication.run().kill();
+        }
+        running.promoted().execute("UPDATE tidemark_data.full_resync SET requested = true");
+        replication.run().restart();
+        eventually(() -> assertThat(running.promoted().rows(FormerStateTest.HELD_UP)).isNotEmpty());
+        List<String> rows = source.rows("TABLE archive");
+        server.halt();
+
+        promote(cluster, "--source-lost", "--replica=" + replication.replica().uri());
+        assertThat(running.promoted().rows("TABLE archive"))
+            .containsExactlyInAnyOrderElementsOf(rows);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.quarantine.PromotionChoice;
@@ -41,10 +42,20 @@ record Endings(List<SiteServer> shards, Lsn lowest, TimedLsn received) {
         if (!catalog.isClosedIntact(each.getKey())
             || !new MissedReplay(catalog.table(each.getKey()).orElseThrow(), end.lsn())
                 .isPossibleOn(copy.session())) {
-          missing.put(catalog.nameOf(each.getKey()), each.getValue().reason());
+          missing.put(
+              catalog.nameOf(each.getKey()),
+              each.getValue().reason() + parentsLeftOut(catalog, each.getKey()));
         }
       }
     }
     return new Ending(end, missing);
+  }
+
+  private static String parentsLeftOut(Catalog catalog, int relation) {
+    return catalog.parentsOf(relation).stream()
+        .map(
+            parent ->
+                " Its parent %s would be left out with it.".formatted(catalog.nameOf(parent.id())))
+        .collect(Collectors.joining());
   }
 }

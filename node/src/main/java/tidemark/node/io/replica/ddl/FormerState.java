@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import tidemark.core.apply.StagedChanges;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.UserType;
@@ -32,7 +33,8 @@ public record FormerState(Session session) {
           "tidemark_data.last_whole",
           "tidemark_data.quarantine",
           "tidemark_data.redefinition",
-          "tidemark_data.sequences");
+          "tidemark_data.sequences",
+          "tidemark_data.stage");
 
   /**
    * Whether the copy holds a state that should take the place of any former one. Right after a sync
@@ -90,8 +92,12 @@ public record FormerState(Session session) {
     for (String table : BOOKKEEPING) {
       // A regclass would be saved as its name, which the sync gives to other storage.
       String row = table.endsWith(".last_whole") ? "(relation, lsn, storage::oid)" : "t";
+      // Of what is staged, a promotion needs only the changes that closed tables have missed.
+      String which =
+          table.endsWith(".stage") ? "stream <= " + StagedChanges.missedStream(0) : "true";
       session.call(
-          "INSERT INTO tidemark_data.former_row SELECT ?, %s::text FROM %s t".formatted(row, table),
+          "INSERT INTO tidemark_data.former_row SELECT ?, %s::text FROM %s t WHERE %s"
+              .formatted(row, table, which),
           table);
     }
     for (UserType type : new CatalogVersions(session).latest().catalog().types()) {

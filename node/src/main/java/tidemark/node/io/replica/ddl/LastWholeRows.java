@@ -148,7 +148,7 @@ public record LastWholeRows(Session session) {
 
   /**
    * The copy's quarantines. One holds no site if the copy could not create a relation that it has
-   * never had, so that there is no earlier state of it to wait at.
+   * never had, so that there is no earlier state of it to wait at, nor of a parent's other rows.
    */
   public List<QuarantinedRelation> quarantined() throws SQLException {
     List<QuarantinedRelation> all = new QuarantineTable(session).all();
@@ -170,11 +170,20 @@ public record LastWholeRows(Session session) {
           each.form() == StorageForm.FULL
               || (isRecorded
                   ? hasRows(each.id(), catalogs.get(lsn), recorded)
-                  : catalogs.get(lsn).hasBeenWhole(each.id()));
+                  : catalogs.get(lsn).hasBeenWhole(each.id())
+                      || each.closesWholeParent(
+                          catalogs.get(lsn), sourceAt(each.since().lsn(), catalogs), all));
       judged.add(wasWhole ? each : each.asNew());
     }
     // A sweep may have forgotten those catalogs meanwhile.
     return examined.equals(examined()) ? judged : quarantined();
+  }
+
+  private Catalog sourceAt(Lsn lsn, Map<Lsn, Catalog> known) throws SQLException {
+    if (!known.containsKey(lsn)) {
+      known.put(lsn, new CatalogVersions(session).at(lsn).source());
+    }
+    return known.get(lsn);
   }
 
   private Lsn examined() throws SQLException {

@@ -72,6 +72,7 @@ public final class PublishSession {
   private long catalogNumber = -1;
   private Lsn lastWhole = Lsn.ZERO;
   private long quarantineFingerprint = Long.MIN_VALUE;
+  private List<QuarantinedRelation> quarantined = List.of();
   private Consumer<List<QuarantinedRelation>> quarantineListener = unused -> {};
   private Optional<Consumer<SchemaMarker>> markerListener = Optional.empty();
 
@@ -376,8 +377,11 @@ public final class PublishSession {
     catalogNumber = row.getLong(3);
     quarantineFingerprint = row.getLong("quarantine");
     CatalogVersions catalogVersions = new CatalogVersions(session);
-    if (quarantineChanged) {
-      quarantineListener.accept(new LastWholeRows(session).quarantined());
+    // The rest of its transaction may attach a new table to a parent, for which the site waits.
+    if (quarantineChanged
+        || (catalogChanged && quarantined.stream().anyMatch(QuarantinedRelation::isNew))) {
+      quarantined = new LastWholeRows(session).quarantined();
+      quarantineListener.accept(quarantined);
     }
     if (site.waitsForClosedTables() && (catalogChanged || quarantineChanged)) {
       Lsn whole = catalogVersions.lastWhole(consistent).lsn();
