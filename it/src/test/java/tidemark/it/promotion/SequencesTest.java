@@ -47,8 +47,10 @@ class SequencesTest {
 
         assertThat(finish(cluster.command("promote", "--yes"), 1))
             .contains("GRANT SELECT ON SEQUENCE public.tickets TO plain");
-        source.execute("GRANT SELECT ON SEQUENCE tickets TO plain");
-        promote(cluster);
+        source.execute(
+            "GRANT SELECT ON SEQUENCE tickets TO plain",
+            "ALTER DEFAULT PRIVILEGES GRANT SELECT ON SEQUENCES TO plain");
+        finish(cluster.command("promote", "--yes"), 0);
 
         assertThat(replica.value("SELECT nextval('tickets')")).isEqualTo("50001");
       }

@@ -59,7 +59,12 @@ FROM (
   UNION ALL SELECT 'pg_user_mapping'::regclass, umid FROM pg_user_mappings
   UNION ALL SELECT 'pg_subscription'::regclass, s.oid FROM pg_subscription s JOIN pg_database d ON d.oid = subdbid
   WHERE datname = current_database()
-  UNION ALL SELECT tableoid, oid FROM pg_default_acl
+  -- Not those that only let Tidemark's role read new sequences, as it asks to.
+  UNION ALL SELECT tableoid, oid FROM pg_default_acl,
+    LATERAL (SELECT CASE defaclnamespace WHEN 0 THEN acldefault('s', defaclrole)::text[] ELSE ARRAY[]::text[] END) without_any(usual)
+  WHERE defaclobjtype <> 'S' OR NOT defaclacl::text[] @> usual OR EXISTS (
+    SELECT FROM unnest(defaclacl) item, aclexplode(ARRAY[item])
+    WHERE item::text <> ALL (usual) AND (pg_get_userbyid(grantee) <> current_user OR privilege_type <> 'SELECT'))
   UNION ALL SELECT tableoid, oid FROM pg_namespace WHERE nspname ~ '^tidemark_(data$|retired_|portions$)'
   UNION ALL SELECT 'pg_class'::regclass, ftrelid FROM pg_foreign_table
   UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname !~ '^tidemark_'
