@@ -15,6 +15,7 @@ import tidemark.core.log.CorruptException;
 import tidemark.core.log.FrameItem;
 import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.log.ValueFragment;
 import tidemark.core.quarantine.TableFailureException;
 import tidemark.core.schema.Catalog;
@@ -140,8 +141,14 @@ public final class Batch {
             deferred.computeIfAbsent(new Deferral(channel, stream), key -> new ByteWriter(1024)));
   }
 
-  /** Returns how many bytes the batch grew by beyond the change's own. */
+  /** For a commit whose time is not known. */
   public long add(Change change, Lsn commit) {
+    return add(change, new TimedLsn(commit, 0));
+  }
+
+  /** Returns how many bytes the batch grew by beyond the change's own. */
+  long add(Change change, TimedLsn timed) {
+    Lsn commit = timed.lsn();
     if (change.kind() == Change.Kind.FRAGMENT) {
       fragments.add(new EarlyFragment(ValueFragment.of(change), commit));
       return 0;
@@ -158,7 +165,7 @@ public final class Batch {
     }
     effort += change.kind() == Change.Kind.INSERT ? 1 : REPLACE_EFFORT;
     if (change.kind() == Change.Kind.HAND_OVER) {
-      add(new StagedChanges.HandOver(table, change.row(), change.handover(), commit));
+      add(new StagedChanges.HandOver(table, change.row(), change.handover(), timed));
       return 0;
     }
     TableWork work =
@@ -206,7 +213,7 @@ public final class Batch {
     tables.forEach((id, work) -> first.put(id, work.firstCommit()));
     for (StagedChanges.Step step : steps) {
       if (step instanceof StagedChanges.HandOver hand) {
-        first.merge(hand.table().id(), hand.commit(), Lsn::min);
+        first.merge(hand.table().id(), hand.commit().lsn(), Lsn::min);
       }
     }
     return first;

@@ -7,6 +7,7 @@ import tidemark.core.log.ByteReader;
 import tidemark.core.log.Change;
 import tidemark.core.log.FrameItem;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Table;
@@ -73,9 +74,10 @@ public interface StagedChanges {
 
   /**
    * The row that a key update moved, once the old key's channel (which may be this one) has saved
-   * it under that id. It has no columns if that channel did not have the row.
+   * it under that id. It has no columns if that channel did not have the row. A restored source
+   * gives the id out again, so a row that was saved for a commit of another time does not count.
    */
-  Optional<Tuple> handedOver(long handover);
+  Optional<Tuple> handedOver(long handover, TimedLsn commit);
 
   /** A change to the staged data. A batch makes them in order, after its writes to rows. */
   sealed interface Step {}
@@ -93,7 +95,7 @@ public interface StagedChanges {
   record Clear(int channel) implements Step {}
 
   /** Copies the current row with this key, and keeps it until {@code commit} is published. */
-  record HandOver(Table table, Tuple key, long handover, Lsn commit) implements Step {}
+  record HandOver(Table table, Tuple key, long handover, TimedLsn commit) implements Step {}
 
   /** Tells the new key's channel not to wait for a row, since this server has closed its table. */
   record LoseHandover(long handover, Lsn commit) implements Step {}

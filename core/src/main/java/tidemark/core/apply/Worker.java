@@ -444,7 +444,7 @@ public final class Worker {
         batch.addToClosed(channel, change, part);
         stageChanged = true;
         ordinal++;
-      } else if (!applyChange(change, commit, batch, staged)) {
+      } else if (!applyChange(change, part.commit(), batch, staged)) {
         return false;
       }
     }
@@ -460,7 +460,8 @@ public final class Worker {
   }
 
   /** Returns whether the batch can take further changes. */
-  private boolean applyChange(Change change, Lsn commit, Batch batch, StagedChanges staged) {
+  private boolean applyChange(Change change, TimedLsn timed, Batch batch, StagedChanges staged) {
+    Lsn commit = timed.lsn();
     Invariant.check(change.kind() != Change.Kind.LOAD, "rows are loaded only into a closed table");
     if (batch.skips(change.table(), commit)) {
       if (change.kind() == Change.Kind.HAND_OVER) {
@@ -471,7 +472,8 @@ public final class Worker {
     }
     Change whole = change;
     if (change.kind() == Change.Kind.TAKE_OVER) {
-      Optional<Tuple> old = room > 0 ? staged.handedOver(change.handover()) : Optional.empty();
+      Optional<Tuple> old =
+          room > 0 ? staged.handedOver(change.handover(), timed) : Optional.empty();
       AwaitedRow row = new AwaitedRow(change.table(), change.handover(), commit);
       if (old.isEmpty()) {
         awaited = Optional.of(row);
@@ -483,7 +485,7 @@ public final class Worker {
       room -= old.get().sizeBytes();
       whole = change.takenOver(old.get());
     }
-    room -= batch.add(whole, commit);
+    room -= batch.add(whole, timed);
     ordinal++;
     // A row that moves to another channel must be saved as it is now, before the delete that
     // follows.

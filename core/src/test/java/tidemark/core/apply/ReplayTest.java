@@ -241,7 +241,7 @@ class ReplayTest {
     }
 
     @Override
-    public Optional<Tuple> handedOver(long handover) {
+    public Optional<Tuple> handedOver(long handover, TimedLsn commit) {
       return Optional.empty();
     }
   }

@@ -46,7 +46,7 @@ class WorkerTest {
         }
 
         @Override
-        public Optional<Tuple> handedOver(long handover) {
+        public Optional<Tuple> handedOver(long handover, TimedLsn commit) {
           return Optional.empty();
         }
       };

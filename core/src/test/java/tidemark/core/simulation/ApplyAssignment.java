@@ -72,14 +72,14 @@ final class ApplyAssignment extends Node {
     }
 
     @Override
-    public Optional<Tuple> handedOver(long handover) {
-      Optional<Tuple> row = copy.stage().handedOver(handover);
+    public Optional<Tuple> handedOver(long handover, TimedLsn commit) {
+      Optional<Tuple> row = copy.stage().handedOver(handover, commit);
       for (CopyServer other : copy.site.copies) {
         if (row.filter(found -> found.columns() > 0).isEmpty()
             && !other.shard.equals(copy.shard)
             && other.answers(cluster.network(), host)) {
           Optional<Tuple> lost = row;
-          row = other.stage().handedOver(handover).or(() -> lost);
+          row = other.stage().handedOver(handover, commit).or(() -> lost);
           world.reachIf(row.isPresent(), Rare.ROW_FETCHED_FROM_OTHER_SHARD);
         }
       }

@@ -14,6 +14,7 @@ import tidemark.core.controller.CatalogVersion;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SchemaChangeGroup;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.schema.Catalog;
 
@@ -99,7 +100,12 @@ final class StageTables implements StagedChanges {
   }
 
   @Override
-  public Optional<Tuple> handedOver(long handover) {
+  public Optional<Tuple> handedOver(long handover, TimedLsn commit) {
+    return handedOver(handover)
+        .filter(row -> row.columns() == 0 || handovers.get(handover).commit().equals(commit.lsn()));
+  }
+
+  Optional<Tuple> handedOver(long handover) {
     world.reach(handovers.containsKey(handover) ? Rare.ROW_TAKEN_OVER : Rare.TAKE_OVER_WAITED);
     return Optional.ofNullable(handovers.get(handover)).map(Handed::row);
   }
@@ -172,13 +178,13 @@ final class StageTables implements StagedChanges {
     } else if (step instanceof LoseHandover lost) {
       disk.put(handovers, lost.handover(), new Handed(Tuple.of(List.of()), lost.commit()));
     } else if (step instanceof HandOver over && world.now() < dropsHandoversUntil) {
-      dropped.add(over.commit());
+      dropped.add(over.commit().lsn());
       droppedHandovers.add(over.handover());
-      world.trace(() -> "FAULT drops a moved row of the commit at " + over.commit());
+      world.trace(() -> "FAULT drops a moved row of the commit at " + over.commit().lsn());
     } else if (step instanceof HandOver over) {
       RowId row = RowId.of(over.table().id(), over.key());
       DurableOnce.require(!handovers.containsKey(over.handover()), row, "is handed over twice");
-      Handed handed = new Handed(row.with(rows.stored(row).values()), over.commit());
+      Handed handed = new Handed(row.with(rows.stored(row).values()), over.commit().lsn());
       disk.put(handovers, over.handover(), handed);
     }
   }

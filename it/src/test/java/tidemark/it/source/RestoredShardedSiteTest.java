@@ -32,6 +32,14 @@ import tidemark.lab.rig.Site;
 class RestoredShardedSiteTest {
   private static final Site.Layout TWO_SHARDS = new Site.Layout(2, 1, 1, false);
 
+  private static final String STALL_AFTER_A_MOVED_ROW =
+      """
+      SET tidemark.own_session = on;
+      CREATE FUNCTION public.stall() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_sleep(3600) FROM tidemark_data.handover; RETURN NEW; END';
+      CREATE TRIGGER stall BEFORE INSERT ON tidemark_data.handover FOR EACH ROW EXECUTE FUNCTION public.stall()
+      """;
+
   @SideBySide
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -69,6 +77,26 @@ class RestoredShardedSiteTest {
   @ParameterizedTest
   @ValueSource(strings = {"channel SET attempt = attempt + 86400000", "setup SET queues = 1"})
   void aCopyOfAnotherHistoryHandsNoRowOver(String mark) throws SQLException {
+    assertHandsNoRowOver(mark, false);
+  }
+
+  /**
+   * Its channel shows nothing of that commit yet. In the second case, one attempt has read both
+   * histories.
+   */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "channel SET attempt = attempt + 86400000",
+        "handover SET commit_micros = commit_micros - 2"
+      })
+  void norDoesOneThatIsAmidTheLostCommit(String mark) throws SQLException {
+    assertHandsNoRowOver(mark, true);
+  }
+
+  private static void assertHandsNoRowOver(String mark, boolean isAmidTheCommit)
+      throws SQLException {
     Database source = Servers.newDatabase();
     source.execute(
         "CREATE TABLE docs (id int PRIMARY KEY, body text); ALTER TABLE docs ALTER body SET STORAGE EXTERNAL",
@@ -86,6 +114,9 @@ class RestoredShardedSiteTest {
       Copies.awaitFollowing(replication.cluster());
       site.copiesOf(1).forEach(copy -> copy.postgres().stop());
       Database kept = site.copiesOf(0).get(0).database();
+      if (isAmidTheCommit) {
+        kept.execute(STALL_AFTER_A_MOVED_ROW);
+      }
       List<String> ids = kept.rows("SELECT id FROM " + Copies.currentTable(kept, "docs"));
       source.execute("UPDATE docs SET id = -id WHERE id IN (%s)".formatted(String.join(",", ids)));
       for (Site.Server copy : site.copiesOf(0)) {
@@ -95,6 +126,9 @@ class RestoredShardedSiteTest {
       replication.run().kill();
       // A batch that was on its way would write the channel's attempt again.
       String applying = "SELECT FROM pg_stat_activity WHERE application_name ~ '^tidemark apply'";
+      if (isAmidTheCommit) {
+        kept.rows(applying.replace("FROM", "pg_terminate_backend(pid) FROM"));
+      }
       eventually(() -> assertThat(kept.rows(applying)).isEmpty());
       kept.execute(
           "SET tidemark.own_session = on; UPDATE tidemark_data.handover SET columns[2] = '=lost';"

@@ -187,13 +187,23 @@ public final class StoredAdmissions {
     return lostAbove(admissions, channels).isEmpty() && canJudge(admissions, channels, setup);
   }
 
-  /** Whether the copy is attached to these queues, and the source has all that it holds. */
+  /**
+   * Whether the copy is attached to these queues, and the source has all that it holds. A channel
+   * that is amid its first commit still has the initial sync's LSN, but no longer its rows alone.
+   */
   public static boolean isOfThePresent(
       Supplier<Admissions> admissions, Installation copy, Setup setup) throws SQLException {
-    return copy.session().hasRelation("tidemark_data.setup")
-        && copy.session()
-            .queryBoolean("SELECT true FROM tidemark_data.setup WHERE queues = ?", setup.queues())
-        && hasLostNothing(admissions.get(), copy, setup);
+    if (!copy.session().hasRelation("tidemark_data.setup")
+        || !copy.session()
+            .queryBoolean(
+                "SELECT true FROM tidemark_data.setup WHERE queues = ?", setup.queues())) {
+      return false;
+    }
+    Admissions known = admissions.get();
+    return hasLostNothing(known, copy, setup)
+        && copy.progress().stream()
+            .filter(it -> it.ordinal() > 0 && it.cursor().attempt() != 0)
+            .allMatch(it -> known.canJudge(it.cursor().attempt()));
   }
 
   /** Whether the first copy holds WAL that the source had lost when it fed the second. */

@@ -303,6 +303,7 @@ public final class Installation {
         INSERT INTO tidemark.consistent SELECT %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark.consistent);
         UPDATE tidemark_data.shard SET fence = 0;
         UPDATE tidemark.consistent SET gate_term = 0;
+        UPDATE tidemark_data.handover SET commit_micros = 0;
         INSERT INTO tidemark_data.channel (channel, commits, applied_lsn, applied_micros, ordinal, resolved_lsn, resolved_micros)
           SELECT unnest(ARRAY%2$s), 0, %1$d, 0, 0, %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark_data.channel);
         UPDATE tidemark_data.channel SET epoch = 0, commits = commits + 1,

@@ -158,8 +158,9 @@ ALTER TABLE tidemark_data.fragment ALTER bytes SET STORAGE EXTERNAL;
 CREATE INDEX ON tidemark_data.fragment (name, start);
 
 -- Rows whose key has changed, until the channel of the new key inserts them. "columns" holds results of
--- handover_value().
-CREATE TABLE tidemark_data.handover (handover int8 PRIMARY KEY, _tm_to int8 NOT NULL, columns text[] NOT NULL);
+-- handover_value(). "commit_micros" is the time that the present queues give the update's commit, or zero.
+CREATE TABLE tidemark_data.handover (handover int8 PRIMARY KEY, _tm_to int8 NOT NULL, columns text[] NOT NULL,
+  commit_micros int8 NOT NULL DEFAULT 0);
 
 -- The moved row that a channel has long been waiting for. It counts while "commits" is the channel's. See AwaitedRow.
 CREATE TABLE tidemark_data.awaited_row (channel int PRIMARY KEY, commits int8 NOT NULL, handover int8 NOT NULL,

@@ -142,6 +142,7 @@ public final class MissedReplay {
               layout.routines().handOver(),
               change.handover(),
               commit.bits(),
+              0L,
               RowArray.of(List.of(new TableWrites.Version(change.row(), Lsn.ZERO, Lsn.MAX))));
         } else if (change.kind() == Change.Kind.TAKE_OVER) {
           Optional<Tuple> old = handedOver(change.handover());
@@ -177,7 +178,7 @@ public final class MissedReplay {
       Channel sender = channels.get(Change.senderOf(handover));
       return sender == null
           ? Optional.empty()
-          : HandoverTable.read(handover, sender.copy, copy).filter(row -> row.columns() > 0);
+          : HandoverTable.read(handover, 0, sender.copy, copy).filter(row -> row.columns() > 0);
     }
 
     private Batch newBatch() {

@@ -70,12 +70,12 @@ public record ApplyFunctions(TableLayout layout) {
 
   /**
    * SQL that passes on a row which a key update moves to another channel. It takes the move's name,
-   * its commit LSN, and the old key as a write. A missing row is passed on without columns, so that
-   * the new key's channel does not wait forever.
+   * its commit's LSN and time, and the old key as a write. A missing row is passed on without
+   * columns, so that the new key's channel does not wait forever.
    */
   public String handOver() {
-    return ("INSERT INTO tidemark_data.handover SELECT h.name, h.until, CASE WHEN s._tm_from IS NULL THEN '{}' ELSE ARRAY[%s]::text[] END"
-            + " FROM (SELECT ?::int8, ?::int8) h(name, until), unnest(?::text[]::%s[]) n LEFT JOIN %s s ON %s")
+    return ("INSERT INTO tidemark_data.handover SELECT h.name, h.until, CASE WHEN s._tm_from IS NULL THEN '{}' ELSE ARRAY[%s]::text[] END, h.micros"
+            + " FROM (SELECT ?::int8, ?::int8, ?::int8) h(name, until, micros), unnest(?::text[]::%s[]) n LEFT JOIN %s s ON %s")
         .formatted(
             layout.each(this::setAside), writeType(), layout.current(), layout.keyMatch().same());
   }

@@ -13,13 +13,20 @@ import tidemark.node.base.postgres.Session;
 public final class HandoverTable {
   private HandoverTable() {}
 
-  /** Also brings the row's large values to the copy that needs it, if that is another. */
-  public static Optional<Tuple> read(long handover, Session from, Session to) throws SQLException {
+  /**
+   * Also brings the row's large values to the copy that needs it, if that is another.
+   *
+   * @param commitMicros the time of the update's commit, which tells it from an update at the same
+   *     LSN in a history that the source has lost; zero if it is not known
+   */
+  public static Optional<Tuple> read(long handover, long commitMicros, Session from, Session to)
+      throws SQLException {
     Optional<Tuple> row =
         from.first(
-            "SELECT columns FROM tidemark_data.handover WHERE handover = ?",
+            "SELECT columns FROM tidemark_data.handover WHERE handover = ? AND (commit_micros = 0 OR ? IN (0, commit_micros))",
             found -> parse((String[]) found.getArray(1).getArray()),
-            handover);
+            handover,
+            commitMicros);
     if (row.isPresent() && !from.equals(to)) {
       for (LargeValue value : row.get().largeValues()) {
         FragmentTable.copy(value, from, to);

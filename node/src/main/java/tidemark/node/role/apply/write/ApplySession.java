@@ -20,6 +20,7 @@ import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.StalePlans;
 import tidemark.core.log.Frame;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.quarantine.TableFailureException;
 import tidemark.node.base.postgres.Database;
@@ -30,7 +31,6 @@ import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
-import tidemark.node.io.replica.layout.HandoverTable;
 
 /**
  * A connection on which workers commit. Commits are asynchronous: the publisher's next synchronous
@@ -261,9 +261,8 @@ public final class ApplySession implements StagedChanges {
   }
 
   @Override
-  public Optional<Tuple> handedOver(long handover) {
-    return unchecked(() -> HandoverTable.read(handover, session, session))
-        .or(() -> movedRows.fetch(handover, session));
+  public Optional<Tuple> handedOver(long handover, TimedLsn commit) {
+    return unchecked(() -> movedRows.find(handover, commit, session));
   }
 
   /**

@@ -186,7 +186,8 @@ final class BatchScript {
       add(
           new TableLayout(hand.table()).routines().handOver(),
           hand.handover(),
-          hand.commit().bits(),
+          hand.commit().lsn().bits(),
+          hand.commit().micros(),
           key);
     }
   }

@@ -12,9 +12,11 @@ import java.util.Set;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -48,6 +50,10 @@ public final class MovedRowFetcher implements AutoCloseable {
   private final List<Copy> others;
   private final List<Copy> peers;
   private final HistoryCheck history;
+
+  /** A generator cannot, and need not repeat its commits' times. */
+  private final boolean canBeRestored;
+
   private final Scope scope = new Scope();
   private final Map<Copy, Session> sessions = new HashMap<>();
   private final Set<Copy> ofThePresent = new HashSet<>();
@@ -55,6 +61,7 @@ public final class MovedRowFetcher implements AutoCloseable {
 
   public MovedRowFetcher(Config config, Copy self, HistoryCheck history) {
     this.history = history;
+    canBeRestored = config.source() instanceof DatabaseUri;
     others =
         config.copies().stream()
             .filter(copy -> copy.site().equals(self.site()) && !copy.shard().equals(self.shard()))
@@ -66,13 +73,21 @@ public final class MovedRowFetcher implements AutoCloseable {
             .toList();
   }
 
-  /** Also brings the row's large values to the copy that {@code own} is connected to. */
-  synchronized Optional<Tuple> fetch(long handover, Session own) {
+  /** Looks in the copy that {@code own} is connected to, or else brings the large values there. */
+  Optional<Tuple> find(long handover, TimedLsn commit, Session own) throws SQLException {
+    long commitMicros = canBeRestored ? commit.micros() : 0;
+    return HandoverTable.read(handover, commitMicros, own, own)
+        .or(() -> fetch(handover, commitMicros, own));
+  }
+
+  private synchronized Optional<Tuple> fetch(long handover, long commitMicros, Session own) {
     failedNanos.values().removeIf(then -> System.nanoTime() - then > AVOID_NANOS);
     Optional<Tuple> lost = Optional.empty();
     for (Copy copy : others) {
       Optional<Tuple> row =
-          failedNanos.containsKey(copy) ? Optional.empty() : fetch(copy, handover, own);
+          failedNanos.containsKey(copy)
+              ? Optional.empty()
+              : fetch(copy, handover, commitMicros, own);
       if (row.filter(found -> found.columns() > 0).isPresent()) {
         return row;
       }
@@ -81,9 +96,9 @@ public final class MovedRowFetcher implements AutoCloseable {
     return lost;
   }
 
-  private Optional<Tuple> fetch(Copy copy, long handover, Session own) {
+  private Optional<Tuple> fetch(Copy copy, long handover, long commitMicros, Session own) {
     try {
-      return HandoverTable.read(handover, sessionToSender(copy), own);
+      return HandoverTable.read(handover, commitMicros, sessionToSender(copy), own);
     } catch (SQLException e) {
       failed(copy, e);
       return Optional.empty();
