@@ -12,6 +12,8 @@ None but the last was built, so there are no figures for the others.
 | Delete the skew in time | Operators think in seconds, and existing files use it |
 | Let the derived time run on at the true rate, from an offset | It never meets the real clock again, so every lag figure stays wrong. And the offset is state that a reread of the WAL does not have |
 | Add a multiple of an hour to a time that lies far back | Stateless, but just as permanent. Commits with an origin's old time would each add an hour |
+| Add each rise between two commits' own times, and ignore each fall | Commits reach the WAL slightly out of order, and an origin's lie far back, so the time runs away. Half of each rise only slows that. A new attempt also lacks the last commit's own time, and would refuse the times that the released format has stored as another history |
+| Allow one commit at a time while the times stand still | Never too loose, but a backlog under load would never end |
 | A second time in every watermark | Exact, but changes frames, positions and every publish, for a rare fault |
 | **The gate's own monotonic clock, as a second bound** | Chosen. About 60 lines in `core`, and nothing stored |
 

@@ -37,9 +37,9 @@ messages that it reads, and capture continues with the same stream (`WalRereader
 5 million rows the source then decoded 800 MB twice, for 30 s each. For a while the rest went to a temporary file, but that
 [could stop the bookie for good](bugs/a-restart-filled-the-bookies-disk.md), so the price is paid again.
 
-## What cannot be closed
+## What is still open
 - **A restore in the middle of a connection that survives it.** If the lost commits were still in flight, TCP may splice the two histories
-  ([the conditions, and the proof](bugs/a-revert-can-splice-the-replication-stream.md)).
+  ([the conditions, and what it would take](bugs/a-revert-can-splice-the-replication-stream.md)).
 
 `tidemark verify` finds that. A new commit with the LSN and time of a lost one [is noticed](bugs/short-restore-with-the-same-commit-times-goes-unnoticed.md).
 

@@ -1,6 +1,6 @@
 # A revert can splice two histories into one replication stream
 
-Unavoidable. Wrong answer.
+Open. Wrong answer.
 
 **Found by.** Reading the checks of the source's history, then shown with a proxy.
 
@@ -11,11 +11,17 @@ All of this has to hold:
 - It has passed on no commit since the snapshot. Each takes a question on a second connection, which breaks in the same way. If something hides that, [the note on the source has fallen](a-source-that-went-back-beneath-its-sessions-was-followed.md).
 - The new history's first messages are exactly as long as the lost ones, and their transactions have the same ids.
 
-**Proof.** Take two runs from one snapshot. In the first, the source commits A, and sends it. In the second it does the same, but is reverted while A is in flight, and commits B, which differs from A only in a value. It sends B
+**Cause.** Capture reads each change once. Take two runs from one snapshot. In the first, the source commits A, and sends it. In the second it does the same, but is reverted while A is in flight, and commits B, which differs from A only in a value. It sends B
 under the same TCP sequence numbers, so the receiver discards it as a repetition. Both go on alike. Every byte that Tidemark receives is the same in both runs: the protocol has no checksum over earlier messages, and no LSN, transaction id
 or note depends on the value. In the first run it must go on, so it does in the second. A standby is in the same position, since a WAL record's checksum does not cover the records before it.
 
-The proof assumes that Tidemark reads each change once. A second reading, begun after the first has ended, does show the difference, though only after A was received. `verify` is such a reading. To decode all WAL twice would double the cost on the source.
+**Why it is open.** That is no proof that it cannot be avoided. A second reading, begun after the first has ended, does show the difference, and could come before the slot is confirmed. It is only expensive, and none was built:
+
+| Second reading | Price |
+|---|---|
+| Decode all WAL again | Twice the decoding on the source, and a second slot |
+| Compare the commit's time, by `pg_xact_commit_timestamp()` | The source has to restart with `track_commit_timestamp`. Blind to a commit of the very same time |
+| Compare the WAL's bytes, by `pg_walinspect` or `pg_read_binary_file()` | Rights that a hosted source does not give, and logical messages cannot be compared with bytes |
 
 **How to avoid it.** Restart PostgreSQL before a reverted machine takes writes, or run `tidemark verify` afterwards.
 

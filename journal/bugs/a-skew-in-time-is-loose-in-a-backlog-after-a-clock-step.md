@@ -8,7 +8,7 @@ Open. Stall.
 
 **Cause.** Until the wrong time has come, the commit times stand still, and the skew is measured only by when the commits pass the gate. A backlog passes it faster than it was written, and a new gate sees all that is queued at once.
 
-**What was tried.** Nothing more was built. It takes [a second time in every watermark](../skew-and-clock-steps.md).
+**What was tried.** Nothing more was built. A rule that lets the commit times run on would do more harm. It takes [a second time in every watermark](../skew-and-clock-steps.md).
 
 **How to avoid it.** Give the skew in WAL, as in `"16MB"`.
 

@@ -15,6 +15,9 @@ What tells the runs apart is known only to the readers. The source itself gives 
 **What is covered.** The proof needs every disk that Tidemark can reach to go back. If the source, the data directory or a copy that answers is newer, the restore is noticed (`SourceRestoreTest`, `RestoredMainSiteTest`).
 A newer copy that does not answer is as good as absent: in the first run it might be lost for good, and the others must go on without it. When it returns, [it is left as it is](second-site-is-overwritten-if-the-node-is-restored-with-its-memory.md).
 
+**Checked.** Tried against it: a restore of files leaves new inodes and change times, but so does a move of all three to new disks, which must go on. Leaping ahead by the time that has passed would need a bound on the rate of WAL,
+and would hide from readers that their commits are gone. A witness outside the images only widens what has to be restored.
+
 **How to avoid it.** After such a restore, and before you start Tidemark, advance the source's WAL beyond any LSN that readers have seen, as the hint of `resync --all` says.
 Keep readers away until `tidemark wait` has returned. The commits since the backup are lost all the same. Or keep a witness: restore no data directory that is intact, and keep a second site out of the restore.
 

@@ -21,6 +21,9 @@ To ask a node before every answer would again close the site without its nodes. 
 
 Only a reader knows what it has seen. It can compare `tidemark.consistent_lsn()` with its last LSN, in the transaction that reads.
 
+**Checked.** Tried against it: asking the source or the other copies fails like asking a node, since the first run has lost them too. The machine that takes over cannot close the first, which it does not reach.
+A jump of the clock is no trace, since a machine that was only paused has one too, and must answer. The premise, an answer without any node, is also what lets a replica answer during an upgrade.
+
 **How to avoid it.** Restart PostgreSQL before readers reach a machine that was set aside, or run `DELETE FROM tidemark.serving` on it.
 
 **Test.** `machine_that_gets_its_address_back_answers_with_less` in [it/known-issues](../../it/known-issues), expected to fail.
