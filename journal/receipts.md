@@ -39,6 +39,7 @@ To do those by receipts, each copy would have to carry the number of the last on
 
 ## Limits
 - A commit is known by its LSN and its time in microseconds. A lost one passes if the present history has a commit of that very time, and no other between it and the copy's LSN.
-- A row that a key update moves between shards is fetched from any copy that the admissions vouch for. The receipts are not asked, since a copy that capture cannot see would then stall its site. It would take a lost and a present key update at the very same LSN to matter.
+- A row that a key update moves between shards is not judged by receipts, since a copy that capture cannot see would then stall its site. It [has its commit's time](bugs/a-copy-amid-a-lost-commit-handed-over-its-row.md) instead.
+- A receipt ends at the gate of its time, and capture remembers 5 s of commits at 25,000 a second. A copy that returns to a longer backlog is beyond both within its first batch. Workers used to race capture for it; now they wait up to 5 s. [What remains](bugs/a-copy-that-capture-missed-on-its-return-needs-an-operator.md).
 - Only what a copy has published counts. Rows above that were never confirmed.
 - A copy that is taken out of the file while it answers gets no receipt, and is judged by the admissions alone.

@@ -597,6 +597,29 @@ class RestoredMainSiteTest {
     }
   }
 
+  /** Capture cannot check it without a source, so its wait for that has to end. */
+  @SideBySide
+  @Test
+  void aSecondSiteThatReturnsWaitsForCaptureButNotForTheSource() {
+    try (TwoSites sites = new TwoSites()) {
+      Replication replication = sites.replication;
+      sites.farServer.stop();
+      sites.awaitReceipt();
+      replication.assertSameAfter("INSERT INTO t VALUES (2)");
+      replication.run().kill();
+      sites.sourceServer.stop();
+      sites.farServer.restart();
+      sites.forgetLog();
+      replication.run().restart();
+
+      eventually(
+          () ->
+              assertThat(sites.far.rows("SELECT k FROM " + Copies.currentTable(sites.far, "t")))
+                  .containsExactlyInAnyOrder("1", "2"));
+      assertThat(sites.log()).contains("copy other is fed before capture has checked its receipt");
+    }
+  }
+
   /** The source has all, but may be lost before the first replica has caught up. */
   @SideBySide
   @Test

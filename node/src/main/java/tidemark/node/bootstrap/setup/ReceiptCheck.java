@@ -2,8 +2,12 @@ package tidemark.node.bootstrap.setup;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.capture.Admissions;
@@ -20,7 +24,12 @@ import tidemark.node.io.replica.Installation;
 
 /** Compares what a copy has published with its {@link Receipt}. */
 public record ReceiptCheck(Config config, Setup setup) {
+  private static final Logger LOG = LoggerFactory.getLogger(ReceiptCheck.class);
   private static final long POLL_MILLIS = 100;
+  private static final long RETURN_POLL_MILLIS = 20;
+
+  /** Longer than an attempt of capture to connect to a machine that is silent. */
+  private static final long RETURN_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Capture records about once a second how far the copies share the source's history. */
   private static final int POLLS = 50;
@@ -108,6 +117,33 @@ public record ReceiptCheck(Config config, Setup setup) {
             "The copy has a commit at %s, and the source has none of that time.".formatted(commit),
             StoredAdmissions.KEPT_COPY_HINT);
       }
+    }
+  }
+
+  /**
+   * Comes before a copy is fed. One that returns to a backlog is soon beyond its receipt, and
+   * capture remembers no commits that old. So capture gets a few seconds to see it first. It may
+   * have no source, though, and the copy needs the backlog most of all then.
+   */
+  public void awaitReturn(Supplier<Admissions> admissions, Copy copy, Installation installation)
+      throws SQLException, InterruptedException {
+    Optional<Receipts.Stored> stored = storedFor(copy, admissions.get().receipts());
+    Optional<TimedLsn> published =
+        stored.isPresent() ? published(installation.session()) : Optional.empty();
+    if (published.isEmpty()
+        || !stored
+            .get()
+            .receipt()
+            .vouchesFor(holdings(copy, installation.session(), published.get()))) {
+      return;
+    }
+    long since = System.nanoTime();
+    while (storedFor(copy, admissions.get().receipts()).equals(stored)) {
+      if (System.nanoTime() - since > RETURN_NANOS) {
+        LOG.warn("copy {} is fed before capture has checked its receipt", copy.name());
+        return;
+      }
+      Thread.sleep(RETURN_POLL_MILLIS);
     }
   }
 

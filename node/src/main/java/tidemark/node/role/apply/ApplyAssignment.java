@@ -22,6 +22,7 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Signal;
 import tidemark.node.bootstrap.setup.KeptSiteCheck;
+import tidemark.node.bootstrap.setup.ReceiptCheck;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.io.queue.LedgerClient;
@@ -114,6 +115,8 @@ final class ApplyAssignment implements AutoCloseable {
     // Queues that were restored with the source may fit the cursors of some of its channels.
     new KeptSiteCheck(resources.config(), resources.admissions().get(), resources.setup())
         .check(run, copy, backends.installation());
+    new ReceiptCheck(resources.config(), resources.setup())
+        .awaitReturn(resources.admissions(), copy, backends.installation());
     TimedLsn found = backends.consistent();
     long cacheBytes = ChannelScheduler.batchBytes(placement.channels().size()) / 2;
     List<AssignedChannel> channels =
