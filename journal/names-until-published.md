@@ -12,6 +12,7 @@ A view cannot lose a column in place, and publishing may neither wait nor fail.
 
 The cover refuses with 40001, as the new view would until then. Event triggers refuse `GRANT` and all that would be made on it, which ends both faults of the patch. The publishing transaction exchanges the two names by `UPDATE` of
 `pg_class` and `pg_type`, as a head already did to get past a frozen reader. It takes only a lock that readers do not conflict with and workers do, so a worker that is changing the view again is passed over.
+Such a cover was at first left to the next publish, and refused for good on an idle or paused source if the lock's holder rolled back. The gate now tries again every two seconds.
 A cover takes over the columns of the one before it, so any number of changes can be unpublished. It has the true types of the columns that stay, or a statement that is prepared on it would keep a stand-in.
 
 A new type may need a dropped table's name before the drop is published. A query looks a table up in `pg_class` and a type in `pg_type`, so the cover then has the name only in the former, and a composite type's own

@@ -19,6 +19,9 @@ In 4, a new snapshot must be told that the name is gone, and may find another ta
 uses that name again. For a column nothing can: `SELECT *` must lack it in the new snapshot, and `SELECT note` must parse in the old. On the source itself, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`, then `DROP TABLE t` in another session, then `TABLE t`, gives 42P01.
 So the replica answers such a snapshot as the source does.
 
+**Checked.** By going through each way to run SQL before the look-up. A view, rule or policy needs the name to resolve, and event triggers fire for DDL only. A `login` trigger (PostgreSQL 17) or a closed database
+can turn away a new session, which then gets no status and no 40001 either; neither reaches an open session or an empty disk. In 4 the source gives the same error. The proof holds for a server that takes the reader's session.
+
 **How to avoid it.** Begin with `SELECT tidemark.consistent_lsn()`, which fails on a server that is empty, old or cut off.
 
 **Test.** `emptied_replica_denies_a_table` in [it/known-issues](../../it/known-issues), expected to fail. The forms that could be mended [were](column-was-denied-before-its-drop-was-published.md).

@@ -1,6 +1,7 @@
 package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
@@ -79,6 +80,28 @@ class FreedColumnsTest {
       replication.assertSameAfter("INSERT INTO notes VALUES (2)");
       assertThat(replica.rows("SELECT viewname FROM pg_views WHERE schemaname = 'public'"))
           .containsExactlyInAnyOrder("notes", "parts", "part", "mine");
+    }
+  }
+
+  /** The pause stands for an idle source: no later LSN is published. */
+  @SideBySide
+  @Test
+  void aCoverThatWasLockedIsLiftedWithoutAnotherCommit() throws SQLException {
+    try (Replication replication = Replication.of(NOTES)) {
+      Database replica = replication.replica();
+      replication.catchUp();
+      try (OpenTransaction holder = OpenTransaction.on(replica, HOLD)) {
+        change(replication, "ALTER TABLE notes DROP note");
+        try (OpenTransaction locker =
+            OpenTransaction.on(replica, "BEGIN; LOCK notes IN SHARE UPDATE EXCLUSIVE MODE")) {
+          holder.execute("ROLLBACK");
+          replication.catchUp();
+          finish(replication.cluster().command("pause"), 0);
+          assertThat(refusal(replica, "TABLE notes")).isEqualTo(RETRY);
+          locker.execute("ROLLBACK");
+        }
+      }
+      eventually(() -> assertThat(refusal(replica, "TABLE notes")).isEmpty());
     }
   }
 

@@ -8,6 +8,8 @@ import static tidemark.it.fixture.Replication.refusal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,6 +158,50 @@ class StandInsTest {
         replication.awaitOpen();
         assertEnded(reading, replication);
       }
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void everydayMigrationsEndNoSession(Pairing pairing) throws SQLException {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(
+        """
+        CREATE TYPE state AS ENUM ('open'); CREATE DOMAIN cents AS int8;
+        CREATE TABLE orders (id int PRIMARY KEY, state state, due cents, note text) PARTITION BY RANGE (id);
+        CREATE TABLE orders_1 PARTITION OF orders FOR VALUES FROM (0) TO (10);
+        CREATE TABLE items (id int PRIMARY KEY, state state, size int);
+        INSERT INTO orders VALUES (1, 'open', 1); INSERT INTO items VALUES (1, 'open', 1)
+        """);
+    try (Pairing.Running running = pairing.start(source)) {
+      Replication replication = running.replication();
+      replication.catchUp();
+      List<String> ending = new ArrayList<>();
+      for (String ddl :
+          List.of(
+              "ALTER TYPE state ADD VALUE 'new' BEFORE 'open'",
+              "CREATE TYPE kind AS ENUM ('a'); ALTER TABLE orders ADD kind kind NOT NULL DEFAULT 'a'",
+              "CREATE TABLE orders_2 PARTITION OF orders FOR VALUES FROM (10) TO (20)",
+              "ALTER TABLE orders DETACH PARTITION orders_1",
+              "ALTER TABLE orders ATTACH PARTITION orders_1 FOR VALUES FROM (0) TO (10)",
+              "DROP TABLE orders_2; ALTER TABLE orders DROP note",
+              "ALTER DOMAIN cents ADD CHECK (VALUE > 0)",
+              "ALTER TABLE items ALTER size TYPE text",
+              "ALTER TABLE items ADD tag uuid DEFAULT gen_random_uuid()",
+              "CREATE TYPE tone AS ENUM ('a'); ALTER TABLE items ADD tone tone, ALTER id TYPE int8",
+              "CREATE TABLE heir AS TABLE items; DROP TABLE items; ALTER TABLE heir RENAME TO items",
+              "TRUNCATE orders")) {
+        try (Connection reader = replication.replica().connect()) {
+          source.execute(ddl);
+          replication.catchUp();
+          replication.awaitOpen();
+          if (!reader.isValid(0)) {
+            ending.add(ddl);
+          }
+        }
+      }
+      assertThat(ending).isEmpty();
     }
   }
 

@@ -35,6 +35,12 @@ public record FreedColumns(Session session) {
     }
   }
 
+  /** Lifts those that a publishing transaction had to pass over. An idle source brings no other. */
+  public void liftOverdue() throws SQLException {
+    session.call(
+        "SELECT tidemark_data.lift_covers(tidemark.lsn()) WHERE tidemark_data.holds_names()");
+  }
+
   void uncoverAll() throws SQLException {
     session.call("SELECT tidemark_data.uncover(ARRAY(SELECT name FROM tidemark_data.covers))");
   }

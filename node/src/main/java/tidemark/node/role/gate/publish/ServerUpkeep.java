@@ -13,11 +13,13 @@ import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.ServerDifferences;
 import tidemark.node.io.replica.ServerDifferences.Difference;
+import tidemark.node.io.replica.view.FreedColumns;
 import tidemark.node.role.gate.term.LeaderTerm;
 
 /**
  * Keeps one copy or head like the source, on the gate's session there. It gives the database the
  * source's settings, and fails that session for a difference that the operator has not accepted.
+ * It also lifts overdue {@linkplain FreedColumns covers}.
  */
 final class ServerUpkeep {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
@@ -42,6 +44,7 @@ final class ServerUpkeep {
   void runIfDue() throws SQLException {
     if (System.nanoTime() - checkedNanos > INTERVAL_NANOS) {
       run();
+      new FreedColumns(session).liftOverdue();
     }
   }
 
