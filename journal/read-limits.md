@@ -26,4 +26,8 @@ statements that limit a role only together; and the limits that an upgraded inst
 **A wrong guess.** The limits were first to be worked out from the parents whenever a view is made. But a head keeps a dropped table until the drop is published, without its entry in the catalog, and would have made its view anew
 without the check. So the catalog stores the limits in force, and `keepingDropped` keeps them.
 
-**Not covered.** A member of `pg_read_all_data` on the replica reads the storage itself, as before. A partition that is replicated without its parent has only its own limits, as on the source.
+**The storage.** A member of `pg_read_all_data` needs no grant, and at first read `tidemark_data` past the denial. Only row security binds it, so the storage of a table with row security has a policy with the views' own check,
+and its view on a shard has that check too (`StoragePolicy`). Row security on all storage would have been simpler, but would break every dump by such a role. Under a policy a look-up by a `numeric` key
+[scans the table](bugs/a-reader-can-have-its-condition-tested-first.md), so the views' owner has `BYPASSRLS`. Row security with no policy would then do, but would show empty tables if that role lost the attribute, as in a restore.
+
+**Not covered.** [What is staged](bugs/a-reader-of-all-data-sees-staged-rows.md). A partition that is replicated without its parent has only its own limits, as on the source.

@@ -9,6 +9,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
+| Security | [A member of `pg_read_all_data` on the replica can read staged rows of a table with row security](a-reader-of-all-data-sees-staged-rows.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |

@@ -65,6 +65,12 @@ class ReadLimitsTest {
       assertThat(finish(replication.cluster().command("check"), 0))
           .contains("row security or grants on columns", "public.loans, public.secret_notes");
       deniesFromTheCommitThatLimits(replication);
+      replication.source().execute("ALTER TABLE rates ENABLE ROW LEVEL SECURITY");
+      replication.catchUp();
+      readingAllData(running, "loans|secret_notes|rates", DENIED);
+      replication.source().execute("ALTER TABLE rates DISABLE ROW LEVEL SECURITY");
+      replication.catchUp();
+      readingAllData(running, "open_notes|rates", "");
 
       replication.awaitOpen();
       finish(replication.cluster().command("promote", "--yes"), 0);
@@ -75,6 +81,9 @@ class ReadLimitsTest {
         assertThat(as(CLERK, promoted, "TABLE loans_1")).isEqualTo(DENIED);
         assertThat(as(CLERK, promoted, "TABLE notes")).isEqualTo(DENIED);
         assertThat(as(CLERK, promoted, "TABLE rates")).isEmpty();
+        assertThat(promoted.rows("SELECT polname FROM pg_policy")).containsExactly("own");
+        assertThat(promoted.rows("SELECT relname FROM pg_class WHERE relrowsecurity"))
+            .containsExactlyInAnyOrder("loans", "secret_notes");
       }
     }
   }
@@ -109,6 +118,29 @@ class ReadLimitsTest {
     }
     assertThat(as(CLERK, replica, "SELECT FROM rates, later, open_notes")).isEmpty();
     assertThat(as(OWNER, replica, "SELECT FROM loans, loans_1, staff, report")).isEmpty();
+  }
+
+  /** That role needs no grant to read the storage of these tables, or their views on a shard. */
+  private static void readingAllData(Pairing.Running running, String tables, String outcome) {
+    for (Database copy : running.copies()) {
+      List<String> relations =
+          copy.rows(
+              """
+              SELECT oid::regclass FROM pg_class
+              WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind IN ('r', 'v')
+                AND concat(relname, pg_get_viewdef(oid)) ~ '(versions|current|undo)_(%s)_'
+              """
+                  .formatted(tables));
+      assertThat(relations).isNotEmpty();
+      for (String relation : relations) {
+        String state = as("pg_read_all_data", copy, "SELECT count(*) FROM " + relation);
+        if (copy.rows("SELECT 1 FROM " + relation).isEmpty()) {
+          assertThat(state).as(relation).isIn(outcome, "");
+        } else {
+          assertThat(state).as(relation).isEqualTo(outcome);
+        }
+      }
+    }
   }
 
   private static void deniesFromTheCommitThatLimits(Replication replication) {

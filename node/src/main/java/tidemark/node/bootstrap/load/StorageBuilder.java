@@ -27,6 +27,7 @@ import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
+import tidemark.node.io.replica.view.StoragePolicy;
 
 /**
  * Creates the types, tables and views of a copy that is about to be filled, each in its own
@@ -144,9 +145,12 @@ final class StorageBuilder {
     Catalog held = catalog.held();
     Map<Integer, String> scripts = new LinkedHashMap<>();
     for (Table table : held.tables()) {
+      StoragePolicy policy = new StoragePolicy(table, held);
       scripts.put(
           table.id(),
-          (kept.contains(table.id()) ? "" : new TableLayout(table).create())
+          (kept.contains(table.id())
+                  ? policy.replace()
+                  : new TableLayout(table).create() + policy.create())
               + (behindHead ? new ShardView(table).create(held, since) : ""));
     }
     return scripts;

@@ -17,6 +17,7 @@ import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
+import tidemark.node.io.replica.view.StoragePolicy;
 
 /**
  * The statements by which a first start shapes an empty database, as one script for an operator to
@@ -32,7 +33,9 @@ final class SetupScript {
     for (Table table : catalog.tables()) {
       TableLayout layout = new TableLayout(table);
       script.add(
-          layout.create() + (behindHead ? new ShardView(table).create(catalog, Lsn.ZERO) : ""));
+          layout.create()
+              + new StoragePolicy(table, catalog).create()
+              + (behindHead ? new ShardView(table).create(catalog, Lsn.ZERO) : ""));
     }
     if (!behindHead) {
       script.addAll(new ReaderViews(from(catalog)).create(Lsn.ZERO, ""));

@@ -220,6 +220,14 @@ BEGIN
   EXECUTE format('INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s; ANALYZE %1$s', copy, stored, storage);
 END $$;
 
+-- See StoragePolicy.
+CREATE FUNCTION tidemark.drop_storage_policy(storage regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_policy WHERE (polrelid, polname) = (storage, '_tm_limit')) THEN
+    EXECUTE format('DROP POLICY _tm_limit ON %1$s; ALTER TABLE %1$s DISABLE ROW LEVEL SECURITY', storage);
+  END IF;
+END $$;
+
 -- Turns the storage table of current rows into the user's table, under its real name. No row is read or written.
 CREATE FUNCTION tidemark.expose_storage(storage regclass, schema text, called text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -231,6 +239,7 @@ BEGIN
   LOOP
     EXECUTE 'DROP INDEX ' || change;
   END LOOP;
+  PERFORM tidemark.drop_storage_policy(storage);
   FOR change IN SELECT tgname FROM pg_trigger WHERE tgrelid = storage AND tgname = '_tm_proven' LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', change, storage);
   END LOOP;
@@ -253,6 +262,7 @@ BEGIN
   EXECUTE format('CREATE SCHEMA IF NOT EXISTS %I', schema);
   PERFORM tidemark.make_schema_private(quote_ident(schema)::regnamespace);
   FOR part IN SELECT versions UNION ALL SELECT inhrelid FROM pg_inherits WHERE inhparent = versions LOOP
+    PERFORM tidemark.drop_storage_policy(part);
     EXECUTE format('ALTER TABLE %s SET SCHEMA %I', part, schema);
   END LOOP;
 END $$;

@@ -22,6 +22,7 @@ import tidemark.node.io.replica.view.FreedColumns;
 import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
+import tidemark.node.io.replica.view.StoragePolicy;
 
 /** Takes a copy's storage and views from one catalog to the next, or back. */
 final class StorageMigration {
@@ -169,6 +170,11 @@ final class StorageMigration {
     }
     all.add(script);
     for (Table table : diff.after().tables()) {
+      StoragePolicy policy = new StoragePolicy(table, diff.after());
+      if (changed.contains(table.id())
+          && (policy.isNeeded() || new StoragePolicy(table, diff.before()).isNeeded())) {
+        all.add(policy.replace());
+      }
       if (changesViews && behindHead && changed.contains(table.id())) {
         all.add(new ShardView(table).create(diff.after(), since));
       }

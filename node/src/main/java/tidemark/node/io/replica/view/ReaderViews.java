@@ -482,17 +482,20 @@ public final class ReaderViews {
   private String exempt(int id, View view) {
     StringBuilder conditions = new StringBuilder();
     for (ReadLimit limit : diff.after().limits().on(id)) {
-      String arguments =
-          "('%s', ARRAY[%s]::text[], %s)"
-              .formatted(
-                  limit.kind(),
-                  limit.exempt().stream().map(Sql::literal).collect(Collectors.joining(", ")),
-                  Sql.literal(view.schema() + "." + view.name()));
+      String arguments = exemptArguments(limit, view.schema() + "." + view.name());
       conditions.append(
           "AND tidemark_data.exempt_from_planning%1$s AND (SELECT tidemark_data.exempt_from%1$s)\n"
               .formatted(arguments));
     }
     return conditions.toString();
+  }
+
+  static String exemptArguments(ReadLimit limit, String table) {
+    return "('%s', ARRAY[%s]::text[], %s)"
+        .formatted(
+            limit.kind(),
+            limit.exempt().stream().map(Sql::literal).collect(Collectors.joining(", ")),
+            Sql.literal(table));
   }
 
   private static String matchesLsn(int id, View view) {

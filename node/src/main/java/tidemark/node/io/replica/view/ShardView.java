@@ -42,6 +42,7 @@ public record ShardView(Table table) {
    * closed child is not its concern: the head's view of the parent refuses for that.
    */
   public String create(Catalog catalog, Lsn since) {
+    StoragePolicy policy = new StoragePolicy(table, catalog);
     return Sql.template(
         ShardView.class,
         "shard-view.sql",
@@ -54,6 +55,8 @@ public record ShardView(Table table) {
             "'" + table.id() + "'::int4",
             "versions",
             new TableLayout(table).versions(),
+            "exempt",
+            policy.isNeeded() ? " WHERE " + policy.condition() : "",
             "columns",
             storedNames(),
             "ctid",

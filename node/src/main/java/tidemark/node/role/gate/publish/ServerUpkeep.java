@@ -18,8 +18,8 @@ import tidemark.node.role.gate.term.LeaderTerm;
 
 /**
  * Keeps one copy or head like the source, on the gate's session there. It gives the database the
- * source's settings, and fails that session for a difference that the operator has not accepted.
- * It also lifts overdue {@linkplain FreedColumns covers}.
+ * source's settings, and fails that session for a difference that the operator has not accepted. It
+ * also lifts overdue {@linkplain FreedColumns covers}.
  */
 final class ServerUpkeep {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();

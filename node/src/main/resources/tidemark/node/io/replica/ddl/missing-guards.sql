@@ -1,5 +1,5 @@
--- The statements that give a copy the guards that only a superuser can install, where it lacks them. The last kind
--- lifts a cover that the publishing transaction could not (see FreedColumns).
+-- The statements that give a copy the guards that only a superuser can install, where it lacks them. For the last
+-- kind, see storage-policy.sql.
 SELECT repair
 FROM (
   SELECT 'SELECT tidemark_data.arm_dump_guard(), tidemark_data.guard_placeholders()'
@@ -17,6 +17,8 @@ FROM (
     AND CASE WHEN NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = v.oid AND tgname = '_tm_dump')
       THEN tidemark.is_replicated_view(v.oid) END
   UNION ALL
-  SELECT format('SELECT tidemark_data.uncover(ARRAY[%L])', name) FROM tidemark_data.covers WHERE until <= tidemark.lsn()
+  SELECT 'SELECT tidemark_data.make_views_role(); ALTER ROLE tidemark_views BYPASSRLS'
+  WHERE current_setting('is_superuser')::bool AND EXISTS (SELECT FROM pg_policy WHERE polname = '_tm_limit')
+    AND NOT EXISTS (SELECT FROM pg_roles WHERE rolname = 'tidemark_views' AND rolbypassrls)
 ) missing(repair)
 WHERE to_regclass('tidemark.promotion') IS NULL

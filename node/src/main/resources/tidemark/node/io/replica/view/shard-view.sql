@@ -9,6 +9,6 @@ SELECT {columns},
        tidemark_data.highest_planning({relation}) AS _tm_highest,
        tidemark_data.fence_planning() AS _tm_fence,
        ROW({name}, {relation})::tidemark_data.refused AS _tm_refuse{ctid}
-FROM {versions};
+FROM {versions}{exempt};
 SELECT tidemark.make_private('{shard}'), tidemark_data.dump_before_markers('{shard}');
 SELECT tidemark_data.forbid_row_locks('{shard}');

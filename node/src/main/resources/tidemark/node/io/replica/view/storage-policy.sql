@@ -1,0 +1,30 @@
+-- See StoragePolicy. An empty condition means no policy.
+-- The views' owner bypasses it, since a policy keeps most of a reader's conditions from using an index. Should it lose
+-- that attribute, the policy still admits whom the views admit.
+DECLARE
+  condition text := {condition};
+  part record;
+BEGIN
+  FOR part IN
+    SELECT oid::regclass AS name, relrowsecurity FROM pg_class
+    WHERE oid = ANY ('{versions}'::regclass::oid || ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = '{versions}'::regclass))
+    ORDER BY oid
+  LOOP
+    IF part.relrowsecurity THEN
+      EXECUTE format('DROP POLICY IF EXISTS _tm_limit ON %1$s; ALTER TABLE %1$s DISABLE ROW LEVEL SECURITY', part.name);
+    END IF;
+    IF condition <> '' THEN
+      EXECUTE format('CREATE POLICY _tm_limit ON %1$s USING (%2$s); ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY', part.name, condition);
+    END IF;
+  END LOOP;
+  IF condition <> '' AND current_setting('is_superuser')::bool THEN
+    PERFORM tidemark_data.make_views_role();
+    IF NOT (SELECT rolbypassrls FROM pg_roles WHERE rolname = 'tidemark_views') THEN
+      BEGIN
+        ALTER ROLE tidemark_views BYPASSRLS;
+      EXCEPTION WHEN internal_error THEN
+        NULL; -- Another session of this server has just done so.
+      END;
+    END IF;
+  END IF;
+END
