@@ -30,12 +30,15 @@ Readings remain as the base, and for what fires no trigger. A promotion takes th
 | On a parent; dropping an index | Among the tables that the transaction has locked, those whose catalog rows differ from when it last looked |
 | `GRANT`, `REVOKE` | PostgreSQL names nothing. The catalog rows with privileges that the transaction wrote |
 | With `RENAME` or `SET SCHEMA` in its text | Also what depends on the object, since that prints the name |
+| Dropping a column, or altering a composite type | Likewise, since lists of aliases and constants of row types go by position |
 
 Printing runs in a subtransaction that is rolled back, which releases its locks. It passes over what others have locked, and waits 1 ms at most. What it could not print [is known](bugs/ddl-that-cannot-be-printed-holds-back-the-grants.md).
 
 Whose code an object may run is a closure over the whole schema. For a few objects the query first goes down from them to the code, and then up to all that uses them. The replay only ever adds such items to other objects, which errs on the careful side.
 
-`ReportedDefinitionsTest` compares the replay with a fresh reading after each of some 150 steps.
+`ReportedDefinitionsTest` compares the replay with a fresh reading after each of some 150 steps. Two histories were also played once on PostgreSQL 15, and `pg_dump` compared after `promote --source-lost`:
+LedgerSMB's schema, migrations and first 12 modules (1,607 reports, with no reading after the 60th migration), and pagila with some 120 further statements (476 reports, no reading).
+They showed the dropped column below, and [a schema that stays](bugs/a-dropped-schema-stays-on-the-replica.md).
 
 ## What it costs
 Processor time of the user's backend on PostgreSQL 15, with 2,000 tables, 1,000 partitions, 500 views and 500 functions of an ordinary role. The machine had four times as many
@@ -62,4 +65,6 @@ That was chosen over making every other commit wait. Most of a session's first s
 - A sequence listed all columns that use it, so each new partition would have printed all its siblings. A use now belongs to its table.
 - `DROP IDENTITY` drops its sequence without an event, and `OWNED BY` does not name the table that a sequence leaves. The replay tidies up after both.
 - `CREATE EXTENSION` runs `ALTER EXTENSION` in its update scripts, and so counted as unprintable.
+- The lock timeout of 1 ms also covered writing the report, where no error is caught. With `pg_attribute` or `pg_proc` locked for 20 ms in every 120, 42 of 480 commands [failed](bugs/a-brief-lock-on-a-catalog-failed-users-ddl.md).
+- The replay [trusted a report](bugs/replayed-definitions-could-be-out-of-date-unsaid.md) that had missed a pruned one, and a dropped column printed no view.
 - The setting that remembers what a long transaction has printed was a list with commas, and so is a `ctid`. Twenty grants then printed 210 tables.

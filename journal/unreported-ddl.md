@@ -22,3 +22,6 @@ Only the three in bold were built, and the first was tried; [their entry](bugs/a
 ## Two things that were not obvious
 - No catalog says whether a table's file is the present transaction's. But a rewrite takes the file of a transient table, whose number is that table's OID, and the lock on it is kept until the end.
 - The report of the drop is not enough. A look that finds no difference vouches at once, and in a backlog the report is still far ahead. Hence the sequence.
+
+A look can also see a drop that it does not yet vouch for, while it lets the table's creation pass. The next look then knew the table neither from a report nor from the catalogs, and closed it: once in 25 runs of a job with an unlogged staging table.
+So each look hands the drops that it has found harmless to the next (`UnreportedHistoryTest.stagingTablesThatComeAndGoCloseNothing`).

@@ -9,12 +9,15 @@ lists the view as left out, exits with 1, and gives no grants until it is run ag
 - `ALTER EXTENSION`;
 - a `GRANT` or `COMMENT` on an object that is locked exclusively, or whose table is;
 - a rename beside another transaction's DDL, or DDL in a snapshot that has missed other DDL on the same object;
+- a transaction that stayed open, after its DDL, beside more than 256 other DDL commands;
 - a change to an object with over 5 MB of definitions;
 - DDL that the functions of format 5 reported, just before an upgrade.
 
 **Cause.** Printing a definition takes a share lock on its tables, for which a user's command must not wait. A rename takes no lock on what prints the name, so a concurrent transaction can print the former one.
 
 **What was tried.** Two transactions that change one object at once are merged item by item. Holding the commit until a reading has it would stop all tables for as long as the lock lasts.
+
+**Checked.** It exited with 0, and now exits with 1 until the operator accepts. Two cases that it did not notice at all [are fixed](replayed-definitions-could-be-out-of-date-unsaid.md).
 
 **How to avoid it.** Promote again with that option, and repeat the last DDL.
 

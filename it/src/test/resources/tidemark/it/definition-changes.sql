@@ -141,6 +141,18 @@ SAVEPOINT s; DROP TABLE child; ROLLBACK TO s; DO $$ BEGIN EXECUTE 'ALTER TABLE c
 
 CREATE TEMP TABLE mine (id serial); GRANT SELECT ON mine TO clerk; DROP TABLE mine
 
+CREATE TABLE public.wide (a int, b int, c int); CREATE VIEW public.aliased AS SELECT q FROM public.wide w(p, q, r);
+CREATE TYPE public.grade AS ENUM ('low'); CREATE TYPE public.mark AS (g public.grade, n int, m int);
+CREATE TYPE public.sheet AS (m public.mark); CREATE VIEW public.blank AS SELECT '("(low,1,2)")'::public.sheet IS NULL AS unset
+
+ALTER TABLE public.wide DROP a, ADD d int
+
+ALTER TYPE public.grade RENAME VALUE 'low' TO 'poor'
+
+ALTER TYPE public.mark DROP ATTRIBUTE n
+
+ALTER TYPE public.mark ADD ATTRIBUTE o int
+
 DROP OWNED BY auditor CASCADE
 
 DROP SCHEMA "Our bank" CASCADE; DROP EXTENSION citext CASCADE

@@ -53,7 +53,7 @@ public record DefinitionChoice(
         .orElseGet(() -> neverRead(catalog));
   }
 
-  private static DefinitionChoice neverRead(Catalog catalog) {
+  static DefinitionChoice neverRead(Catalog catalog) {
     return new DefinitionChoice(
         new PromotedTables(catalog, new Definitions(List.of())),
         Certainty.UNKNOWN,

@@ -12,6 +12,7 @@ DECLARE
   _reaches boolean;   -- It may have changed relations that it does not name, and has locked those.
   _grants boolean;    -- It does not say whose privileges it has changed.
   _renames boolean := false;
+  _reshapes boolean;  -- It has moved columns, which lists of aliases and constants of row types go by.
   _found oid[];
   _context text;
   -- "oid=version" for what was found by a search, so that a long migration does not print it at every command. Whoever
@@ -42,9 +43,11 @@ BEGIN
             WHEN classid = ANY ('{pg_class,pg_type,pg_proc,pg_namespace}'::regclass[])
               AND object_type NOT IN ('index', 'toast table') THEN objid END),
         bool_or(classid <> ALL ({owned_catalogs}) AND (original OR normal)),
-        bool_or(object_type IN ('index', 'statistics object') AND (original OR normal)), $2 = 'DROP OWNED'
-      INTO _objects, _with_rest, _reaches, _grants
+        bool_or(object_type IN ('index', 'statistics object') AND (original OR normal)), $2 = 'DROP OWNED',
+        array_agg(classid) FILTER (WHERE objsubid > 0), array_agg(objid) FILTER (WHERE objsubid > 0)
+      INTO _objects, _with_rest, _reaches, _grants, _catalogs, _named
       FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
+      _reshapes := _named IS NOT NULL;
       _with_rest := _with_rest OR _grants OR $2 = 'DROP FOREIGN TABLE';
     ELSE
       SELECT array_agg(classid), array_agg(objid),
@@ -59,6 +62,7 @@ BEGIN
         RETURN; -- It is part of an extension's script. The command that runs that is reported.
       END IF;
       _failed := $2 = 'ALTER EXTENSION'; -- It does not say which objects it has taken in or given up.
+      _reshapes := $2 = 'ALTER TYPE' AND 'pg_class'::regclass = ANY (_catalogs);
       _grants := _grants OR $2 = 'DROP OWNED';
       SELECT array_agg(owner), bool_or(has_children AND $2 ~ '^(ALTER|CREATE INDEX|CREATE TRIGGER)')
       INTO _objects, _reaches
@@ -129,7 +133,7 @@ BEGIN
       _memory := ARRAY(SELECT DISTINCT unnest(_memory || _entries || _columns));
     END IF;
 
-    IF _renames THEN
+    IF _renames OR _reshapes THEN
       -- The definitions that print a name change with it. A schema's name is part of those of all that is in it.
       WITH RECURSIVE renamed(catalog, id) AS (
         SELECT * FROM unnest(_catalogs, _named)
@@ -141,7 +145,13 @@ BEGIN
             WHERE refclassid = catalog AND refobjid = id
               AND (catalog = 'pg_namespace'::regclass OR deptype IN ('i', 'e')
                 OR deptype = 'a' AND classid IN ('pg_class'::regclass, 'pg_constraint'::regclass)
-                  AND (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = objid LIMIT 1) IS NOT TRUE)
+                  AND (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = objid LIMIT 1) IS NOT TRUE
+                -- A constant prints the labels and attributes of all that its type is made of.
+                OR catalog = 'pg_type'::regclass
+                  AND (classid = 'pg_type'::regclass
+                    OR classid = 'pg_class'::regclass AND (SELECT relkind = 'c' FROM pg_class WHERE oid = objid LIMIT 1)))
+            UNION ALL
+            SELECT 'pg_type'::regclass, reltype FROM pg_class WHERE catalog = 'pg_class'::regclass AND oid = id AND relkind = 'c'
             OFFSET 0) part
       )
       SELECT _objects || array_agg(DISTINCT {owner_of}), _with_rest OR bool_or(catalog <> ALL ({owned_catalogs}))
@@ -154,6 +164,7 @@ BEGIN
             SELECT classid, objid FROM pg_depend
             WHERE refclassid = r.catalog AND refobjid = r.id AND deptype IN ('n', 'a', 'P')
               AND (deptype <> 'a' OR classid <> 'pg_class'::regclass)
+              AND (_renames OR classid <> 'pg_constraint'::regclass OR refclassid <> 'pg_class'::regclass)
             OFFSET 0) dependent) named(catalog, id);
     END IF;
     IF _objects IS NOT NULL THEN

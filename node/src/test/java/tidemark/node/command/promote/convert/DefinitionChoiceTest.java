@@ -10,6 +10,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.command.promote.convert.DefinitionChoice.Certainty;
 import tidemark.node.io.definitions.DefinitionReading;
+import tidemark.node.io.definitions.DefinitionReplay;
 import tidemark.node.io.definitions.KnownDefinitions;
 
 /** Which reading of the definitions a promotion takes, and how far it trusts it. */
@@ -39,6 +40,22 @@ class DefinitionChoiceTest {
     assertThat(reported.hasAllDdl()).isTrue();
     assertThat(choose(new KnownDefinitions(reading, reading.body(), false)).caveat().orElseThrow())
         .contains("OUT OF DATE");
+  }
+
+  @Test
+  void ddlWithoutAReportIsKnownOnlyIfTheReadingSawItsTransaction() {
+    DefinitionReplay replay = new DefinitionReplay(reading(10, 20, "t"));
+    assertThat(replay.hasAllDdl(List.of(99L))).isTrue();
+    assertThat(replay.hasAllDdl(List.of(100L))).isFalse();
+    // This one was in the WAL, but still waited for a standby.
+    assertThat(replay.hasAllDdl(List.of(90L))).isFalse();
+  }
+
+  @Test
+  void definitionsThatWereNeverReadWaitForTheOperator() {
+    DefinitionChoice choice = DefinitionChoice.neverRead(CATALOG);
+    assertThat(choice.caveat().orElseThrow()).contains("never been read");
+    assertThat(choice.hasAllDdl()).isFalse();
   }
 
   @Test
