@@ -628,6 +628,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [Shards that all lacked frames were filled one by one, and then again](shards-that-all-lacked-frames-were-filled-one-by-one.md) |
 | Stall | [Short reads starved a head's schema change, until their sessions were ended](short-reads-starved-a-heads-schema-change.md) |
 | Stall | [The guards against a lost REVOKE and against ONLY refuse some harmless statements](guards-refuse-some-harmless-statements.md) |
+| Status | [A spare head kept an old name that a reader had locked](spare-head-kept-a-name-that-a-reader-had-locked.md) |
 | Status | [`/readyz` and the status reported health while no read was answered](ready-while-no-read-is-answered.md) |
 | Status | [`/readyz` gave 200 while no new reader could connect](ready-while-no-new-reader-could-connect.md) |
 | Status | [A copy that was down let `resync --all` get past a pause](a-silent-copy-let-a-resync-past-a-pause.md) |

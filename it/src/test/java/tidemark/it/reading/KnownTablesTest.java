@@ -109,6 +109,13 @@ class KnownTablesTest {
       if (state(reader, "SELECT").isEmpty()) {
         assertThat(denial).as("the reader has not been ended yet").isEqualTo("40001");
       }
+      // The spare cannot let go of the name at its first try.
+      try (Connection onSpare = spare.connect()) {
+        state(onSpare, "BEGIN; LOCK renamed IN ACCESS SHARE MODE");
+        state(reader, "ROLLBACK");
+        statesUntilAnswered(active, "TABLE again");
+        state(onSpare, "SELECT pg_sleep(1)");
+      }
     }
     eventually(() -> assertThat(refusal(spare, oldName)).isEqualTo("42P01"));
   }

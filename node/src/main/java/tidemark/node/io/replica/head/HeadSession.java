@@ -439,6 +439,18 @@ public final class HeadSession {
     session.ping();
   }
 
+  /** A spare publishes nothing, so it tries again here for the names that a reader had locked. */
+  public void releaseNamesOfSpare() throws SQLException {
+    if (mayHoldNames && published.isPresent()) {
+      session.withNetworkTimeout(NETWORK_TIMEOUT);
+      session.call("SELECT tidemark_data.release_names(?)", published.get().since().bits());
+      mayHoldNames =
+          session
+              .withNetworkTimeout(networkTimeout)
+              .queryBoolean("SELECT tidemark_data.holds_names()");
+    }
+  }
+
   public void standBy(long activeEpoch) throws SQLException {
     isSpare = true;
     beginForOwnQueues();

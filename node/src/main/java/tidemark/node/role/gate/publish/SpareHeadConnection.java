@@ -61,8 +61,11 @@ final class SpareHeadConnection {
       throws SQLException {
     session.setPublished(ClusterSpecs.entry(schema.published()));
     CatalogVersions.Entry target = ClusterSpecs.entry(schema.target());
-    return target.since().equals(schema.published().since())
-        ? session.follow(target)
-        : session.prepare(target);
+    boolean hasTarget =
+        target.since().equals(schema.published().since())
+            ? session.follow(target)
+            : session.prepare(target);
+    session.releaseNamesOfSpare();
+    return hasTarget;
   }
 }
