@@ -37,7 +37,7 @@ Printing runs in a subtransaction that is rolled back, which releases its locks.
 Whose code an object may run is a closure over the whole schema. For a few objects the query first goes down from them to the code, and then up to all that uses them. The replay only ever adds such items to other objects, which errs on the careful side.
 
 `ReportedDefinitionsTest` compares the replay with a fresh reading after each of some 150 steps. Two histories were also played once on PostgreSQL 15, and `pg_dump` compared after `promote --source-lost`:
-LedgerSMB's schema, migrations and first 12 modules (1,607 reports, with no reading after the 60th migration), and pagila with some 120 further statements (476 reports, no reading).
+LedgerSMB's schema, migrations and first 12 modules (1,607 reports, with no reading after the 60th migration), and pagila with some 110 further statements (476 reports, no reading).
 They showed the dropped column below, and [a schema that stays](bugs/a-dropped-schema-stays-on-the-replica.md).
 
 ## What it costs

@@ -159,11 +159,11 @@ class SyncInterferenceTest {
   void aVerifyThatWaitsForTheReplicaGivesWayToAnIndexBuildAndStartsAgain() {
     try (Postgres server = Servers.small(Postgres.Version.NEWEST)) {
       Database source = server.createDatabase("source");
-      source.execute("CREATE TABLE t (k int PRIMARY KEY)");
+      source.execute("CREATE TABLE t (k int PRIMARY KEY, v int)");
       try (Replication replication = Replication.between(source, Servers.newDatabase())) {
         replication.catchUp();
         finish(replication.cluster().command("pause"), 0);
-        source.execute("INSERT INTO t VALUES (1)");
+        source.execute("INSERT INTO t VALUES (1, 1)");
         ChildProcess verify = replication.cluster().command("verify", "--stall-timeout", "600");
         eventually(
             () ->
@@ -172,7 +172,7 @@ class SyncInterferenceTest {
                             "SELECT FROM pg_stat_activity WHERE application_name = 'tidemark verify'"))
                     .isNotEmpty());
 
-        source.execute(PATIENT, "CREATE INDEX CONCURRENTLY ON t (k)");
+        source.execute(PATIENT, "CREATE INDEX CONCURRENTLY ON t (v)");
 
         finish(replication.cluster().command("resume"), 0);
         assertThat(finish(verify, 0)).contains("No difference");
