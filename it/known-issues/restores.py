@@ -238,32 +238,21 @@ def revert_splices_the_replication_stream(rig):
 @expected_to_fail("a-copy-that-capture-missed-on-its-return-needs-an-operator", fails_with="the second site waits for an operator")
 @case(Cluster, servers="replica far", sites="replica = {replica}\nsites.second.replica = {far}", nodes={})
 def copy_that_capture_missed_on_its_return_needs_an_operator(rig):
-    """The second site returns while the source is down, and applies half of its backlog. Then it is detached from the queues."""
+    """The second site is given the position that half of its backlog leads to, and is detached from the queues."""
     rig.follow()
     replicate(rig, 1, rig.far)
-    stored = rig.storage(rig.far, "bystander")
     rig.far.stop()
     assert eventually(lambda: "has a receipt" in rig.log(), 120), "the set-up has failed: no receipt"
     replicate(rig, 2, rig.replica)
-    half = rig.end()
-    rig.source.sql("UPDATE accounts SET balance = 0 WHERE id = 1")
+    lsn, micros = rig.replica.sql("SELECT applied_lsn, applied_micros FROM tidemark_data.channel ORDER BY 1 DESC LIMIT 1")[0]
     replicate(rig, 3, rig.replica)
-    end = rig.end()
-    released = f"SELECT min(confirmed_flush_lsn) - '0/0' >= {end} FROM pg_replication_slots"
-    assert eventually(lambda: rig.source.sql(released) == [(True,)], 120), "the set-up has failed: the slot"
+    time.sleep(5)  # Capture records its last commit every second, and the next attempt rereads only what follows that.
     rig.kill()
     rig.far.start()
-    with contextlib.closing(rig.stall(rig.far)):
-        rig.source.stop()
-        rig.start()
-        published = f"SELECT 1 FROM tidemark.consistent, {stored} WHERE lsn >= {half} AND id = 2"
-        assert eventually(lambda: rig.far.sql(published), 120), "the set-up has failed: the backlog"
-        rig.kill()
-        rig.far.stop()
-    rig.far.start()
-    rig.far.sql("SET tidemark.own_session = on; UPDATE tidemark_data.setup SET queues = 0")
-    rig.source.start()
+    rig.far.sql(f"SET tidemark.own_session = on; UPDATE tidemark.consistent SET lsn = {lsn}, micros = {micros};"
+                f"UPDATE tidemark_data.channel SET applied_lsn = {lsn}, applied_micros = {micros}; UPDATE tidemark_data.setup SET queues = 0")
+    logged = len(rig.log())
     rig.start()
-    outcome = eventually(lambda: re.search("may hold WAL|building copy second", rig.log()), 200)
+    outcome = eventually(lambda: re.search("may hold WAL|building copy second", rig.log()[logged:]), 200)
     assert outcome, f"the set-up has failed: {rig.log()[-3000:]}"
     assert outcome[0] != "may hold WAL", "the second site waits for an operator"

@@ -4,7 +4,7 @@ Open. Stop.
 
 **Found by.** A review of [the receipts](../receipts.md).
 
-**How it shows.** A copy returned while the source was down, and applied a part of its backlog. Then it had to be rebuilt, as when it falls behind `queue.cap`. It was left as it was: *may hold WAL that the source has lost*. Nothing had been restored.
+**How it shows.** A copy returns unseen by capture, and publishes a part of its backlog. Then it has to be rebuilt, as when it falls behind `queue.cap`. It is left as it is: *may hold WAL that the source has lost*. Nothing was restored.
 
 **Cause.** Its receipt ends where it went away, and capture remembers only the last 131,072 commits that it has read itself. Nothing vouches for a position in between.
 
@@ -15,4 +15,4 @@ A copy that catches up needs nobody, and neither does one that has applied nothi
 
 **How to avoid it.** Give the copy an empty database.
 
-**Test.** `copy_that_capture_missed_on_its_return_needs_an_operator` in [it/known-issues](../../it/known-issues), expected to fail. `RestoredMainSiteTest.aSecondSiteThatReturnsWaitsForCaptureButNotForTheSource` has the wait.
+**Test.** `copy_that_capture_missed_on_its_return_needs_an_operator` in [it/known-issues](../../it/known-issues), expected to fail. It plants that position on the copy. `RestoredMainSiteTest.aSecondSiteThatReturnsWaitsForCaptureButNotForTheSource` has the wait.
