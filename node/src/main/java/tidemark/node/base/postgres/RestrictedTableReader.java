@@ -54,12 +54,17 @@ public sealed interface RestrictedTableReader
    * {@code access} was looked up, so that the owner has not changed since.
    */
   static RestrictedTableReader enter(Session session, TableAccess access) throws SQLException {
-    RestrictedTableReader reader =
-        access.trusted()
-            ? new Direct(session, access.table())
-            : DefinerFunctionReader.create(session, access);
+    RestrictedTableReader reader = enterUnchecked(session, access);
     ScanCheck.requirePlainScan(session, reader, access.table());
     return reader;
+  }
+
+  /** The same, for a caller that makes the {@link ScanCheck} itself, to tell its failure apart. */
+  static RestrictedTableReader enterUnchecked(Session session, TableAccess access)
+      throws SQLException {
+    return access.trusted()
+        ? new Direct(session, access.table())
+        : DefinerFunctionReader.create(session, access);
   }
 
   /**

@@ -9,14 +9,14 @@ import java.sql.Statement;
  * Fails for a table that an extension reads in PostgreSQL's place. Its rows are then not all in its
  * own heap, which is all that a sync copies and that the WAL shows under its name.
  */
-final class ScanCheck {
+public final class ScanCheck {
   /** Only a library can replace a scan. */
   private static final String HAS_LIBRARIES =
       "SELECT EXISTS (SELECT FROM pg_extension WHERE extname <> 'plpgsql')";
 
   private ScanCheck() {}
 
-  static void requirePlainScan(Session session, RestrictedTableReader reader, String table)
+  public static void requirePlainScan(Session session, RestrictedTableReader reader, String table)
       throws SQLException {
     if (!session.queryBoolean(HAS_LIBRARIES)) {
       return;

@@ -23,6 +23,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.PageRanges;
 import tidemark.node.base.postgres.RestrictedTableReader;
 import tidemark.node.base.postgres.RowMemoryBudget;
+import tidemark.node.base.postgres.ScanCheck;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.postgres.TableAccess;
@@ -344,8 +345,10 @@ final class PostgresSnapshot implements Source.Snapshot {
     try {
       session.execute(export.begin() + "; LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
       checkUnaltered(table); // Another user's table may have taken the name.
-      RestrictedTableReader tableReader = RestrictedTableReader.enter(session, access(table));
+      RestrictedTableReader tableReader =
+          RestrictedTableReader.enterUnchecked(session, access(table));
       try {
+        ScanCheck.requirePlainScan(session, tableReader, Sql.name(table));
         reading.from(session, tableReader, range.condition());
       } catch (PSQLException e) {
         throw Database.isRejection(e) ? new UnreadableTableException(e) : e;
