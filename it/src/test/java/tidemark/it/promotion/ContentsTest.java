@@ -7,6 +7,8 @@ import static tidemark.it.fixture.Replication.refusal;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +103,38 @@ class ContentsTest {
                       "SELECT unnest(setconfig) FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase WHERE datname = 'replica'"))
               .contains("TimeZone=America/New_York", "search_path=books, public");
           replica.execute("SET ROLE app; CREATE TABLE next_release ()");
+        });
+  }
+
+  @SideBySide
+  @Test
+  void ddlThatHasYetToArriveIsNoDifference() {
+    Promotions.onOneServer(
+        "CREATE TABLE t (id int PRIMARY KEY, c0 int); CREATE TABLE new0 (id int PRIMARY KEY)",
+        replication -> {
+          AtomicBoolean promoted = new AtomicBoolean();
+          Runnable migrations =
+              () -> {
+                for (int n = 1; !promoted.get(); n++) {
+                  String sql =
+                      "ALTER TABLE t RENAME c%1$d TO c%2$d; DROP TABLE new%1$d; CREATE TABLE new%2$d (id int PRIMARY KEY); SELECT pg_sleep(0.02)";
+                  if (!refusal(replication.source(), sql.formatted(n - 1, n)).isEmpty()) {
+                    return; // The source has been closed.
+                  }
+                }
+              };
+          CompletableFuture<Void> running =
+              CompletableFuture.runAsync(migrations, task -> new Thread(task).start());
+          try {
+            assertThat(finish(replication.cluster().command("promote", "--yes"), 0))
+                .doesNotContain("Missing");
+          } finally {
+            promoted.set(true);
+            running.join();
+          }
+          OldSources.reopen(replication.source());
+          assertThat(contents(replication.replica(), replication.source()))
+              .isEqualTo(contents(replication.source(), replication.source()));
         });
   }
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.Problem;
@@ -52,7 +53,9 @@ record PreFenceChecks(ReachableServers.Best best) {
       problems.addAll(new ConversionCheck(session, tables).misfitPartitions());
       session.withNetworkTimeout(usual);
     }
-    differences(contents, tables, config).ifPresent(problems::add);
+    Map<String, String> omissions =
+        tables.lastingOmissions(storedTables(), config.selection()::selects);
+    differences(contents, omissions, config).ifPresent(problems::add);
     refuseFor(problems);
   }
 
@@ -60,14 +63,14 @@ record PreFenceChecks(ReachableServers.Best best) {
   SourceContents contentsOf(Session source, PromotionInputs inputs, Config config)
       throws SQLException {
     SourceContents contents = SourceContents.of(source, best.primary().session(), config);
-    Optional<Problem> refusal = differences(contents, tablesOf(inputs.definitions()), config);
+    Optional<Problem> refusal = differences(contents, tablesOf(inputs.definitions()).omissions(), config);
     refuseFor(refusal.map(Set::of).orElse(Set.of()));
     return contents;
   }
 
   private static Optional<Problem> differences(
-      SourceContents contents, PromotedTables tables, Config config) {
-    return Differences.beforeFencing(contents.differences(tables.omissions()), config.accepted());
+      SourceContents contents, Map<String, String> omissions, Config config) {
+    return Differences.beforeFencing(contents.differences(omissions), config.accepted());
   }
 
   /** For every promotion. After a disaster, what can be left out is no reason to refuse. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -247,13 +248,29 @@ public final class PromotedTables {
 
   /** What the source has and no promotion makes, each with the reason. */
   public Map<String, String> omissions() {
+    return omissions(absent(), outdated);
+  }
+
+  /**
+   * The omissions that remain once the replica has caught up with these definitions. A selected
+   * table is on its way, unless the replica lacks it by its own {@code stored} definitions too.
+   */
+  public Map<String, String> lastingOmissions(PromotedTables stored, Predicate<String> selected) {
+    return omissions(
+        absent()
+            .filter(
+                each ->
+                    stored.leftOut.containsKey(each.owner()) || !selected.test(bare(each.name()))),
+        Set.of());
+  }
+
+  private Map<String, String> omissions(Stream<Relation> absent, Set<Integer> renamed) {
     Map<String, String> omissions = new LinkedHashMap<>();
-    absent()
-        .forEach(table -> omissions.put("table " + table.name(), "the table was not replicated"));
+    absent.forEach(table -> omissions.put("table " + table.name(), "the table was not replicated"));
     all(Statement.class).stream()
         .filter(statement -> statement.stage() == Stage.UNSUPPORTED)
         .forEach(each -> omissions.put(each.subject(), "promotion does not make such objects"));
-    outdated.forEach(
+    renamed.forEach(
         id ->
             omissions.put(
                 "the definitions of " + catalog.nameOf(id),
