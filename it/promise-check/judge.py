@@ -39,6 +39,8 @@ HARNESS, TIMED = 0, (4, 8, 21, 22, 26, 27, 31, 32, 33, 34, 43, 48, 49, 51)
 RESTARTS, LOST_DISKS, CUTS = ("kill", "stop", "power", "old", "empty", "restore", "stranger"), ("old", "empty"), ("cut", "mute", "deaf", "lossy", "reset")
 FAULTS = RESTARTS + CUTS + ("freeze", "image", "full", "lock", "lose_slot", "tamper")
 NEVER_ALTERED = ("bank.tellers", "bank.holds", "bank.journal", "bank.quiet", "bank.branches", "bank.documents", "bank.bulk", "bank.indexed", *KINDS)
+# What a planned promotion of this source cannot copy: excluded tables, and the rows that a materialized view has stored.
+MAY_DIFFER = r"without:(table (odd\.t?here|hidden\.t)|the stored rows of materialized view odd\.totals)"
 
 
 def clock(seconds):
@@ -194,8 +196,8 @@ class Judge:
                 self.check(13, state in ("40001", "40P01", "timeout") or state[:2] in ("08", "57"), f"{state}{full}", error, detail)
 
     def left_out(self, site, text):
-        reports = [report_of(note) for note in self.record["promoted"] if note["site"] == site.name and note["code"] == 0]
-        return bool({item["what"].removeprefix("table ") for report in reports for item in report["left_out"]} & set(re.findall(r"\w+\.\w+", text)))
+        reports = [report_of(note) for note in self.record["promoted"] if note["site"] == site.name]
+        return bool({item["what"].removeprefix("table ") for report in reports for item in report.get("left_out", [])} & set(re.findall(r"\w+\.\w+", text)))
 
     def judge_denial(self, site, error, detail):
         """A table may be denied only if it was missing in some state that the read could have had."""
@@ -251,7 +253,8 @@ class Judge:
                 continue
             planned = [note["end"] for note in self.record["promoting"] if note["how"] == "planned"]
             again = min((note["end"] for note in self.record["writable_again"]), default=math.inf)
-            if planned and planned[0] < error["end"] and ((lost or error["state"] == "55000") and error["start"] < again + 60 or error["state"] == "25006"):
+            if planned and planned[0] < error["end"] and (lost and error["start"] < again + 60 or error["state"] == "25006" or
+                                                          error["state"] == "55000" and error["start"] < again):
                 continue
             self.check(42, False, error["state"], error, f"writer {error['writer']}: {error['message']}")
         for wait in self.record["blocked"]:
@@ -309,6 +312,11 @@ class Judge:
         ends, grace = [answer["end"] for answer in answers], self.limit(4)
         for (site, table), of_table in stretches.items():
             for start, end in of_table:
+                if site in self.layout.waiting_sites and self.synced < start < end < self.sites[site].promoted_at:
+                    faults = {line["fault"] for line in self.unsettled(end)} & {*FAULTS, "resync_all"}
+                    asked = any(note["table"] == table and note["start"] < end for note in self.record["resync"])
+                    self.check(39, asked or end - start <= self.limit(10), "a table refused" + " amid faults" * bool(faults), {"end": end, "site": site},
+                               f"{table}, for {end - start:.0f} s; {sorted(faults)}")
                 named = False
                 for answer in answers[bisect_right(ends, start + grace):bisect_left(ends, end - 1)]:
                     if answer["site"] != site or answer["start"] < start + grace or answer["end"] > self.sites[site].promoted_at:
@@ -456,14 +464,14 @@ class Judge:
 
     def pause_holds(self):
         for paused, resuming in zip(self.record["paused"], self.record["resuming"]):
-            if paused["code"] or self.struck(["run"], LOST_DISKS, paused["start"], resuming["end"]):
-                continue
             report = report_of(paused)
+            if not report.get("paused"):  # A pause that some site has not reached is in force too, though the command exits with 1.
+                continue
             lsn = parse_lsn(report["lsn"] or "0/0")
             for read in self.record["read"]:
                 if paused["end"] < read["start"] and read["end"] < resuming["end"]:
                     self.check(53, read["lsn"] <= lsn, "a read above the LSN of the pause", read, f"{read['lsn']:X} above {lsn:X}")
-                    if report["reached"] and read["lsn"] < lsn and read["site"] not in self.layout.waiting_sites and read["start"] > paused["end"] + 3 * (read["site"] == "recovery"):
+                    if report["reached"] and read["lsn"] < lsn and read["start"] > paused["end"] + 3 * (read["site"] == "recovery"):
                         self.check(53, False, f"'reached', but site {read['site']} was below it", read, f"{read['lsn']:X} below {lsn:X}")
 
     def verify_is_right(self):
@@ -482,7 +490,8 @@ class Judge:
         for note in self.record["promoted"]:
             site, promise = self.sites[note["site"]], 56 if note["how"] == "planned" else 57
             reads = [read for read in site.reads if read.get("label") == note["how"]]
-            if not self.check([promise] + [58] * note["interrupted"], note["code"] == 0 and reads, "the promotion failed", note, note["errors"][-500:]):
+            withheld = "--accept-old-grants" in json.dumps(report_of(note).get("left_out"))
+            if not self.check([promise] + [58] * note["interrupted"], note["code"] == withheld and reads, "the promotion failed", note, note["errors"][-500:]):
                 continue
             report, counts = report_of(note), reads[0]["counts"]
             above = sum(commit.get("acknowledged", False) and n > counts[writer] and commit["end"] < note["end"]
@@ -496,6 +505,13 @@ class Judge:
                 self.check(56, not above and counts == self.record["source_at_promotion"][0]["counts"], "lost a commit", note)
             if note["how"] == "planned" and self.layout.clustered:
                 self.check(60, all(read["counts"] == counts for read in reads), "the promoted site was still fed", note)
+        for note in self.record["accepted"]:
+            unexpected = [entry for entry in note["entries"] if entry.startswith("without:") and not re.fullmatch(MAY_DIFFER, entry)]
+            self.check(56, not unexpected, "asked to do without something that it can copy", note, unexpected)
+        for note in self.record["chosen"]:
+            self.check(57, "odd.archive" not in note["errors"], "missed a table whose resync was only requested", note, note["errors"])
+            if note["site"] in self.layout.waiting_sites:
+                self.check([39, 57], note["options"] == ["--at-last-whole"], "a site that waits had no whole state to offer", note, note["errors"])
         for note in self.record["insisted"]:
             self.check(56, not note["lost"], "lost commits of a client that says BEGIN READ WRITE", note, f"{note['lost']} of {note['committed']}")
         for note in self.record["promotion_refused"]:
