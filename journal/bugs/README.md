@@ -645,6 +645,8 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [A promotion dropped lesser options without a word](promotion-dropped-lesser-options-silently.md) |
 | Status | [A promotion enforced a foreign key whose triggers were disabled, and did not say so](promotion-enforced-a-disabled-foreign-key-silently.md) |
 | Status | [A promotion fenced another state than the one that it had named](a-promotion-fenced-another-state-than-it-had-named.md) |
+| Status | [A planned promotion refused for a table that was on its way](a-planned-promotion-refused-for-a-table-on-its-way.md) |
+| Status | [The status missed a table that had opened above the LSN at which its site waited](status-missed-a-table-that-opened-above-a-wait.md) |
 | Status | [A promotion listed a table that it had as left out](promotion-listed-a-table-that-it-had-as-left-out.md) |
 | Status | [A replica that had moved was taken for a clone while it was being rebuilt](a-moved-replica-was-taken-for-a-clone-during-its-rebuild.md) |
 | Status | [A resync dropped a user's index on the storage](resync-drops-a-users-index.md) |

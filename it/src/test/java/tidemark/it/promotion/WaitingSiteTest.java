@@ -123,6 +123,26 @@ class WaitingSiteTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aTableThatOpensAboveTheWaitIsStillListed() {
+    try (Postgres sourceServer = Site.smallServer();
+        Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = waiting(sourceServer, site)) {
+      String listed = "SELECT name, cause = 'changed_ahead' FROM tidemark.closed_tables ORDER BY 1";
+      replication.awaitRows(readers(site), STATE, WHOLE);
+      replication.source().execute("CREATE TABLE late (id int PRIMARY KEY, _tm_unfit int)");
+      replication.awaitRows(readers(site), listed, "public.late|f");
+
+      replication.source().execute(CLOSE, "ALTER TABLE late DROP _tm_unfit");
+
+      replication.awaitRows(readers(site), listed, "public.holds|f", "public.late|t");
+      assertThat(Replication.refusal(readers(site), "TABLE late")).isEqualTo("40001");
+      replication.source().execute("ALTER TABLE holds DROP _tm_unfit");
+      replication.awaitRows(readers(site), "SELECT count(*) FROM tidemark.closed_tables", "0");
+    }
+  }
+
   /** The resync leaves the spare on the earlier queues, whose gate is gone. */
   @SideBySide
   @Test

@@ -63,7 +63,8 @@ record PreFenceChecks(ReachableServers.Best best) {
   SourceContents contentsOf(Session source, PromotionInputs inputs, Config config)
       throws SQLException {
     SourceContents contents = SourceContents.of(source, best.primary().session(), config);
-    Optional<Problem> refusal = differences(contents, tablesOf(inputs.definitions()).omissions(), config);
+    Optional<Problem> refusal =
+        differences(contents, tablesOf(inputs.definitions()).omissions(), config);
     refuseFor(refusal.map(Set::of).orElse(Set.of()));
     return contents;
   }

@@ -223,6 +223,13 @@ public final class StatusBuilder {
     // An LSN with no closed table beside it says that every table answers there.
     Optional<Lsn> reportable = site.reportable().filter(unused -> !readers(site).isUnseen(site));
     Map<String, Lsn> ahead = readers(site).changedAhead(site, upstream.nowNanos());
+    if (closed.isPresent() && site.open()) {
+      // A table that has opened above the LSN at which the site waits is still closed for readers.
+      site.publishedCatalog()
+          .closuresByName()
+          .keySet()
+          .forEach(name -> ahead.putIfAbsent(name, site.frontier().lsn().lsn()));
+    }
     OptionalInt active = site.heads().active();
     return new Status.Site(
         site.spec().name(),
