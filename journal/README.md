@@ -104,6 +104,7 @@ Start here.
 |---|---|
 | [baseline](baseline.md) | The first complete version's figures, against which later ones are compared |
 | [first-release](first-release.md) | What the fixes before the first release changed and cost |
+| [core-workload](core-workload.md) | A ledger of 500 tables, its checker, and where speed work starts |
 | [hot-path](hot-path.md) | A profile of lag and CPU at the bank's load, and four optimizations |
 | [reading-the-walsender](reading-the-walsender.md) | Getting more throughput from one walsender by limiting the TCP window |
 | [decoder-handover](decoder-handover.md) | Switching between the physical decoder and the walsender, auditing one against the other, and where the lag is |

@@ -6,16 +6,18 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
+| Wrong answer | [A revert can splice two histories into one replication stream](a-revert-can-splice-the-replication-stream.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
+| Security | [A member of `pg_read_all_data` on the replica can read staged rows of a table with row security](a-reader-of-all-data-sees-staged-rows.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
-| Security | [A member of `pg_read_all_data` on the replica can read staged rows of a table with row security](a-reader-of-all-data-sees-staged-rows.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
 | Stop | [A clone with its data directory passes for the original](a-clone-with-its-data-directory-passes-for-the-original.md) |
 | Stop | [A column with `COLLATE "default"` conflicts with another collation on a head](default-collation-conflicts-on-a-head.md) |
 | Stop | [A commit that comes again with other changes stops the site](a-commit-that-comes-again-with-other-changes-stops-the-site.md) |
+| Stop | [A copy that capture missed on its return needs an operator, if it must be rebuilt before it has caught up](a-copy-that-capture-missed-on-its-return-needs-an-operator.md) |
 | Stop | [A few readers of a table with many partitions fill the replica's lock table](readers-of-a-parent-fill-the-lock-table.md) |
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
 | Stop | [A node that has lost its queues takes its own old sessions for another Tidemark](a-node-takes-its-own-old-sessions-for-another-tidemark.md) |
@@ -24,6 +26,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
 | Stop | [A `REVOKE` from one role stops other roles' views from before a schema change](a-revoke-stops-other-roles-views-on-a-former-view.md) |
+| Stop | [A schema that the source has dropped stays on the replica, empty](a-dropped-schema-stays-on-the-replica.md) |
 | Stop | [A second site needs an operator if the node and the first copy are lost, and the source has no record either](second-site-needs-an-operator-if-the-source-has-no-record-either.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
@@ -76,7 +79,6 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
 | Wrong answer | [A head answers after a promotion that has left no trace on it, nor on anything that its gate can reach](a-spare-head-opens-if-no-gate-has-seen-the-promotion.md) |
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
-| Wrong answer | [A revert can splice two histories into one replication stream](a-revert-can-splice-the-replication-stream.md) |
 | Wrong answer | [A server that is empty, old or cut off denies a table that exists, and an old snapshot one that existed](server-denies-a-name-that-exists.md) |
 | Wrong answer | [The consistent LSN goes back if the source, the replica and the data directory are all restored](lsn-goes-back-when-everything-is-restored.md) |
 
@@ -88,6 +90,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A channel that had stopped amid a resync's rows skipped part of a later commit](half-a-resyncs-piece-skipped-a-later-commit.md) |
 | Lost data | [A closed table stopped the promotion of a former state, behind the fence](a-closed-table-stopped-the-promotion-of-a-former-state.md) |
 | Lost data | [A commit that waited for a named standby was acknowledged once the setting matched capture](a-commit-that-waited-for-a-standby-was-acknowledged.md) |
+| Lost data | [A copy that was filled anew lost the changes of a table in a requested resync](former-state-lacked-the-changes-of-a-requested-resync.md) |
 | Lost data | [A copy was rebuilt from a peer that was behind it](copy-was-rebuilt-from-a-peer-that-was-behind-it.md) |
 | Lost data | [A dump with a former view does not restore](a-dump-with-a-former-view-does-not-restore.md) |
 | Lost data | [A failure to read a table was taken for a stale generated value](failure-to-read-was-taken-for-a-stale-generated-value.md) |
@@ -99,6 +102,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A planned promotion lost acknowledged commits, and said that it had all](planned-promotion-lost-acknowledged-commits.md) |
 | Lost data | [A planned promotion lost large objects and unlogged rows, and exited with 0](planned-promotion-lost-large-objects-and-unlogged-rows.md) |
 | Lost data | [A promoted head took a parent's `NOT NULL` and unique index for its children's](a-promoted-head-took-a-parents-constraints-for-its-childrens.md) |
+| Lost data | [A promotion left out a partitioned table unasked](a-promotion-left-out-a-parent-unasked.md) |
 | Lost data | [A promotion of a waiting site chose a copy that lacked the whole state](promotion-chose-a-copy-without-the-whole-state.md) |
 | Lost data | [A promotion picked the copy on which a table was closed](promotion-picked-the-copy-that-lacked-a-table.md) |
 | Lost data | [A rebuild took from a waiting site the state in which every table was whole](rebuild-took-a-waiting-sites-whole-state.md) |
@@ -123,13 +127,12 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A waiting commit that Tidemark could not see was acknowledged once the setting matched capture](waiting-commit-that-cannot-be-seen-is-acknowledged.md) |
 | Lost data | [A waiting site that was filled anew gave up its only state in which every table was whole](waiting-site-is-filled-anew-without-a-whole-state.md) |
 | Lost data | [A waiting site was promoted without its closed table if the queues were lost during the wait](waiting-site-loses-its-whole-state-with-the-queues.md) |
+| Lost data | [A waiting site went on past a partition that it could not create](site-went-on-past-a-partition-that-it-could-not-create.md) |
 | Lost data | [A ZooKeeper snapshot that failed replaced the whole one](a-failed-snapshot-replaced-a-whole-one.md) |
 | Lost data | [After a lost source, a promotion gave up on a closed table whose changes could have been followed](promotion-gave-up-on-a-table-that-the-wal-could-restore.md) |
 | Lost data | [After a lost source, a promotion lacked DDL that had been published](promotion-lost-published-ddl.md) |
 | Lost data | [After a lost source, a promotion left out a table that was closed by a rewrite or a rejected change](promotion-leaves-out-a-table-that-the-wal-cannot-restore.md) |
 | Lost data | [After a lost source, a promotion left out a table whose resync had been requested](promotion-leaves-out-a-table-in-its-resync.md) |
-| Lost data | [A waiting site went on past a partition that it could not create](site-went-on-past-a-partition-that-it-could-not-create.md) |
-| Lost data | [A copy that was filled anew lost the changes of a table in a requested resync](former-state-lacked-the-changes-of-a-requested-resync.md) |
 | Lost data | [After a lost source, a second site was promoted beside the first](second-site-was-promoted-after-a-lost-source.md) |
 | Lost data | [After a lost source, two sites were promoted at once](two-sites-were-promoted-at-once.md) |
 | Lost data | [After `pg_restore --clean` a replica answered with old rows, even under the newest LSN](clean-restore-left-a-mixture-that-was-opened.md) |
@@ -162,6 +165,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A comparison brought a dropped type back](a-comparison-brought-a-dropped-type-back.md) |
 | Wrong answer | [A compressed TimescaleDB table answered with a third of its rows, and `verify` passed](a-compressed-hypertable-showed-some-of-its-rows.md) |
 | Wrong answer | [A concatenation that was prepared on a `bytea` stand-in appended its parameter in hex](concatenation-prepared-on-a-stand-in-is-wrong.md) |
+| Wrong answer | [A copy that was amid a lost commit could hand over its row](a-copy-amid-a-lost-commit-handed-over-its-row.md) |
 | Wrong answer | [A copy was built from one that may hold a lost history](a-copy-was-built-from-a-kept-one.md) |
 | Wrong answer | [A database that got its name back answered with an old state](database-that-got-its-name-back-answered-with-an-old-state.md) |
 | Wrong answer | [A day's total differed, since the database's `timezone` was not carried](the-databases-time-zone-was-not-carried.md) |
@@ -230,6 +234,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A site that waits for closed tables opened below what its readers had seen](waiting-site-opened-below-what-readers-had-seen.md) |
 | Wrong answer | [A site went back when a lost copy was taken out of the file](site-went-back-when-a-lost-copy-was-taken-out.md) |
 | Wrong answer | [A source that went back beneath its sessions was followed](a-source-that-went-back-beneath-its-sessions-was-followed.md) |
+| Wrong answer | [A spare head opened on a copy that the promotion had asked, and told nothing](a-spare-head-opened-on-a-copy-that-the-promotion-had-asked.md) |
 | Wrong answer | [A stale ZooKeeper read could let the gate believe a deposed capture](stale-zookeeper-read-let-the-gate-believe-a-deposed-capture.md) |
 | Wrong answer | [A statement that was prepared while its table was closed missed rows for good](statement-prepared-on-a-stand-in-missed-rows.md) |
 | Wrong answer | [A subquery or a cursor through a head lost rows, with no fault](a-subquery-through-a-head-lost-rows.md) |
@@ -271,7 +276,6 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [After a lost source, a table that was made in the last moments took duplicates](promoted-table-of-the-last-moments-took-duplicates.md) |
 | Wrong answer | [After a promotion, look-ups missed rows that lay outside their partition's bound](promoted-partitions-held-rows-outside-their-bounds.md) |
 | Wrong answer | [After a promotion, the gate opened the site's spare head](a-spare-head-opened-beside-the-promoted-one.md) |
-| Wrong answer | [A spare head opened on a copy that the promotion had asked, and told nothing](a-spare-head-opened-on-a-copy-that-the-promotion-had-asked.md) |
 | Wrong answer | [After two bad disks, a copy could take up frames that were written again half way](frames-that-were-written-again-were-taken-up-half-way.md) |
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
 | Wrong answer | [An excluded partition silently shortened its parent](an-excluded-partition-shortened-its-parent.md) |
@@ -296,6 +300,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [`pg_dump` of a head, or with a wide pattern, exited with 0 and had no rows](dump-of-a-head-had-no-rows.md) |
 | Wrong answer | [`pg_dump` of a replica's table exited with 0, and had no rows](dump-of-a-table-had-no-rows.md) |
 | Wrong answer | [Promoted shards took duplicates in a unique index](promoted-shards-took-duplicates.md) |
+| Wrong answer | [Replayed definitions could be out of date, with nothing said](replayed-definitions-could-be-out-of-date-unsaid.md) |
 | Wrong answer | [`resync --all` moved the consistent LSN backward if the replica was restored with the source](resync-went-below-what-restored-copies-had-shown.md) |
 | Wrong answer | [`right()` in a generated column could differ between minor releases](right-differed-between-minor-releases.md) |
 | Wrong answer | [The consistent LSN went back when the queues were new, or had an old disk too](consistent-lsn-went-back-with-new-or-old-queues.md) |
@@ -400,6 +405,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [Functions that give rights were open to all during a promotion](functions-were-open-to-all-during-a-promotion.md) |
 | Security | [On a single server, a REVOKE on a table that was being renamed was lost](revoke-during-a-rename-was-lost-on-a-single-server.md) |
 | Security | [Readers of the replica got past the source's row security and column grants](row-security-and-column-grants-were-dropped.md) |
+| Security | [The delegated upgrade trusted any event triggers](the-delegated-upgrade-trusted-any-event-triggers.md) |
 | Security | [The gate ran a user's function on a head, as a superuser](gate-ran-a-users-function-on-a-head.md) |
 | Security | [The owner of a source's table ran SQL of its choice on the replica](a-source-tables-owner-ran-sql-on-the-replica.md) |
 | Security | [The owner of two schemas on a head could read another table through its portions](swapped-schemas-opened-a-tables-portions-on-a-head.md) |
@@ -492,6 +498,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [After several outages of ZooKeeper, a node never saw a bookie come back](bookies-were-never-seen-again.md) |
 | Stop | [After the first site had been promoted, `run` did not start, and the other site was not fed](run-did-not-start-after-a-drill-on-the-first-site.md) |
 | Stop | [After unseen DDL and a `TRUNCATE`, a kill could leave a channel at a barrier for ever](decoders-differ-at-a-truncate-after-unseen-ddl.md) |
+| Stop | [An altered view blocked an upgrade](an-altered-view-blocked-an-upgrade.md) |
 | Stop | [An empty table that was closed held a waiting site until the queues were half full](empty-closed-table-held-a-waiting-site-for-good.md) |
 | Stop | [An error from a user's function stopped a promotion behind the fence](users-error-stopped-a-promotion-behind-the-fence.md) |
 | Stop | [An event trigger that logs DDL in a table made a planned promotion fail](ddl-audit-trigger-made-a-planned-promotion-fail.md) |
@@ -547,6 +554,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [With a plain role, the first start was refused if a table was created after `tidemark grants`](first-start-with-a-plain-role-refuses-a-newer-table.md) |
 | Stop | [With `track_counts = off`, old row versions were never removed](old-versions-stay-without-statistics.md) |
 | Stop | [Without a gate, a head whose disk was from before its last restart stayed closed](head-from-an-earlier-epoch-stays-closed.md) |
+| Harm to the source | [A brief lock on a system catalog failed users' DDL](a-brief-lock-on-a-catalog-failed-users-ddl.md) |
 | Harm to the source | [A composite key made the user's own publication refuse updates](composite-key-breaks-a-publication-with-a-column-list.md) |
 | Harm to the source | [A concurrent detach failed on a table that the installer could not lock](a-concurrent-detach-failed-on-a-hosted-source.md) |
 | Harm to the source | [A failed promotion gave the source back with other grantors, and without its setting](failed-promotion-changed-the-sources-grantors.md) |
@@ -628,7 +636,6 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [Shards that all lacked frames were filled one by one, and then again](shards-that-all-lacked-frames-were-filled-one-by-one.md) |
 | Stall | [Short reads starved a head's schema change, until their sessions were ended](short-reads-starved-a-heads-schema-change.md) |
 | Stall | [The guards against a lost REVOKE and against ONLY refuse some harmless statements](guards-refuse-some-harmless-statements.md) |
-| Status | [A spare head kept an old name that a reader had locked](spare-head-kept-a-name-that-a-reader-had-locked.md) |
 | Status | [`/readyz` and the status reported health while no read was answered](ready-while-no-read-is-answered.md) |
 | Status | [`/readyz` gave 200 while no new reader could connect](ready-while-no-new-reader-could-connect.md) |
 | Status | [A copy that was down let `resync --all` get past a pause](a-silent-copy-let-a-resync-past-a-pause.md) |
@@ -640,13 +647,12 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [A new gate whose first query failed did not name a table that refused](a-failed-probe-counted-as-a-new-gates-first-look.md) |
 | Status | [A new gate's first answers omitted the closed tables of a site with a head](new-gate-omitted-a-heads-closed-tables.md) |
 | Status | [A pause ended without a word if the data directories were lost](pause-ends-when-the-data-directory-is-lost.md) |
+| Status | [A planned promotion refused for a table that was on its way](a-planned-promotion-refused-for-a-table-on-its-way.md) |
 | Status | [A promoted index called the replica's function, and not the source's](promoted-index-followed-a-renamed-function.md) |
 | Status | [A promotion changed some details of the schema without saying so](promotion-changed-details-without-saying-so.md) |
 | Status | [A promotion dropped lesser options without a word](promotion-dropped-lesser-options-silently.md) |
 | Status | [A promotion enforced a foreign key whose triggers were disabled, and did not say so](promotion-enforced-a-disabled-foreign-key-silently.md) |
 | Status | [A promotion fenced another state than the one that it had named](a-promotion-fenced-another-state-than-it-had-named.md) |
-| Status | [A planned promotion refused for a table that was on its way](a-planned-promotion-refused-for-a-table-on-its-way.md) |
-| Status | [The status missed a table that had opened above the LSN at which its site waited](status-missed-a-table-that-opened-above-a-wait.md) |
 | Status | [A promotion listed a table that it had as left out](promotion-listed-a-table-that-it-had-as-left-out.md) |
 | Status | [A replica that had moved was taken for a clone while it was being rebuilt](a-moved-replica-was-taken-for-a-clone-during-its-rebuild.md) |
 | Status | [A resync dropped a user's index on the storage](resync-drops-a-users-index.md) |
@@ -654,6 +660,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [A site was not ready after its head had left a frozen copy](not-ready-after-the-head-had-left-a-frozen-copy.md) |
 | Status | [A site was ready while every reader of a locked table timed out](site-was-ready-while-readers-timed-out-on-a-lock.md) |
 | Status | [A site was ready while its readers waited for a lock on one table](ready-while-readers-waited-for-a-lock-on-one-table.md) |
+| Status | [A spare head kept an old name that a reader had locked](spare-head-kept-a-name-that-a-reader-had-locked.md) |
 | Status | [After a lost source, a new partition had each unique index twice](promotion-gave-a-new-partition-each-unique-index-twice.md) |
 | Status | [After a lost source, the report called a dropped table "not replicated"](promotion-called-a-dropped-table-not-replicated.md) |
 | Status | [After a lost source, the report listed a dropped partitioned table as left out](promotion-listed-a-dropped-parent-as-left-out.md) |
@@ -685,6 +692,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [The status gave a kept copy the LSN of another site](status-gave-a-kept-copy-another-copys-lsn.md) |
 | Status | [The status listed a table as closed while it answered](status-listed-a-table-that-answered-as-closed.md) |
 | Status | [The status listed a table that only a shard without its rows had renamed](status-listed-a-table-that-a-shard-without-its-rows-had-renamed.md) |
+| Status | [The status missed a table that had opened above the LSN at which its site waited](status-missed-a-table-that-opened-above-a-wait.md) |
 | Status | [The status missed a table that refused on a head where the gate could not publish](status-missed-a-table-on-a-head-that-the-gate-had-lost.md) |
 | Status | [The stop of the source added to a partition's list of triggers](stop-added-to-a-partitions-list-of-triggers.md) |
 | Status | [The stop of the source adds to the list of triggers of a partition without an index](stop-adds-a-trigger-to-a-partition-without-an-index.md) |
