@@ -400,7 +400,16 @@ class VerifyTest {
       replication.assertSameAfter("ALTER TABLE items ADD later int");
       verify(replication, 0);
 
-      Database spare = site.heads().get(1).database();
+      // A head that is made anew makes its views at a later LSN.
+      replication.assertSameAfter("CREATE TABLE newer (id int PRIMARY KEY)");
+      Site.Server emptied = site.heads().get(1);
+      emptied.postgres().halt();
+      emptied.wipe();
+      emptied.postgres().restart();
+      Database spare = emptied.database();
+      eventually(() -> assertThat(Replication.refusal(spare, "TABLE newer")).isEqualTo("40001"));
+      verify(replication, 0);
+
       spare.execute(
           "SET default_transaction_read_only = off; SET session_replication_role = replica",
           "ALTER VIEW items RENAME later TO other");

@@ -1,4 +1,5 @@
 -- For each of some qualified names, a digest of the view that has it and of all the relations that this reads.
+-- It leaves out the LSN from which a view answers, unless that is never: each head has the one at which it made the view.
 WITH RECURSIVE used(name, oid) AS (
   SELECT nspname || '.' || relname, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
   WHERE nspname || '.' || relname = ANY (?::text[])
@@ -9,7 +10,10 @@ WITH RECURSIVE used(name, oid) AS (
 SELECT name, md5(string_agg(definition, '' ORDER BY definition COLLATE "C"))
 FROM used,
   concat(
-    used.oid::regclass, pg_get_viewdef(used.oid),
+    used.oid::regclass,
+    regexp_replace(
+      pg_get_viewdef(used.oid),
+      $$ AND (\( SELECT )?tidemark\.readable(_planning)?\('([^']|'')*'::text, [('](?!9223372036854775807)[0-9]+[)']::bigint\)( AS readable\))?$$, '', 'g'),
     (SELECT concat(srvname, ftoptions) FROM pg_foreign_table JOIN pg_foreign_server s ON s.oid = ftserver
      WHERE ftrelid = used.oid),
     ARRAY(
