@@ -124,6 +124,7 @@ Start here.
 | [generator](generator.md) | The synthetic source |
 | [loading-the-source](loading-the-source.md) | Making a real PostgreSQL commit 25,000 transactions a second |
 | [fuzzer](fuzzer.md) | Random DDL, with the replica's answers checked against the source |
+| [promise-checks](promise-checks.md) | The black-box fault tests: each run, and what it found |
 | [checking-the-tests](checking-the-tests.md) | Checking that each known defect has a test, and the causes of tests that failed now and then |
 | [postgresql-versions](postgresql-versions.md) | Testing on PostgreSQL 15 to 19 |
 | [suite-time](suite-time.md) | Where the test suite spends its time |

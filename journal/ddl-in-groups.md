@@ -41,7 +41,7 @@ are made one by one, so quarantine and eviction are as they were.
 LSN was still several commits before its drop. Such a schema change is now made alone.
 
 ## Channels that wait at a barrier
-The [fault test](../docs/promises.md) saw a replica of two cores fall behind at 200 tx/s and 1.3 DDL statements a second. Over half of its active samples were one query:
+The [fault test](promise-checks.md#what-it-found) saw a replica of two cores fall behind at 200 tx/s and 1.3 DDL statements a second. Over half of its active samples were one query:
 each waiting channel polled for the barrier's state by itself, and so slowed the channel that it was waiting for. Now a node's channels share one answer
 (`BarrierStateCache`), which is dropped when the node itself arrives or makes the change.
 

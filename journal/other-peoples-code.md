@@ -1,7 +1,7 @@
 # Other people's code
 
 ## The problem
-A [black-box fault test](../docs/promises.md), acting as an ordinary user of the source, put a function into a partial index. The planner evaluates (constant-folds) such an expression
+A [black-box fault test](promise-checks.md#breaking-in), acting as an ordinary user of the source, put a function into a partial index. The planner evaluates (constant-folds) such an expression
 whenever the table is queried, so the initial sync and `verify` called the function with Tidemark's privileges, which in the quick start are a superuser's. `pg_dump` is not
 affected: a plain `COPY` is not planned. Promotion had the same defect in many more places: with the traps in `hostile-owner.sql`, commit `995185f` ran
 that user's code as a superuser 35 times in one promotion. Now it never does.

@@ -1,7 +1,7 @@
 # A ZooKeeper read can be stale, even after `sync`
 
 ## The problem
-In the [fault test](../docs/promises.md#what-it-found), the node that led capture was frozen for 6 s. A second after it woke, both other bookies denied having the
+In the [fault test](promise-checks.md#what-it-found), the node that led capture was frozen for 6 s. A second after it woke, both other bookies denied having the
 new capture's ledgers, and both sites stood still for eight minutes. They logged `LedgerFencedAndDeletedException` for ledgers that ZooKeeper still listed, so
 their garbage collectors had removed frames that were already acknowledged.
 

@@ -1,7 +1,7 @@
 # Earlier runs on separate machines
 
 The history behind [docs/faults.md](../../../docs/faults.md). Each section is true of the commit that it names. What is open today is in
-[docs/promises.md](../../../docs/promises.md#still-open).
+[the known issues](../../../README.md#known-issues).
 
 What clients sent and got back was recorded while machines failed under the bank's load, and each read was held against the source's
 log. The recorder parses that log itself, shares no code with Tidemark or the lab's checker, and is kept [in this folder](README.md).

@@ -1,6 +1,6 @@
 # The black-box fault test, on a changing schema
 
-What produced [docs/promises.md](../../../docs/promises.md). It was written from the documents alone, shares no code with Tidemark or
+What produced [the check on a changing schema](../../promise-checks.md#on-a-changing-schema). It was written from the documents alone, shares no code with Tidemark or
 the lab's checker, and is not part of the build. [`../audit`](../audit) is its predecessor: three busy tables at the bank's load, and
 the attempts to break in.
 

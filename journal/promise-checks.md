@@ -1,0 +1,209 @@
+# The promise checks, as they were run
+
+[docs/promises.md](../docs/promises.md) has the method and the latest results. These are the earlier runs, the newest first. Each section is true of the commits
+that it names, and so is what it calls open.
+
+## On one machine, before the first release
+
+[The check](../it/promise-check) ran with its default load and limits, against [this numbered list](../it/promise-check/promises.md). *Pressure* is the share of
+time in which a task waited for a processor. Other work overloaded the machine during much of each pass, so a time limit that was missed proves little. The random timetables were cut to 9 and 6 minutes.
+
+| Commit | Layout | Timetable | Pressure | Reads | Faults | Wrong | Broken |
+|---|---|---|---|---|---|---|---|
+| `8d7f5324` | single | `single` | 50% | 24,763 | 37 | 0 | 12, 74 |
+| `8d7f5324` | cluster | Seed 48790 | 53% | 67,460 | 75 | 0 | 12, 43 |
+| `8d7f5324` | single | Seed 70824 | 58% | 18,484 | 38 | 0 | 12, 22, 23, 24, 43, 74 |
+| | **3 passes** | | | **110,707** | **150** | **0** | |
+
+Those in bold were new. Each was seen once, is not fixed, and is now among the known issues.
+
+| Broken | By |
+|---|---|
+| 12. A table that exists is never denied | [Servers that are empty or old](bugs/server-denies-a-name-that-exists.md) |
+| 22. A restarted server answers within 5 s | [A replica that restarts together with `run`](bugs/restarted-machine-stays-closed-while-the-source-is-down.md), for 25 s |
+| 23, 24. No process ends by itself, and a killed one resumes | **`run` returned with an old disk and was cut off for some seconds. While it replaced its queues, it exited with "another Tidemark is replicating to this replica",** though there was none, and again at its next start. The start after that succeeded. It probably [met its own earlier sessions](bugs/a-node-takes-its-own-old-sessions-for-another-tidemark.md) |
+| 23 | **`run` exited with a stack trace when it started on a full disk,** where it could not write a file in its data directory. [It started once there was room](bugs/run-exits-if-it-starts-on-a-full-disk.md) |
+| 43. No statement waits on the source | [An index build behind a sync or `verify`](bugs/index-build-waits-for-a-sync-that-is-reading.md), for up to 41 s. One waited over 5 s for Tidemark's reading of definitions, while `run` was being cut off |
+| 74. A promoted sequence repeats no value | [A late `setval`](bugs/promotion-misses-a-setval-of-the-last-second.md), since fixed |
+
+**Held in these passes:** 1 to 11, 13 to 18, 20, 25 to 28, 30, 32, 35 to 37, 39, 42, 44, 46 to 54, 56 to 60 and 65. Some of them have open bugs all the same.
+**Not exercised:** 19, 21, 29, 31, 33, 34, 38, 40, 41, 45, 62, 66 and 72. The other timetables did not run.
+**Left to the project's own tests:** 55, 61, 63, 64, 67 to 71, 73, 75 and 76.
+
+Three overloaded passes on `9e56d503` (`single`, `cluster` and part of `known`) had no wrong row in 138,307 reads, with 82 faults. They broke 12, 22, 43 and 74, and 31 by [an open `ALTER TYPE` and a flood of DDL](bugs/open-alter-type-holds-up-all-tables.md).
+A catch-up of 128 s broke 20, 25 and 36 once. A stand of 11.7 s broke 21 once, when a node froze 15 s after another's bookie had restarted. Neither repeated, but the latest passes did not exercise 21.
+
+Four passes on `0e9d945f` and `ea610769` had no wrong row in 191,578 reads, with 165 faults. They also broke 20, 23, 24, 25, 44 and 47 by [two kinds of old disk](bugs/some-old-disks-need-an-operator.md), and 22 by
+[a site that restarts while it is cut off](bugs/site-without-a-gate-stays-closed-after-a-restart.md), which are open. Fixed since are [a spare copy that was not built](bugs/a-failed-build-from-the-source-led-back-to-the-peer.md) (20, 25),
+[two](bugs/a-row-that-was-only-late-was-taken-for-lost.md) possible [causes](bugs/a-removed-moved-row-was-taken-for-lost.md) of a table that was closed over a moved row (37), and [a new gate that omitted closed tables](bugs/new-gate-omitted-a-heads-closed-tables.md) (49).
+
+The 10 passes before them, on `644bdceb`, had no wrong row in 462,896 reads, with 179 faults. The machine was overloaded; five had a lighter load, and three were ended by hand.
+They broke 12, 22, 31, 43 and 74 as above, and missed the time limits of 20, 21, 22, 25 and 36, for which overload is likely and not proven. The probable causes of two more are fixed:
+[a stale note that hid a lost row](bugs/a-stale-note-hid-that-a-shard-waited-for-a-lost-row.md) (37) and [a new gate's failed query](bugs/a-failed-probe-counted-as-a-new-gates-first-look.md) (49).
+Their tester also found that [a node that is cut off from its databases keeps its role](bugs/node-cut-off-from-its-databases-keeps-its-role.md) (21), which is open.
+
+The 25 passes before those, on `8da0e8ba`, `6348f508` and `6f354da0`, had no wrong row in 1,156,005 reads. Many of [their findings](bugs/README.md) are fixed, most recently
+[an index build that waited for the walsender](bugs/index-build-waited-for-a-throttled-walsender.md) (43), [a rebuild that failed on a dropped table](bugs/rebuild-failed-on-a-table-dropped-after-its-snapshot.md),
+and the probable cause of [a status that missed a table](bugs/status-missed-a-table-on-a-head-that-the-gate-had-lost.md) (49).
+What their timetable `users` broke is still open: [18](bugs/types-kept-as-text-compare-as-text.md), [31](bugs/any-role-on-the-source-can-hold-up-capture.md),
+[42](bugs/set-unlogged-fails-or-locks-early.md) and [62](bugs/a-reader-can-have-its-condition-tested-first.md).
+
+Never explained, in those and earlier passes: seed 35979, which had not caught up 13 minutes after a batch, under overload; seed 4880, which had not 12 minutes after six old disks;
+a spare head that denied tables after the first sync (12); misses of 8 and 32 under overload; and a stall of 11 s amid a resync.
+
+## On a changing schema
+
+[The scripts](experiments/fault-test) share no code with Tidemark. They ran on 18 virtual machines, most with two cores, and
+PostgreSQL 18. The load is about 210 transactions a second across eight tables each, with savepoints; a DDL statement every 1.2 s; an
+update of 100,000 rows every 30 s; and one transaction of 5 million rows. The cluster has two shards of two copies, two heads, a second
+site, TLS, and in-step mode.
+
+| Commit | Set-up | Decoding | Minutes | Transactions | DDL | Faults | Reads | Wrong |
+|---|---|---|---|---|---|---|---|---|
+| `0f2cce18` | `run` | logical | 31 | 378,125 | 1,379 | 39 | 164,970 | 0 |
+| `0f2cce18` | Cluster | physical | 43 | 578,965 | 1,388 | 66 | 122,899 | 0 |
+| `54de3553` | Cluster; a short timetable, [abandoned](#what-it-found) | logical | 8 | 98,292 | 391 | 22 | 15,767 | 0 |
+| **`532143f8`** | `run` | physical | 26 | 309,058 | 1,328 | 46 | 83,167 | 0 |
+| **`532143f8`** | Cluster | logical | 27 | 336,040 | 1,376 | 94 | 87,725 | 0 |
+
+The faults took 20 minutes of a pass: kills, freezes, partitions (also one-way), locks, wrong clocks, and full, old and empty disks.
+The last pass added slow disks and power losses, also of everything; each machine that lost power counts as one fault.
+
+Two more passes with DDL were made by scripts that were not kept: none of 81,772 reads was wrong on `eda4f1ca`, and none of 74,566 on
+`3bcbef93`, with 1,717 DDL statements and 38 faults. In the second, an emptied single server gave 42P01 and 3F000 for some seconds,
+three of four sites had not caught up at the end (on machines of one core), and a main site refused reads for 3.5 minutes after one head
+had been emptied and the other had returned with an old disk.
+
+**The check can fail.** With one row changed behind Tidemark's back, the judge reported 22,403 wrong reads, and `verify` named the row.
+It found all 16 kinds of false entry that were planted in a cluster's record. Of 29,780 reads across six tables, 29,763 would have
+differed one transaction earlier.
+
+### The promises on `532143f8`
+
+| Promise | How it was checked | Result |
+|---|---|---|
+| **Whole; durable, once** | Each of 170,892 reads, of one statement or a snapshot of up to 48 s, against the source at its LSN. That includes column names, 3,628 reads by `fan_out`, and 3,604 after `wait`. At the end, `verify`, and every table from each copy while its peer was down | Held |
+| **Forward** | No read, and no status, has a lower LSN than an earlier one of its site | Held |
+| **Waits; in step** | 142,515 samples of the skew on all five copies, 1,335 of them near the limit of 2 MB | Held |
+| **Throttles** | Full queue disks; under `run`, a cap of 32 MB that was reached | Held. No process passed 801 MB |
+| The batch is atomic | 5 million rows, with three kills before they were visible | Held under `run`. In the cluster only on `0f2cce18`: this time the test's writer hung after the source's power loss |
+| The source is not harmed | Every error of a writer, and its lock waits five times a second | Held: none was due to Tidemark |
+| A healthy status means fresh data | Of 49,894 answers of `/status` and `/readyz`, none reported health while readers were 4 s behind or refused, or a table was closed | Held |
+| `pause` holds one LSN | 1,304 reads | Held under `run`. The cluster was stalled, and `pause` said that it had not reached its LSN |
+| Promotion | Planned, of the second site, in 10 s; `--source-lost` in 32 and 40 s. Every table was read, and keys, checks and a sequence tried | Held: no acknowledged commit was missing |
+| Everything catches up | `wait --whole` and `verify`, under load, after the faults | Held at the end, but **both sites stood still for eight minutes** |
+| A restarted server answers within 5 s | 31 restarts with an intact disk | **Missed three times,** at the second site. After a restart of all of Tidemark too, other sites took up to 9 s |
+| Status names closed tables | 12,365 answers while a table had been refused for 4 s | **Missed in 1,678,** nearly all during that stall. None of them reported health |
+| Errors can be retried | All were 40001, of class 08 or 57, a timeout, one 40P01, or 42P01 for a table that was indeed missing, except for `fan_out` and `wait_for_lsn` after a promotion, and 5,706 | **Missed:** those denied an existing table (3F000, 42P01), all on a server with an empty or old disk |
+
+### What it found
+
+| On | Found | Since |
+|---|---|---|
+| `532143f8` | **Queued frames could not be read.** The node that led gate and capture was frozen for 6 s, 6 s after another had been. All three bookies then denied having entries of the new capture's ledgers, and both sites stood still for eight minutes, through further kills and partitions. The stall ended after a node restarted with an old disk. No read was wrong. `resync --all` was run 12 s later, and the pass went on from there | Fixed in `04b45fe`: [bookies had removed live ledgers](stale-zookeeper-reads.md). Only the freezes were repeated on that code: 24 freezes and 3 kills, 63,476 reads, none wrong, no such stall, at most 6.2 s of lag at the main site |
+| `04b45fe` | In that run the second site fell two minutes behind before it caught up. In 69 answers, the status did not name a table that refused readers there; none of them reported health | The status [now names such a table](bugs/status-does-not-name-a-table-that-refuses.md) |
+| `532143f8` | A second site that is cut off reopens within 3 s after its head or its copy restarts. If both restart together, it refuses readers until the partition ends (21.7 and 19.3 s). After a power loss of everything it took 9.5 s | Open; [the conditions](../docs/cluster.md#a-server-that-restarts) are documented |
+| All | While one shard is stalled and another has passed a schema change, that table raises 40001 for the whole stall, and the status does not name it. A new gate's first answers name no closed table, and under a backlog the list can be several seconds late | Fixed: [the refusal](bugs/changed-table-refuses-while-another-shard-is-stalled.md), [the status](bugs/status-does-not-name-a-table-that-refuses.md) and [a new gate's](bugs/new-gate-does-not-yet-name-a-table-that-refuses.md). Open for [a table that was renamed or resynced](bugs/renamed-table-refuses-while-another-shard-is-stalled.md) |
+| All | An emptied server gives 3F000 or 42P01 until the gate has reached it: usually for 1 to 3 s, and 24 s during a `resync --all`. An old one denies newer tables. `tidemark.consistent_lsn()` always failed first, [as documented](../docs/cluster.md#reading). With both emptied, `run` started before its replica and exited, so the replica denied all tables for 76 s until `run` was started again | [The denial](bugs/server-denies-a-name-that-exists.md) is open. Fixed: [during `resync --all`](bugs/emptied-head-denied-tables-during-a-full-resync.md), and [the exit](bugs/run-exited-if-it-started-before-its-databases.md) |
+| `54de3553` | **Building a copy from its peer never finished under DDL.** The build's locks held up each schema change on the live copy for 5 s, which then ended the build. The site fell three minutes behind, and later refused readers until the run was abandoned | Fixed: the build gives way, and falls back to the source. Not seen on `532143f8` |
+| `0f2cce18` | After a restart, or a change of head, a site refused readers until its backlog was applied: up to 142 s | Fixed: on `532143f8`, a change of head alone cost 3 s at most |
+| `0f2cce18` | `pause` reported `reached` while the second site was 47 s short of that LSN | It now [waits for every site](../docs/reference.md#pause), and fails if one is not there |
+| `0f2cce18` | With 40 channels and 1.3 DDL statements a second, a replica of two cores fell behind without any fault, because waiting workers polled it. So the passes use 12 channels and less DDL | [Changed](ddl-in-groups.md); this test has not tried that load again |
+
+**Not shown by this test:** more than 300 transactions a second, or 12 channels; a site that is set to wait for closed tables; a second
+site that is far away; an old or empty disk on the source. From 2 to 10 minutes into its last pass the cluster was stalled, so those faults,
+with most of the partitions, met no moving LSN. With this much DDL, the physical decoder was at work for only a third to three fifths of
+the time. Each fault was made once or twice, and the raw records are not kept.
+
+## At the bank's load
+
+This test ran on commit `34f4b8a` and, after the fixes, once more on **`2fe6e39`**, before the gate was rewritten. Figures are from the second pass.
+[The scripts](experiments/audit) share no code with Tidemark. [faults.md](../docs/faults.md) has what each fault cost.
+
+None of 377,322 reads was wrong or went backward, and no transaction at or below the consistent LSN was lost. In the first
+pass, none of 322,526 was.
+
+| Three set-ups at once, on 53 virtual machines | Transactions | Reads | Faults | Minutes |
+|---|---|---|---|---|
+| The generator at the bank's load; shards, copies, heads, TLS | 28,027,233 | 170,613 | 78 | 19 |
+| PostgreSQL 18; the same, and a second site | 2,037,806 | 81,313 | 79 | 21 |
+| PostgreSQL 15; `run`, in in-step mode, with 16 MB of queue | 1,262,540 | 125,396 | 32 | 21 |
+
+The faults were kills, pauses, power losses (also of everything), partitions (also one-way), locks, wrong clocks, and full, slow,
+old and empty disks. A read of a replica of the generator is compared with the WAL of a second, identical generator. With
+PostgreSQL as the source, the expected rows are computed from each writer's count of transactions, and those counts from the
+read's LSN.
+
+**The check can fail.** In the first pass, with rows changed behind Tidemark's back, both of these checks reported hundreds of
+wrong reads, and `verify` named the rows. A record with altered LSNs was caught too. Of 3,385 reads of rows written near their LSN, 3,365
+would have differed one transaction earlier.
+
+### The promises
+
+| Promise | How it was checked | Result |
+|---|---|---|
+| **Durable, once** | Reads across every crash. At the end, the count and a hash of the tables on every copy, against the source | Held |
+| **Whole** | Every answer, of one statement or of a snapshot of up to 50 s, equals the source at its LSN | Held |
+| **Forward** | No read has a lower LSN than one that had ended before it began, on any head of its site | Held |
+| **Waits** | The capture of a quiet table's channel was frozen for 25 s, and killed for 20 s (on one machine, 62,504 more reads) | Held: lag grew, and no read was wrong |
+| **In step** | The distance between the fastest and the slowest channel, in 48,926 samples, was at most the configured skew of 256 kB | Held there. Exceeded once in another run, and [fixed since](in-step.md#the-limit-is-each-copys-own) |
+| **Throttles** | All queue disks full at once; for minutes, a queue at its cap | Held: nothing was lost |
+| Memory is bounded | A lock of 30 s grew no queue, capture, gate or apply node by more than 24 MB. A pause of 30 s queued 3.6 million changes, 430 MB | Held: with a heap of 512 MB, no process passed 815 MB |
+| The batch is atomic | 5 million rows beside normal traffic, in each set-up. Crashes were timed by the table's growth, and all fell before it was visible | Held |
+| Rolled-back savepoints stay out | The case that once failed, from 15 and 18, and 69 random transactions across new walsenders | Held |
+| Schema changes arrive with their transaction | 1,388 transactions that truncate, or change columns, tables and indexes | Held |
+| `fan_out` sees one LSN | 81,401 of the reads | Held |
+| `wait` shows your own writes | 9,755 of the reads | Held |
+| `pause` holds one LSN | 7,473 reads in five pauses, also across a lost gate | Held |
+| A healthy status means fresh data | Of 52,961 answers of `/status` and `/readyz`, none reported health while readers were 4 s behind or refused | Held |
+| Errors can be retried | All were 40001 or of class 08 or 57, except for timeouts, `fan_out` once a promotion removes it, and [names that a server cannot know yet](../docs/cluster.md#reading). A table was reported not to exist 52 times while it did exist; the three of these errors that were printed came from a head with a full disk. Some 26,600 times that error was right, because the table had been dropped. Two errors at the time of the promotions are unexplained | **Not fully shown** |
+| Planned promotion loses nothing | The second site, under load, in 7 s. It had every commit; a key, a check, a foreign key and the sequence worked | Held |
+| `--source-lost` is whole, and not below any read | Shards in 10 s, a single-server replica in 9 s. Five commits were above the final LSN | Held |
+| Failover times | [faults.md](../docs/faults.md) | **Missed** then for a copy, a bookie's slow disk, and capture from PostgreSQL; [measured again since](../docs/faults.md#the-failover-goals) |
+
+### Breaking in
+
+3,288 checks ran against three installations: with superusers, with the [plain roles](../docs/security.md#roles), and a cluster with TLS. 17 failed, for reasons that have since been fixed or are [still open](../README.md#known-issues).
+
+| Who | Tried | Result |
+|---|---|---|
+| An unauthenticated client | Every port, ZooKeeper's and BookKeeper's too: no TLS, no certificate, another authority's certificate, TLS 1.2, garbage, huge lengths, idle connections | Refused; replication went on |
+| A web page | Script in a table's name and a session's, in a browser; path traversal, methods, a foreign `Host` | Refused, or shown as text |
+| A user of the machine | Passwords and keys in logs, errors, status, the process list and files | None found |
+| A reader | Writing, the storage, forbidden tables, the copies' passwords, settings meant to get around the consistency check, shadowed names, locks and temporary objects | Refused; a schema change went on within 20 s |
+| A user of the source | 27 hostile names for every kind of object, and odd values; forged schema-change messages; functions in indexes, checks, defaults, casts and operators | No SQL was injected, and no code ran as a superuser |
+
+### Found and fixed
+
+The first pass found these. The second met none of them again, though its later faults no longer fell behind a large backlog, and [some checks had changed](experiments/audit/README.md#reading-the-report).
+
+| Found | Fixed in |
+|---|---|
+| **A table's owner ran code as Tidemark's role on the source,** through a function in an index | `0e61e88`, `290f66a` |
+| **Promotion ran a source user's functions as the replica's superuser,** in indexes and materialized views. [Other places](other-peoples-code.md) were fixed later | `a561871` |
+| Status reported health at 185 s of lag with a wrong clock, and understated the lag for minutes after the source's clock had jumped ahead | `dca9190` |
+| Status wrongly reported health for seconds after one of several captures restarted | `1c4b321` |
+| A reader could stop the replica for good, with a temporary view or an advisory lock, and status gave a false reason | `d52f183` |
+| So could a table of 1,600 columns, or a type or schema named like Tidemark's | `d52f183` |
+| An index that had been dropped on the source still refused rows on the replica | `19f44be` |
+| A takeover behind a large transaction decoded it three times; with more faults, the replica stood still for five minutes | `00a9759` |
+| A rebuilt channel showed a resolved LSN much further behind than the skew allows | `471824c` |
+| The page answered any `Host`; status showed `No value present` | `ce8b865`, `0a141e1` |
+
+A later rehearsal found two more, which the project's own tests now reproduce. With the queues at their cap, the rebuild of a lost shard
+[waited for itself](rebuilding-from-the-source.md#a-rebuild-that-waited-for-itself) (`f6430ee`). And a gate that was cut off
+[went on answering as the leader](failover.md#a-leader-that-does-not-know-that-it-was-replaced), with its old LSN (`2029de7`).
+
+[Earlier fault tests](experiments/audit/earlier.md) found one wrong answer, the rolled-back savepoint, and one cluster
+that did not come back.
+
+### Not shown
+
+- **Length.** Each pass is an hour of load in all, and each fault was injected once or twice in it. A rare race can hide in that.
+- PostgreSQL as the source at the bank's load; in-step mode on shards; a second site that is far away; more than 25 machines in a cluster.
+- A failover or restore of the source; an existing ZooKeeper and BookKeeper; TLS to the databases; upgrades; `promote --replica`, or a promotion that is interrupted.
+- Most data types and large values: only edge values of a dozen types were compared. The project's own tests cover [the rest](../docs/data.md).
+- A flood of connections, and a member's stolen key. [security.md](../docs/security.md) promises nothing against either.
+- The raw records are not kept. The counts of reads and samples were matched against the test's reports; the other figures were
+  not checked a second time.
+- Speed, which is in [performance.md](../docs/performance.md).
