@@ -36,3 +36,19 @@ Only the second run had the host to itself. The walsender is the limit: see [rea
 - **The bank's load from a real PostgreSQL is not held.** In one run of 15 s shortly before this commit, on a disturbed host, the source
   committed 23,100 of 25,000 transactions a second, and lag was about 2 s and growing.
 - A backlog from the generator drained at 449,000 rows a second, start included (one run, also shortly before).
+
+## What the fixes after the first release cost
+`./tidemark bench --source postgres --source-network namespace --phases lag,drain --warm-up 12 --seconds 20 --backlog 400000 --peers physical`, alternately,
+on 32 cores with fsync on. No read was wrong. Sites wait by default in the later commit, and so commit twice for each published LSN.
+
+| Three runs of `bank` | `c980b8b9` | `66a505b4` | The standby beside them |
+|---|---|---|---|
+| Lag p50, ms | 33, 45, 70 † | 55, 33, 3,901 † | 2.6 to 6.2 |
+| Lag p99, ms | 86, 264, 360 † | 642, 127, 4,444 † | 6.8 to 34 |
+| p99 of the source's own commit, ms | 9, 10, 87 † | 11, 9, 4,178 † | 6.5 to 33 |
+| Cores of the replica, with the checker's reads | 4.3, 4.4, 4.8 | 4.9, 4.2, 4.8 | 1.1 to 1.2 |
+| Draining 1.9 million rows, thousand a second | 218, 225, 220 | 193, 245, 189 | 273 to 519 |
+
+† The host withheld 117 and 254 processor-seconds, and in the later commit's run the source itself fell 4 s behind.
+
+The lag is too erratic at this load, where one walsender is nearly full, for three runs to show a difference. Two of the three drains are 13% slower than the first release's, and one is 10% faster.

@@ -79,7 +79,8 @@ def run_starts_on_a_full_disk(rig):
 
     def start():
         with open(rig.folder / "tidemark.log", "a") as log:
-            rig.process = subprocess.Popen(["./tidemark", "run", "--source", rig.source.uri, "--replica", rig.replica.uri, "--data-dir", disk / "data"],
+            rig.process = subprocess.Popen(["./tidemark", "run", "--source", rig.source.uri, "--replica", rig.replica.uri, "--data-dir", disk / "data",
+                                            "--accept", "fsync-off"],
                                            stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
 
     rig.source.sql("CREATE TABLE t (id int PRIMARY KEY)")

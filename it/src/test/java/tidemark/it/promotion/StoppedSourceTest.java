@@ -454,6 +454,7 @@ class StoppedSourceTest {
       Database source = replication.source();
       source.execute(LOGIN_AUDIT);
       List<String> access = source.rows(ACCESS);
+      replication.cluster().set("accept", "[\"without:event trigger audit\"]");
 
       holdAfterTheStop(replication, ChildProcess::stop);
       assertThat(refusal(source, WRITE)).isEmpty();

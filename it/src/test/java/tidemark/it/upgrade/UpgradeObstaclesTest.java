@@ -303,9 +303,13 @@ class UpgradeObstaclesTest {
           releases.useFirst();
           finish(cluster.command("promote", "--source-lost", "--yes"), 0);
         } else {
-          finish(
-              cluster.command("promote", "--source-lost", "--yes", "--without-table=public.days"),
-              0);
+          // The partition's DDL was never read, so the grants are withheld.
+          assertThat(
+                  finish(
+                      cluster.command(
+                          "promote", "--source-lost", "--yes", "--without-table=public.days"),
+                      1))
+              .contains("Promoted at LSN", "--accept-old-grants");
           replica.execute("CREATE VIEW days AS TABLE monday UNION ALL TABLE tuesday");
         }
         assertThat(replica.value("SELECT sum(id) FROM days")).isEqualTo("12");

@@ -65,8 +65,9 @@ public final class ServerUpgrade {
   }
 
   /** Empty unless the database is a copy or head in an older format. It changes nothing. */
-  public static Optional<ServerUpgrade> ifDue(Scope scope, DatabaseUri uri) throws SQLException {
-    Session session = Database.replica(uri).open(scope, "upgrade");
+  public static Optional<ServerUpgrade> ifDue(Scope scope, DatabaseUri uri, String purpose)
+      throws SQLException {
+    Session session = Database.replica(uri).open(scope, purpose);
     return StoredLayout.of(session)
         .filter(StoredLayout::isOutdated)
         .map(layout -> new ServerUpgrade(uri, session, layout));

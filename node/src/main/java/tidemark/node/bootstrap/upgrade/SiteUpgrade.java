@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import tidemark.core.ProblemException;
+import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
@@ -20,23 +21,39 @@ import tidemark.node.base.task.Task;
  */
 public record SiteUpgrade(List<DatabaseUri> promoted, List<DatabaseUri> outdated) {
   /** It changes nothing. */
-  public static SiteUpgrade survey(List<DatabaseUri> servers) throws Exception {
+  public static SiteUpgrade survey(List<DatabaseUri> servers, String purpose) throws Exception {
     SiteUpgrade site = new SiteUpgrade(new CopyOnWriteArrayList<>(), new CopyOnWriteArrayList<>());
     try (Scope scope = new Scope()) {
-      List<Task> tasks = servers.stream().<Task>map(uri -> () -> site.ask(scope, uri)).toList();
+      List<Task> tasks =
+          servers.stream().<Task>map(uri -> () -> site.ask(scope, uri, purpose)).toList();
       scope.runAll("check", tasks.size(), tasks);
     }
     return site;
   }
 
-  private void ask(Scope scope, DatabaseUri uri) {
+  private void ask(Scope scope, DatabaseUri uri, String purpose) {
     try {
-      Optional<ServerUpgrade> due = ServerUpgrade.ifDue(scope, uri);
+      Optional<ServerUpgrade> due = ServerUpgrade.ifDue(scope, uri, purpose);
       if (due.isPresent()) {
         (due.get().isPromoted() ? promoted : outdated).add(uri);
       }
     } catch (SQLException e) {
       // Whoever needs the server reports that it is away.
+    }
+  }
+
+  /** A server that answered late may not have been checked, and an upgrade cannot be undone. */
+  public void requireOwnedBy(String replicator) {
+    for (DatabaseUri uri : outdated) {
+      try (Scope scope = new Scope()) {
+        Optional<ServerUpgrade> due = ServerUpgrade.ifDue(scope, uri, "check");
+        if (due.isPresent() && !due.get().replicator().equals(replicator)) {
+          throw new ConfigException(
+              uri + " belongs to another replicator", "Nothing was changed.", "Check the URI.");
+        }
+      } catch (SQLException e) {
+        throw new ProblemException(List.of(Database.replica(uri).cannotUse(e)));
+      }
     }
   }
 
@@ -58,7 +75,7 @@ public record SiteUpgrade(List<DatabaseUri> promoted, List<DatabaseUri> outdated
     requireNoPromotion();
     for (DatabaseUri uri : outdated) {
       try (Scope scope = new Scope()) {
-        Optional<ServerUpgrade> due = ServerUpgrade.ifDue(scope, uri);
+        Optional<ServerUpgrade> due = ServerUpgrade.ifDue(scope, uri, "upgrade");
         if (due.isPresent()) {
           due.get().run(Duration.ZERO);
         }

@@ -89,7 +89,7 @@ public final class Upgrade {
   private void upgrade(Scope scope, Site site, DatabaseUri server) throws Exception {
     Optional<ServerUpgrade> due;
     try {
-      due = ServerUpgrade.ifDue(scope, server);
+      due = ServerUpgrade.ifDue(scope, server, "upgrade");
     } catch (SQLException | ProblemException e) {
       LOG.debug("cannot tell the format of {}", server, e);
       return; // The role that needs it reports that, and meets the format when it is back.
@@ -105,7 +105,7 @@ public final class Upgrade {
           "",
           "Check the URI, or stop that one.");
     }
-    SiteUpgrade.survey(site.servers()).requireNoPromotion();
+    SiteUpgrade.survey(site.servers(), "upgrade").requireNoPromotion();
     due.get().run(config.apply().evictAfter());
   }
 }

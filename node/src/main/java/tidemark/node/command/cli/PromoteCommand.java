@@ -100,7 +100,7 @@ final class PromoteCommand implements Callable<Integer> {
             .map(known -> site(known).servers())
             .orElseGet(() -> Promotion.serversBehind(OptionConverters.replica(replica.get())));
     Optional<String> id = config.flatMap(this::checkBelongsTogether);
-    UpgradeForPromotion.run(servers, sourceLost, choice(), confirmation);
+    UpgradeForPromotion.run(servers, id, sourceLost, choice(), confirmation);
     Optional<PromotionReport> report;
     try {
       report = attempt(config, id, servers);

@@ -2,6 +2,7 @@ package tidemark.node.command.cli;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import tidemark.core.ProblemException;
 import tidemark.core.quarantine.PromotionChoice;
 import tidemark.node.base.config.DatabaseUri;
@@ -20,11 +21,13 @@ final class UpgradeForPromotion {
 
   static void run(
       List<DatabaseUri> servers,
+      Optional<String> replicator,
       boolean sourceLost,
       PromotionChoice choice,
       ConfirmationPrompt confirmation)
       throws Exception {
-    SiteUpgrade site = SiteUpgrade.survey(servers);
+    SiteUpgrade site = SiteUpgrade.survey(servers, "promote");
+    replicator.ifPresent(site::requireOwnedBy);
     site.requireNoPromotion();
     if (site.outdated().isEmpty()) {
       return;
